@@ -1,0 +1,5 @@
+/** Commands, node assembly and the local cluster launcher. */
+@NullMarked
+package dev.tessera.cli;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,27 @@
+package dev.tessera.gateway.blob;
+
+import dev.tessera.protocol.blob.BlobRef;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Access to blobs from one event loop. Futures complete on that loop. They fail with {@link
+ * BlobMissingException}, {@link StorageFullException} or {@link RpcException}.
+ */
+public interface BlobClient {
+  /**
+   * Stores 1 to {@link BlobRef#MAX_LENGTH} bytes durably on a volume's replicas. Releases {@code
+   * data}.
+   */
+  CompletableFuture<BlobRef> write(ByteBuf data);
+
+  /** Reads verified bytes of a blob, from the cache if possible. The caller releases the buffer. */
+  CompletableFuture<ByteBuf> read(BlobRef blob, int offset, int length);
+
+  /**
+   * Keeps {@code blobs} readable, even if their object is deleted, until the returned action runs.
+   * A download that reads more than one blob holds this.
+   */
+  Runnable retain(List<BlobRef> blobs);
+}

@@ -1,0 +1,66 @@
+package dev.tessera.gateway.metadata;
+
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.ObjectPage;
+import dev.tessera.protocol.metadata.Upload;
+import dev.tessera.protocol.object.ObjectRecord;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Linearizable access to object metadata from one event loop. Futures complete on that loop. Calls
+ * wait through a failover. They fail with {@link BucketClosedException}, or with {@link
+ * RpcException}: {@code OVERLOADED} if load is shed, otherwise {@code UNAVAILABLE}, after which a
+ * write may or may not have taken effect.
+ */
+public interface MetadataClient {
+  CompletableFuture<Optional<ObjectRecord>> getObject(ObjectKey key);
+
+  /**
+   * Lists up to {@code maxEntries} (at least 1) objects and common prefixes. The same {@link
+   * ObjectPage} instance is returned while a cached page stays valid.
+   *
+   * @param start the first position to consider; one before {@code prefix} starts at {@code prefix}
+   * @param delimiter UTF-8 bytes, or empty for none
+   */
+  CompletableFuture<ObjectPage> listObjects(
+      ObjectKey prefix, ObjectKey start, byte[] delimiter, int maxEntries);
+
+  /** Returns an upload, with all of its parts if {@code includeParts}. */
+  CompletableFuture<Optional<Upload>> getUpload(
+      ObjectKey key, String uploadId, boolean includeParts);
+
+  /**
+   * Lists uploads by key, then by upload ID. Fewer than {@code maxEntries} means that none remain.
+   *
+   * @param afterUploadId skips the uploads of key {@code start} up to this ID; empty skips none
+   */
+  CompletableFuture<List<Upload>> listUploads(
+      ObjectKey prefix, ObjectKey start, String afterUploadId, int maxEntries);
+
+  /** Returns whether a write to {@code key} is admitted. Ask before storing any of its bytes. */
+  boolean admitWrite(ObjectKey key);
+
+  /**
+   * Fixes a write's deadline. Call it as soon as the request's last byte has been read, and once.
+   */
+  WriteDeadline createDeadline();
+
+  /**
+   * Commits {@code mutation} at most once. The status is never {@code WRONG_RANGE} or {@code
+   * BUCKET_CLOSED}.
+   */
+  CompletableFuture<MutationStatus> write(Mutation mutation, WriteDeadline deadline);
+
+  /**
+   * Closes every range of a bucket for deletion {@code attempt}. Returns {@code OK}, {@code
+   * BUCKET_NOT_EMPTY} or {@code ATTEMPT_ABORTED}.
+   */
+  CompletableFuture<MutationStatus> closeBucket(long bucketId, int attempt);
+
+  /** Reopens every range of a bucket, after the coordinator has aborted {@code attempt}. */
+  CompletableFuture<MutationStatus> reopenBucket(long bucketId, int attempt);
+}

@@ -1,0 +1,20 @@
+package dev.tessera.protocol.cluster;
+
+import dev.tessera.protocol.object.Attribute;
+import java.util.List;
+
+/**
+ * A bucket in the coordinator's registry.
+ *
+ * @param id positive, random, below {@link Long#MAX_VALUE} and never reused
+ * @param deletionAttempt the number of the latest attempt to delete the bucket, or 0
+ * @param deleting whether that attempt is undecided
+ * @param configuration documents such as the CORS rules, by sub-resource name
+ */
+public record Bucket(
+    String name,
+    long id,
+    long createdMillis,
+    int deletionAttempt,
+    boolean deleting,
+    List<Attribute> configuration) {}

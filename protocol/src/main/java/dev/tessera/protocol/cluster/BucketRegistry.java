@@ -1,0 +1,43 @@
+package dev.tessera.protocol.cluster;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The coordinator's buckets, as one gateway event loop sees them. Futures complete on that loop.
+ * All methods but {@link #getCachedBucket} are linearizable and need a coordinator majority.
+ */
+public interface BucketRegistry {
+  /** Returns the locally known bucket, which may have been deleted since. Null proves nothing. */
+  @Nullable Bucket getCachedBucket(String name);
+
+  /** Returns the current bucket, and updates the local copy. */
+  CompletableFuture<Optional<Bucket>> fetchBucket(String name);
+
+  /** Returns all buckets in name order. */
+  CompletableFuture<List<Bucket>> listBuckets();
+
+  /** Returns the new bucket, or nothing if the name is taken. */
+  CompletableFuture<Optional<Bucket>> createBucket(String name);
+
+  /**
+   * Sets a configuration document, or removes it if {@code value} is null. Nothing if the bucket is
+   * gone.
+   */
+  CompletableFuture<Optional<Bucket>> configureBucket(
+      Bucket bucket, String name, @Nullable String value);
+
+  /**
+   * Starts a deletion attempt unless one is undecided, and returns the bucket. Nothing if it is
+   * gone.
+   */
+  CompletableFuture<Optional<Bucket>> startDeletion(Bucket bucket);
+
+  /**
+   * Decides attempt {@code bucket.deletionAttempt()} unless it is already decided. Returns the
+   * bucket with that ID afterwards, or nothing if it is gone.
+   */
+  CompletableFuture<Optional<Bucket>> finishDeletion(Bucket bucket, boolean delete);
+}

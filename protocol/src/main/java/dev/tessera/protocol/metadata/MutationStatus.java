@@ -1,0 +1,19 @@
+package dev.tessera.protocol.metadata;
+
+/** The committed verdict on a mutation. Only {@link #OK} changes anything. The order is stored. */
+public enum MutationStatus {
+  OK,
+  PRECONDITION_FAILED,
+  NO_SUCH_KEY,
+  NO_SUCH_UPLOAD,
+  INVALID_PART,
+  /** The bucket is deleted, or an attempt to delete it is undecided. */
+  BUCKET_CLOSED,
+  BUCKET_NOT_EMPTY,
+  /** The attempt to delete the bucket was already undone. */
+  ATTEMPT_ABORTED,
+  /** The group does not own the key. */
+  WRONG_RANGE,
+  /** A blob belongs to an upload generation that is fenced for orphan collection. */
+  GENERATION_FENCED
+}

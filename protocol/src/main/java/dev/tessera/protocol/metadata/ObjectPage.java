@@ -1,0 +1,20 @@
+package dev.tessera.protocol.metadata;
+
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.object.ObjectSummary;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A page of a listing, in key order.
+ *
+ * @param next the position where the following page starts, or null if no key remains
+ */
+public record ObjectPage(List<Entry> entries, @Nullable ObjectKey next) {
+  /**
+   * An object, or a common prefix if {@code summary} is null.
+   *
+   * @param name the UTF-8 bytes of the whole key or common prefix
+   */
+  public record Entry(byte[] name, @Nullable ObjectSummary summary) {}
+}

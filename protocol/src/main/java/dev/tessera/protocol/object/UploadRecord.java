@@ -1,0 +1,17 @@
+package dev.tessera.protocol.object;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A multipart upload in progress.
+ *
+ * @param uploadId unique printable ASCII; a key's uploads are listed in the order of their IDs
+ */
+public record UploadRecord(
+    String uploadId,
+    long initiatedMillis,
+    List<Attribute> headers,
+    List<Attribute> tags,
+    @Nullable String checksumAlgorithm,
+    @Nullable String checksumType) {}

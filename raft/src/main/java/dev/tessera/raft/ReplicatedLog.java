@@ -1,0 +1,43 @@
+package dev.tessera.raft;
+
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a Raft group. Methods are callable from any thread and do not block. Futures
+ * complete on an arbitrary thread, and fail with {@link RpcException}.
+ *
+ * @param <R> the result type of the group's {@link StateMachine}
+ */
+public interface ReplicatedLog<R> {
+  /**
+   * Appends {@code entry} if this replica leads in {@code term}, and returns the result of applying
+   * it. Entries proposed by one thread keep their order. After a failure the entry may still
+   * commit.
+   */
+  CompletableFuture<R> propose(byte[] entry, long term);
+
+  /** Completes when this replica has applied every entry committed before the call (ReadIndex). */
+  CompletableFuture<Empty> awaitReadIndex();
+
+  /** Returns the replica that this one believes to lead. */
+  @Nullable NodeRef getLeader();
+
+  /** Returns the voting replicas of the newest configuration that this replica has applied. */
+  List<NodeRef> getVoters();
+
+  /**
+   * On the leader: copies the group to {@code node} as a learner, then makes it a voter.
+   * Idempotent.
+   */
+  CompletableFuture<Empty> addVoter(NodeRef node);
+
+  /** On the leader: removes a voter or learner. Idempotent. */
+  CompletableFuture<Empty> removeReplica(NodeRef node);
+
+  /** On the leader: starts to hand leadership to {@code node}. */
+  void transferLeadership(NodeRef node);
+}

@@ -1,0 +1,26 @@
+package dev.tessera.raft;
+
+/**
+ * Deterministic logic over a replicated log. One thread at a time calls these methods, in log
+ * order. An exception from any of them stops the replica.
+ *
+ * @param <R> the result of an entry, which only its proposer sees
+ */
+public interface StateMachine<R> {
+  /**
+   * Discards derived state and loads it from {@code store}: at start, and after a snapshot
+   * installation.
+   */
+  void restore(KeyValueStore store);
+
+  /**
+   * Applies a committed entry with at most one {@link KeyValueStore#write}. Entries up to the index
+   * of the last write that the store holds are not delivered again.
+   */
+  R apply(long index, long term, byte[] entry);
+
+  /** This replica leads in {@code term}, and has applied every entry of earlier terms. */
+  void onLeaderStart(long term);
+
+  void onLeaderStop();
+}

@@ -1,0 +1,54 @@
+package dev.tessera.rpc;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Helpers for {@link CompletableFuture}. */
+public final class Futures {
+  private Futures() {}
+
+  /**
+   * Calls one of the two callbacks when {@code future} completes. A future would swallow an
+   * exception from a callback; here it goes to the thread's uncaught exception handler, which halts
+   * a node.
+   */
+  public static <T extends @Nullable Object> void onComplete(
+      CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    future.whenComplete((value, failure) -> {
+      try {
+        if (failure == null) {
+          onSuccess.accept(value);
+        } else {
+          onFailure.accept(unwrap(failure));
+        }
+      } catch (RuntimeException | Error defect) {
+        Thread thread = Thread.currentThread();
+        thread.getUncaughtExceptionHandler().uncaughtException(thread, defect);
+      }
+    });
+  }
+
+  /**
+   * Like {@link #onComplete}, for a future that completes on a thread other than {@code executor}.
+   */
+  public static <T extends @Nullable Object> void onCompleteAsync(
+      CompletableFuture<T> future,
+      Executor executor,
+      Consumer<T> onSuccess,
+      Consumer<Throwable> onFailure) {
+    onComplete(
+        future,
+        value -> executor.execute(() -> onSuccess.accept(value)),
+        failure -> executor.execute(() -> onFailure.accept(failure)));
+  }
+
+  /** Removes the wrapper that dependent futures put around a failure. */
+  public static Throwable unwrap(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
+}

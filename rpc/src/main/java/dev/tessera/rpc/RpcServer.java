@@ -1,0 +1,25 @@
+package dev.tessera.rpc;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** Dispatches incoming requests to handlers. */
+public interface RpcServer {
+  /**
+   * Registers a handler that runs on the connection's event loop, in arrival order, and must not
+   * block. Its future may complete on any thread. A failure or a thrown exception reaches the
+   * caller as an {@link RpcException}: unchanged if it is one, otherwise as {@code INTERNAL}.
+   */
+  <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler);
+
+  /** Registers a handler that runs on {@code executor}. A rejected task is {@code OVERLOADED}. */
+  default <Q, R> void register(
+      RpcMethod<Q, R> method, Executor executor, Function<Q, CompletableFuture<R>> handler) {
+    register(
+        method,
+        request ->
+            CompletableFuture.supplyAsync(() -> handler.apply(request), executor)
+                .thenCompose(response -> response));
+  }
+}

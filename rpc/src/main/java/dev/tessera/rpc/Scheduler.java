@@ -1,0 +1,31 @@
+package dev.tessera.rpc;
+
+import java.util.concurrent.Executor;
+
+/**
+ * One thread with a monotonic clock and timers. Protocol classes are confined to a scheduler and
+ * take no locks, so the same classes run on a Netty event loop and in the simulation.
+ */
+public interface Scheduler extends Executor {
+  /** Returns monotonic milliseconds from an arbitrary origin. No safety rule depends on it. */
+  long getMillis();
+
+  /** Runs {@code task} on this scheduler after {@code delayMillis}. Callable from any thread. */
+  Timer schedule(long delayMillis, Runnable task);
+
+  /** Runs {@code task} every {@code periodMillis}, starting one period from now. */
+  default void scheduleRepeating(long periodMillis, Runnable task) {
+    schedule(
+        periodMillis,
+        () -> {
+          scheduleRepeating(periodMillis, task);
+          task.run();
+        });
+  }
+
+  /** A scheduled task. */
+  interface Timer {
+    /** Prevents the task from running, if it has not started. */
+    void cancel();
+  }
+}
