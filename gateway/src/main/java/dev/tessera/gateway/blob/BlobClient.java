@@ -24,4 +24,10 @@ public interface BlobClient {
    * A download that reads more than one blob holds this.
    */
   Runnable retain(List<BlobRef> blobs);
+
+  /**
+   * Keeps the blobs written from now on from being collected as orphans, until the returned action
+   * runs. An upload holds this from before its first write until its metadata write has a verdict.
+   */
+  Runnable beginUpload();
 }

@@ -1,0 +1,28 @@
+package dev.tessera.protocol.blob;
+
+import java.util.List;
+
+/**
+ * The state of a node's blob store, for its heartbeat to the coordinator.
+ *
+ * @param freeBytes what new blobs may use, after the reserve; 0 when the node refuses writes
+ * @param diskBytes the size of the segment files, garbage included
+ * @param repairedBytes bytes copied from other replicas since the process started
+ * @param corruptBlobCount blobs that failed verification and are not repaired yet
+ */
+public record BlobReport(
+    long capacityBytes,
+    long freeBytes,
+    long diskBytes,
+    long repairedBytes,
+    int corruptBlobCount,
+    List<VolumeReport> volumes) {
+  /**
+   * One volume of which the node is a replica.
+   *
+   * @param unsyncedPeers the node IDs of the other replicas of {@code membershipVersion} that may
+   *     hold acknowledged blobs which this node has not copied yet
+   */
+  public record VolumeReport(
+      int volumeId, int membershipVersion, long liveBytes, List<Integer> unsyncedPeers) {}
+}
