@@ -1,24 +1,54 @@
 package dev.tessera.rpc;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.function.Consumer;
 
-/** Converts values of one type to and from bytes. Implementations are thread-safe. */
+/**
+ * Converts values of one type to and from bytes. Implementations are thread-safe.
+ *
+ * <p>A value may contain {@link ByteBuf} components. {@link #write} copies them, and neither
+ * consumes nor releases them. {@link #read} returns retained slices of its input, which the
+ * receiver of the value must release.
+ */
 public interface Codec<T> {
   void write(T value, ByteBuf output);
 
   /** Reads one value, or throws {@link MalformedMessageException}. */
   T read(ByteBuf input);
 
+  /** Calls {@code action} for each {@link ByteBuf} in {@code value}. */
+  default void forEachBuffer(T value, Consumer<ByteBuf> action) {}
+
+  /** Releases each {@link ByteBuf} in {@code value} once. */
+  default void release(T value) {
+    forEachBuffer(value, ByteBuf::release);
+  }
+
   /** Returns the codec that {@link RecordCodecs} derives for a record or sealed interface. */
   static <T> Codec<T> of(Class<T> type) {
     return RecordCodecs.getCodec(type);
   }
 
+  /** Decodes only the first component of {@code encodedRecord}, with that component's codec. */
+  static <C> C readFirstComponent(Codec<C> componentCodec, byte[] encodedRecord) {
+    ByteBuf input = Unpooled.wrappedBuffer(encodedRecord);
+    if (Primitives.readUnsigned(input) == 0) {
+      throw new MalformedMessageException("Record has no components");
+    }
+    return componentCodec.read(input);
+  }
+
   default byte[] encode(T value) {
-    ByteBuf output = Unpooled.buffer(256);
-    write(value, output);
-    return io.netty.buffer.ByteBufUtil.getBytes(output);
+    ByteBuf output = ByteBufAllocator.DEFAULT.heapBuffer();
+    try {
+      write(value, output);
+      return ByteBufUtil.getBytes(output);
+    } finally {
+      output.release();
+    }
   }
 
   default T decode(byte[] bytes) {
