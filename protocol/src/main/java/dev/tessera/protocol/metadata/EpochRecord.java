@@ -1,0 +1,51 @@
+package dev.tessera.protocol.metadata;
+
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.witness.WitnessIdentity;
+import dev.tessera.rpc.NodeRef;
+import java.util.List;
+
+/**
+ * The configuration of a group for one epoch. Only {@code sealed} changes within an epoch.
+ *
+ * @param term the Raft term that opened the epoch; no other term assigns versions in it
+ * @param leader the node that led in that term
+ * @param ranges disjoint, in key order
+ * @param fenceSet the replicas whose majority confirms the epoch to its witness
+ */
+public record EpochRecord(
+    int epoch,
+    boolean sealed,
+    long term,
+    NodeRef leader,
+    List<OwnedRange> ranges,
+    WitnessIdentity witness,
+    List<NodeRef> fenceSet) {
+  private static final NodeRef NO_NODE = new NodeRef(0, "");
+
+  /** The state of a group before its first epoch. */
+  public static final EpochRecord INITIAL =
+      new EpochRecord(0, true, 0, NO_NODE, List.of(), new WitnessIdentity(NO_NODE, 0), List.of());
+
+  public EpochRecord seal() {
+    return new EpochRecord(epoch, true, term, leader, ranges, witness, fenceSet);
+  }
+
+  public int getMajority() {
+    return fenceSet.size() / 2 + 1;
+  }
+
+  /** Returns whether one owned range contains all of {@code range}. */
+  public boolean owns(KeyRange range) {
+    for (OwnedRange owned : ranges) {
+      if (owned.range().contains(range.start())) {
+        return !owned.range().end().isBefore(range.end());
+      }
+    }
+    return false;
+  }
+
+  public boolean overlaps(KeyRange range) {
+    return ranges.stream().anyMatch(owned -> owned.range().overlaps(range));
+  }
+}

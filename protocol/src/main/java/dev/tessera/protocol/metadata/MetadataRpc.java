@@ -1,0 +1,112 @@
+package dev.tessera.protocol.metadata;
+
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.witness.WitnessRpc;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.RpcMethod;
+import java.util.List;
+
+/** The procedures of storage nodes that host metadata groups. */
+public final class MetadataRpc {
+  /** To any storage node: the status of each group that it hosts. */
+  public static final RpcMethod<Empty, GroupStatuses> DESCRIBE_GROUPS =
+      RpcMethod.of(40, "describeGroups", Empty.class, GroupStatuses.class);
+
+  /** To the leader. */
+  public static final RpcMethod<WriteRequest, WriteResult> WRITE =
+      RpcMethod.of(41, "write", WriteRequest.class, WriteResult.class);
+
+  /** To any replica. */
+  public static final RpcMethod<ReadRequest, ReadResponse> READ =
+      RpcMethod.of(42, "read", ReadRequest.class, ReadResponse.class);
+
+  /** From a witness to a member of the fence set. */
+  public static final RpcMethod<ConfirmRequest, ConfirmResponse> CONFIRM =
+      RpcMethod.of(43, "confirm", ConfirmRequest.class, ConfirmResponse.class);
+
+  /** From the leader to a member of the fence set, after the seal has committed. */
+  public static final RpcMethod<FenceRequest, Empty> FENCE =
+      RpcMethod.of(44, "fence", FenceRequest.class, Empty.class);
+
+  /** From a fresh witness to any replica. */
+  public static final RpcMethod<ChangeLogRequest, ChangeLogPage> READ_CHANGE_LOG =
+      RpcMethod.of(45, "readChangeLog", ChangeLogRequest.class, ChangeLogPage.class).onBulkLane();
+
+  /** From a gateway that cannot reach the witness to the leader, which forwards the validation. */
+  public static final RpcMethod<WitnessRpc.ValidateRequest, WitnessRpc.ValidateResponse>
+      RELAY_VALIDATE =
+          RpcMethod.of(
+              46,
+              "relayValidate",
+              WitnessRpc.ValidateRequest.class,
+              WitnessRpc.ValidateResponse.class);
+
+  /** To the leader: an audit has shown that the witness of this epoch validated a stale entry. */
+  public static final RpcMethod<GroupEpoch, Empty> REPORT_CORRUPT_WITNESS =
+      RpcMethod.of(47, "reportCorruptWitness", GroupEpoch.class, Empty.class);
+
+  /** To the leader: refuse references to older blobs. Completes when that has committed. */
+  public static final RpcMethod<RaiseGenerationRequest, Empty> RAISE_GENERATION =
+      RpcMethod.of(48, "raiseGeneration", RaiseGenerationRequest.class, Empty.class);
+
+  /** To any replica: one page of the blob references of objects and parts, and of object totals. */
+  public static final RpcMethod<ScanRequest, ScanPage> SCAN_RANGE =
+      RpcMethod.of(49, "scanRange", ScanRequest.class, ScanPage.class).onBulkLane();
+
+  private MetadataRpc() {}
+
+  /** The groups of one node. */
+  public record GroupStatuses(List<GroupStatus> groups) {}
+
+  /** Queries to answer from one snapshot, once the replica has applied {@code minVersion}. */
+  public record ReadRequest(int groupId, long minVersion, List<Query> queries) {}
+
+  /** The results in query order, and the version of the snapshot. */
+  public record ReadResponse(long asOf, List<QueryResult> results) {}
+
+  /** An epoch of a group. */
+  public record GroupEpoch(int groupId, int epoch) {}
+
+  /** Asks the node with {@code nodeId} whether each epoch is still open. */
+  public record ConfirmRequest(int nodeId, List<GroupEpoch> epochs) {}
+
+  /** One verdict for each epoch of the request. */
+  public record ConfirmResponse(List<EpochVerdict> verdicts) {}
+
+  /** What a node knows about an epoch. */
+  public enum EpochVerdict {
+    OPEN,
+    SEALED,
+    /** The node does not host the group, or has not caught up since it started. */
+    UNKNOWN
+  }
+
+  /** Tells the node with {@code nodeId} never to confirm {@code epoch} or an earlier one again. */
+  public record FenceRequest(int nodeId, int groupId, int epoch) {}
+
+  /**
+   * Asks for the records before {@code endIndex}, once the replica has applied {@code minVersion}.
+   *
+   * @param endIndex {@link Long#MAX_VALUE} for the newest records
+   */
+  public record ChangeLogRequest(int groupId, long minVersion, long endIndex) {}
+
+  /** Consecutive records from {@code startIndex}, oldest first. Empty at the end of the log. */
+  public record ChangeLogPage(long startIndex, List<ChangeRecord> records) {}
+
+  /** Raises the lowest upload generation that the group accepts in new references. */
+  public record RaiseGenerationRequest(int groupId, int minGeneration) {}
+
+  /** Scans from the start of {@code range}, which the group must own; otherwise the call fails. */
+  public record ScanRequest(int groupId, KeyRange range, boolean includeBlobs) {}
+
+  /**
+   * The objects and parts from the start of the requested range up to {@code end}, in one snapshot.
+   *
+   * @param minGeneration the group's limit in that snapshot
+   */
+  public record ScanPage(
+      ObjectKey end, int minGeneration, long objectCount, long objectBytes, List<BlobRef> blobs) {}
+}

@@ -1,0 +1,106 @@
+package dev.tessera.protocol.metadata;
+
+import dev.tessera.protocol.KeyHashes;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.rpc.Tag;
+
+/** A read of one group. Queries are also cache keys. */
+public sealed interface Query {
+  /** Returns the positions that the result depends on. */
+  KeyRange range();
+
+  /** Returns the first position of {@link #range}, which selects the group. */
+  ObjectKey getStart();
+
+  /** Returns a hash that every write in {@link #range} advances. */
+  int getPrimaryHash();
+
+  /** Returns a second such hash. The lower of the two markers is still an upper bound. */
+  int getSecondaryHash();
+
+  /** Returns this query restricted to the positions before {@code end}. */
+  Query clipTo(ObjectKey end);
+
+  /** A query about one key. */
+  sealed interface Point extends Query {
+    ObjectKey key();
+
+    @Override
+    default KeyRange range() {
+      return KeyRange.ofKey(key());
+    }
+
+    @Override
+    default ObjectKey getStart() {
+      return key();
+    }
+
+    @Override
+    default int getPrimaryHash() {
+      return KeyHashes.hashKey(key());
+    }
+
+    @Override
+    default int getSecondaryHash() {
+      return KeyHashes.hashParent(key());
+    }
+
+    @Override
+    default Query clipTo(ObjectKey end) {
+      return this;
+    }
+  }
+
+  /** A query about a range of the keys that start with a prefix. */
+  sealed interface Scan extends Query {
+    ObjectKey prefix();
+
+    @Override
+    default ObjectKey getStart() {
+      return range().start();
+    }
+
+    @Override
+    default int getPrimaryHash() {
+      return KeyHashes.hashParent(prefix());
+    }
+
+    @Override
+    default int getSecondaryHash() {
+      return getPrimaryHash();
+    }
+  }
+
+  /** Answered by {@link QueryResult.FoundObject} or {@link QueryResult.Absent}. */
+  @Tag(1)
+  record GetObject(ObjectKey key) implements Point {}
+
+  /** Answered by {@link QueryResult.ObjectSegment}. */
+  @Tag(2)
+  record ListObjects(ObjectKey prefix, KeyRange range, String delimiter, int maxEntries)
+      implements Scan {
+    @Override
+    public Query clipTo(ObjectKey end) {
+      return end.isBefore(range.end())
+          ? new ListObjects(prefix, new KeyRange(range.start(), end), delimiter, maxEntries)
+          : this;
+    }
+  }
+
+  /** Answered by {@link QueryResult.UploadSegment}, with at most one upload. */
+  @Tag(3)
+  record GetUpload(ObjectKey key, String uploadId, boolean includeParts) implements Point {}
+
+  /** Answered by {@link QueryResult.UploadSegment}. */
+  @Tag(4)
+  record ListUploads(ObjectKey prefix, KeyRange range, String afterUploadId, int maxEntries)
+      implements Scan {
+    @Override
+    public Query clipTo(ObjectKey end) {
+      return end.isBefore(range.end())
+          ? new ListUploads(prefix, new KeyRange(range.start(), end), afterUploadId, maxEntries)
+          : this;
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package dev.tessera.protocol.metadata;
+
+import dev.tessera.rpc.Tag;
+import java.util.List;
+
+/** The committed verdict on a {@link WriteRequest}. */
+public sealed interface WriteResult {
+  /**
+   * The status of each mutation.
+   *
+   * @param version the batch's version, or 0 if this repeats an earlier verdict
+   * @param supersededIndexes the mutations whose object was written again in the same batch
+   */
+  @Tag(1)
+  record Applied(long version, List<MutationStatus> statuses, List<Integer> supersededIndexes)
+      implements WriteResult {}
+
+  /** The deadline has passed. An earlier copy of the request may have been applied. */
+  @Tag(2)
+  record Expired() implements WriteResult {}
+}

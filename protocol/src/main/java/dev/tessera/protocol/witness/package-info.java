@@ -1,0 +1,5 @@
+/** Messages to witnesses. */
+@NullMarked
+package dev.tessera.protocol.witness;
+
+import org.jspecify.annotations.NullMarked;

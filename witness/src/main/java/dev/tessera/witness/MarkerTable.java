@@ -1,0 +1,47 @@
+package dev.tessera.witness;
+
+import dev.tessera.protocol.metadata.ChangeRecord;
+
+/**
+ * Upper bounds on the last write of each key, in fixed memory. A slot holds the highest version
+ * that was hashed to it, and {@code floor} bounds the writes that the table has not seen.
+ */
+final class MarkerTable {
+  /** Bucket states have slots of their own, which object writes never raise. */
+  private static final int BUCKET_SLOT_COUNT = 1 << 14;
+
+  private final long[] keySlots;
+  private final long[] bucketSlots = new long[BUCKET_SLOT_COUNT];
+  private long floor;
+
+  /** Creates an empty table. {@code slotCount} is a power of two. */
+  MarkerTable(int slotCount, long floor) {
+    this.keySlots = new long[slotCount];
+    this.floor = floor;
+  }
+
+  long getFloor() {
+    return floor;
+  }
+
+  void raiseMarkers(int[] hashes, long version) {
+    for (int hash : hashes) {
+      long[] slots = hash < 0 ? bucketSlots : keySlots;
+      int index = hash & (slots.length - 1);
+      slots[index] = Math.max(slots[index], version);
+    }
+  }
+
+  /** Adds the change record at the floor, and lowers the floor to the record before it. */
+  void lowerFloor(ChangeRecord record) {
+    raiseMarkers(record.hashes(), record.version());
+    floor = record.previousVersion();
+  }
+
+  long getMarker(int primaryHash, int secondaryHash, int bucketHash) {
+    // Each of the two slots is an upper bound by itself, so the lower one is still safe.
+    int mask = keySlots.length - 1;
+    long keyMarker = Math.min(keySlots[primaryHash & mask], keySlots[secondaryHash & mask]);
+    return Math.max(Math.max(floor, keyMarker), bucketSlots[bucketHash & (BUCKET_SLOT_COUNT - 1)]);
+  }
+}

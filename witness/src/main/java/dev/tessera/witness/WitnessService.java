@@ -1,0 +1,163 @@
+package dev.tessera.witness;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.protocol.Versions;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.witness.WitnessIdentity;
+import dev.tessera.protocol.witness.WitnessRpc;
+import dev.tessera.protocol.witness.WitnessRpc.AdvanceRequest;
+import dev.tessera.protocol.witness.WitnessRpc.AdvanceResponse;
+import dev.tessera.protocol.witness.WitnessRpc.GrantRequest;
+import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
+import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcServer;
+import dev.tessera.rpc.Scheduler;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Hosts the witness shards of any number of groups, on one scheduler. It runs in witness processes,
+ * and in storage nodes for the time in which no witness process is alive.
+ */
+public final class WitnessService {
+  /** 32 MiB for each shard. */
+  public static final int DEFAULT_SLOT_COUNT = 1 << 22;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(WitnessService.class);
+
+  /** How long a fresh shard holds validations while its floor falls. */
+  private static final long MAX_REPLAY_HOLD_MILLIS = 150;
+
+  /** A shard without advances for this long has moved elsewhere, and its table is freed. */
+  private static final long SHARD_IDLE_TIMEOUT_MILLIS = 30_000;
+
+  private static final long EXPIRY_PERIOD_MILLIS = 100;
+
+  private final WitnessIdentity identity;
+  private final int slotCount;
+  private final Scheduler scheduler;
+  private final RpcClient rpc;
+  private final ConfirmationRounds rounds;
+  private final Counter validations;
+  private final Map<Integer, WitnessShard> shards = new HashMap<>();
+
+  /** Outlives the shards, so that a repeated grant never creates a table that lacks advances. */
+  private final Map<Integer, Integer> grantedEpochs = new HashMap<>();
+
+  /**
+   * Creates a witness without shards.
+   *
+   * @param slotCount the slots of each shard, a power of two
+   * @param rpc a client on {@code scheduler}
+   */
+  public WitnessService(
+      NodeRef self,
+      int slotCount,
+      Scheduler scheduler,
+      RpcClient rpc,
+      RandomGenerator random,
+      MeterRegistry metrics) {
+    this.identity = new WitnessIdentity(self, random.nextLong());
+    this.slotCount = slotCount;
+    this.scheduler = scheduler;
+    this.rpc = rpc;
+    this.rounds = new ConfirmationRounds(scheduler, rpc);
+    this.validations = metrics.counter("tessera.witness.validations");
+    metrics.gaugeMapSize("tessera.witness.shards", List.of(), shards);
+  }
+
+  public void start(RpcServer server) {
+    server.register(WitnessRpc.IDENTIFY, request -> completedFuture(identity));
+    server.register(WitnessRpc.GRANT, scheduler, request -> completedFuture(grantShard(request)));
+    server.register(
+        WitnessRpc.ADVANCE, scheduler, request -> completedFuture(advanceShard(request)));
+    server.register(WitnessRpc.VALIDATE, scheduler, this::validateReads);
+    scheduler.scheduleRepeating(EXPIRY_PERIOD_MILLIS, this::expireState);
+  }
+
+  private Empty grantShard(GrantRequest request) {
+    int groupId = request.groupId();
+    EpochRecord record = request.record();
+    if (!record.witness().equals(identity)
+        || record.epoch() <= grantedEpochs.getOrDefault(groupId, 0)) {
+      throw new RpcException(
+          RpcException.Code.INVALID,
+          "The grant of groupId="
+              + groupId
+              + " epoch="
+              + record.epoch()
+              + " is old or names another witness");
+    }
+    grantedEpochs.put(groupId, record.epoch());
+    WitnessShard previous = shards.get(groupId);
+    // Only the witness of the preceding epoch has seen every write up to this epoch's Open.
+    boolean keepsTable =
+        previous != null && previous.getEpoch() == record.epoch() - 1 && !request.discardTable();
+    if (previous != null && keepsTable) {
+      shards.put(groupId, previous.continueInNextEpoch(groupId, record, scheduler.getMillis()));
+    } else {
+      if (previous != null) {
+        previous.close();
+      }
+      shards.put(groupId, createColdShard(groupId, record));
+    }
+    LOGGER.info("Granted groupId={} epoch={} keepsTable={}", groupId, record.epoch(), keepsTable);
+    return Empty.INSTANCE;
+  }
+
+  private WitnessShard createColdShard(int groupId, EpochRecord record) {
+    MarkerTable table = new MarkerTable(slotCount, Versions.getOpenVersion(record.epoch()));
+    CompletableFuture<Empty> warm = new CompletableFuture<>();
+    Runnable releaseValidations = () -> warm.complete(Empty.INSTANCE);
+    scheduler.schedule(MAX_REPLAY_HOLD_MILLIS, releaseValidations);
+    new ChangeLogReplay(rpc, groupId, record, table, releaseValidations).start();
+    return new WitnessShard(groupId, record, table, warm, scheduler.getMillis());
+  }
+
+  private AdvanceResponse advanceShard(AdvanceRequest request) {
+    return getShard(request.groupId(), Versions.getEpoch(request.version()))
+        .advance(request, scheduler.getMillis());
+  }
+
+  private CompletableFuture<ValidateResponse> validateReads(ValidateRequest request) {
+    WitnessShard shard = getShard(request.groupId(), request.epoch());
+    int readCount = request.hashes().length / ValidateRequest.HASHES_PER_READ;
+    validations.increment(readCount);
+    return shard.validate(request.hashes(), rounds);
+  }
+
+  private WitnessShard getShard(int groupId, int epoch) {
+    WitnessShard shard = shards.get(groupId);
+    if (shard == null || shard.getEpoch() != epoch) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE,
+          "This witness does not hold groupId=" + groupId + " epoch=" + epoch);
+    }
+    return shard;
+  }
+
+  private void expireState() {
+    long nowMillis = scheduler.getMillis();
+    for (Iterator<WitnessShard> iterator = shards.values().iterator(); iterator.hasNext(); ) {
+      WitnessShard shard = iterator.next();
+      shard.expireValidations(nowMillis);
+      if (nowMillis - shard.getLastAdvanceMillis() > SHARD_IDLE_TIMEOUT_MILLIS) {
+        shard.close();
+        iterator.remove();
+      }
+    }
+  }
+}
