@@ -1,0 +1,153 @@
+package dev.tessera.rpc.netty;
+
+import dev.tessera.rpc.MalformedMessageException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
+import java.io.IOException;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The last handler of a connection: splits the authenticated byte stream into verified frames. A
+ * frame within one read is not copied; any other is copied once, into a buffer of its final size.
+ */
+abstract class FrameReader extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(FrameReader.class);
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  private @Nullable ByteBuf partialFrame;
+  private boolean hasFailed;
+
+  /** Called once the peer is authenticated. */
+  abstract void onAuthenticated(Channel channel);
+
+  /** Called for each frame. {@code payload} is valid until the method returns. */
+  abstract void onFrame(long callId, int code, ByteBuf payload);
+
+  /** Called at most once, before the channel is closed because of {@code reason}. */
+  abstract void onFailure(String reason, boolean needsOperator);
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    context
+        .channel()
+        .config()
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 4096, MAX_READ_BYTES));
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event.equals(Handshake.COMPLETED)) {
+      onAuthenticated(context.channel());
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      while (input.isReadable() && !hasFailed) {
+        if (partialFrame == null && input.readableBytes() >= getRequiredBytes(input)) {
+          dispatchFrame(input.readSlice(getRequiredBytes(input)));
+        } else {
+          extendPartialFrame(context, input);
+        }
+      }
+    } catch (MalformedMessageException exception) {
+      exceptionCaught(context, exception);
+    } finally {
+      input.release();
+    }
+  }
+
+  private void extendPartialFrame(ChannelHandlerContext context, ByteBuf input) {
+    if (partialFrame == null) {
+      partialFrame = context.alloc().directBuffer(getRequiredBytes(input));
+      partialFrame.writeBytes(input);
+      return;
+    }
+    ByteBuf frame = partialFrame;
+    int missingBytes = getRequiredBytes(frame) - frame.readableBytes();
+    frame
+        .ensureWritable(missingBytes)
+        .writeBytes(input, Math.min(missingBytes, input.readableBytes()));
+    if (frame.readableBytes() == getRequiredBytes(frame)) {
+      partialFrame = null;
+      try {
+        dispatchFrame(frame);
+      } finally {
+        frame.release();
+      }
+    }
+  }
+
+  /** Returns the size of the frame that {@code input} starts with, or a lower bound if unknown. */
+  private static int getRequiredBytes(ByteBuf input) {
+    if (input.readableBytes() < FrameWriter.LENGTH_BYTES) {
+      return FrameWriter.HEADER_BYTES;
+    }
+    long frameBytes = input.getUnsignedInt(input.readerIndex()) + FrameWriter.LENGTH_BYTES;
+    if (frameBytes < FrameWriter.HEADER_BYTES || frameBytes > FrameWriter.MAX_FRAME_BYTES) {
+      throw new MalformedMessageException("Invalid frameBytes=" + frameBytes);
+    }
+    return (int) frameBytes;
+  }
+
+  private void dispatchFrame(ByteBuf frame) {
+    int checksum = FrameWriter.computeChecksum(frame, frame.readerIndex(), frame.readableBytes());
+    if (frame.skipBytes(FrameWriter.LENGTH_BYTES).readInt() != checksum) {
+      throw new MalformedMessageException("Frame checksum mismatch");
+    }
+    onFrame(frame.readLong(), frame.readUnsignedShort(), frame);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    Throwable cause =
+        failure instanceof DecoderException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    if (cause instanceof Error) {
+      EventLoops.reportUncaught(cause);
+    } else if (!(cause instanceof IOException || cause instanceof MalformedMessageException)) {
+      LOG.error(
+          "Unexpected failure on the connection to {}", context.channel().remoteAddress(), cause);
+    }
+    if (!hasFailed) {
+      hasFailed = true;
+      onFailure(
+          describeFailure(cause),
+          cause instanceof PeerRefusedException
+              || cause instanceof SSLException
+              || cause instanceof MalformedMessageException);
+      context.close();
+    }
+  }
+
+  private static String describeFailure(Throwable cause) {
+    if (cause instanceof SSLHandshakeException
+        && String.valueOf(cause.getMessage()).contains("certificate")) {
+      return PeerRefusedException.OTHER_CLUSTER;
+    }
+    // Netty's message would include the received bytes.
+    return cause instanceof NotSslRecordException
+        ? "the peer does not use TLS"
+        : String.valueOf(cause.getMessage());
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    if (partialFrame != null) {
+      partialFrame.release();
+      partialFrame = null;
+    }
+  }
+}

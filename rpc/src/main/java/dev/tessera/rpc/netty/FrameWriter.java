@@ -1,0 +1,139 @@
+package dev.tessera.rpc.netty;
+
+import dev.tessera.rpc.Codec;
+import dev.tessera.rpc.RpcException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import java.util.ArrayDeque;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes frames into one buffer and flushes it once per event loop iteration.
+ *
+ * <p>A frame is: length of the rest (4 bytes), CRC32C of the rest (4), call ID (8), code (2),
+ * payload. The code is the method ID in a request and the status in a response.
+ */
+final class FrameWriter {
+  static final int MAX_FRAME_BYTES = 64 << 20;
+  static final int LENGTH_BYTES = 4;
+  static final int CHECKED_OFFSET = 8;
+  static final int HEADER_BYTES = 18;
+
+  /** The method ID of a request that the transport itself answers. */
+  static final int PING_METHOD_ID = 0;
+
+  /** The status of a successful response. Other statuses are 1 + the ordinal of the error code. */
+  static final int STATUS_OK = 0;
+
+  private static final int INITIAL_BUFFER_BYTES = 2048;
+
+  /** A fuller buffer goes to the channel, so that growing it never copies much. */
+  private static final int BATCH_BYTES = 32 << 10;
+
+  private final NettyScheduler scheduler;
+  private final Runnable flushTask = this::flush;
+  private final ArrayDeque<ByteBuf> batches = new ArrayDeque<>();
+  private @Nullable Channel channel;
+  private long queuedBytes;
+  private boolean isFlushScheduled;
+  private boolean isClosed;
+
+  FrameWriter(NettyScheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Starts sending. Until then, frames accumulate. */
+  void attach(Channel authenticatedChannel) {
+    channel = authenticatedChannel;
+    flush();
+  }
+
+  /** Returns the number of bytes that the socket has not accepted yet. */
+  long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  /** Queues a frame. If encoding throws, nothing is queued. */
+  <T> void write(long callId, int code, Codec<T> codec, T value) {
+    ByteBuf last = batches.peekLast();
+    if (last == null || last.writerIndex() >= BATCH_BYTES) {
+      enqueue(encodeFrame(callId, code, codec, value));
+    } else {
+      queuedBytes += appendFrame(callId, code, codec, value, last);
+    }
+  }
+
+  /** Queues and takes ownership of the result of {@link #encodeFrame}. */
+  void enqueue(ByteBuf frame) {
+    if (isClosed) {
+      frame.release();
+      return;
+    }
+    queuedBytes += frame.readableBytes();
+    batches.add(frame);
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      scheduler.execute(flushTask);
+    }
+  }
+
+  /** Returns a new buffer with one frame. Callable from any thread. */
+  static <T> ByteBuf encodeFrame(long callId, int code, Codec<T> codec, T value) {
+    int[] capacity = {INITIAL_BUFFER_BYTES};
+    codec.forEachBuffer(value, buffer -> capacity[0] += buffer.readableBytes());
+    ByteBuf frame = ByteBufAllocator.DEFAULT.directBuffer(capacity[0]);
+    try {
+      appendFrame(callId, code, codec, value, frame);
+      return frame;
+    } catch (RuntimeException exception) {
+      frame.release();
+      throw exception;
+    }
+  }
+
+  private static <T> int appendFrame(
+      long callId, int code, Codec<T> codec, T value, ByteBuf output) {
+    int start = output.writerIndex();
+    try {
+      codec.write(value, output.writeLong(0).writeLong(callId).writeShort(code));
+      int frameBytes = output.writerIndex() - start;
+      if (frameBytes > MAX_FRAME_BYTES) {
+        throw new RpcException(
+            RpcException.Code.INVALID,
+            "frameBytes=" + frameBytes + " exceeds the limit of " + MAX_FRAME_BYTES);
+      }
+      output.setInt(start, frameBytes - LENGTH_BYTES);
+      output.setInt(start + LENGTH_BYTES, computeChecksum(output, start, frameBytes));
+      return frameBytes;
+    } catch (RuntimeException exception) {
+      output.writerIndex(start);
+      throw exception;
+    }
+  }
+
+  static int computeChecksum(ByteBuf buffer, int frameStart, int frameBytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(buffer.nioBuffer(frameStart + CHECKED_OFFSET, frameBytes - CHECKED_OFFSET));
+    return (int) checksum.getValue();
+  }
+
+  private void flush() {
+    isFlushScheduled = false;
+    if (channel == null) {
+      return;
+    }
+    for (ByteBuf batch = batches.poll(); batch != null; batch = batches.poll()) {
+      int batchBytes = batch.readableBytes();
+      channel.write(batch).addListener(_ -> queuedBytes -= batchBytes);
+    }
+    channel.flush();
+  }
+
+  void close() {
+    isClosed = true;
+    batches.forEach(ByteBuf::release);
+    batches.clear();
+  }
+}

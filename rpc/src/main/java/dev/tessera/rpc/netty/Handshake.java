@@ -1,0 +1,125 @@
+package dev.tessera.rpc.netty;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Mutual challenge-response authentication. Each side sends a hello (magic number, wire format
+ * version, nonce), and then an HMAC of its role and both hellos. The role prevents reflection. On
+ * success the handler fires {@link #COMPLETED} and removes itself.
+ */
+final class Handshake extends ByteToMessageDecoder {
+  static final Object COMPLETED = new Object();
+  static final int MAGIC = 0x54535241;
+  static final int WIRE_VERSION = 1;
+  static final int HELLO_BYTES = 24;
+
+  private static final int PROOF_BYTES = 32;
+  private static final long TIMEOUT_MILLIS = 5_000;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final ClusterCredentials credentials;
+  private final boolean isClient;
+  private final byte[] hello = new byte[HELLO_BYTES];
+  private byte @Nullable [] peerHello;
+  private boolean isFinished;
+
+  private Handshake(ClusterCredentials credentials, boolean isClient) {
+    this.credentials = credentials;
+    this.isClient = isClient;
+    RANDOM.nextBytes(hello);
+    ByteBuffer.wrap(hello).putInt(MAGIC).putInt(WIRE_VERSION);
+  }
+
+  /** Adds TLS, if {@code peer} needs it, and the handshake to the pipeline of a new channel. */
+  static void install(
+      Channel channel, InetSocketAddress peer, ClusterCredentials credentials, boolean isClient) {
+    if (credentials.requiresTls(peer)) {
+      channel.pipeline().addLast(credentials.createTlsHandler(isClient));
+    }
+    channel.pipeline().addLast(new Handshake(credentials, isClient));
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    context.writeAndFlush(Unpooled.wrappedBuffer(hello));
+    Future<?> timeout =
+        context
+            .executor()
+            .schedule(
+                () -> {
+                  if (!isFinished) {
+                    isFinished = true;
+                    context.fireExceptionCaught(
+                        new IOException("no handshake within " + TIMEOUT_MILLIS + " ms"));
+                  }
+                },
+                TIMEOUT_MILLIS,
+                MILLISECONDS);
+    context.channel().closeFuture().addListener(_ -> timeout.cancel(false));
+    context.fireChannelActive();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+    if (isFinished) {
+      input.skipBytes(input.readableBytes());
+    } else if (peerHello == null) {
+      if (input.readableBytes() >= HELLO_BYTES) {
+        receiveHello(context, ByteBufUtil.getBytes(input.readSlice(HELLO_BYTES)));
+      }
+    } else if (input.readableBytes() >= PROOF_BYTES) {
+      byte[] proof = ByteBufUtil.getBytes(input.readSlice(PROOF_BYTES));
+      if (MessageDigest.isEqual(proof, computeProof(!isClient, peerHello, hello))) {
+        isFinished = true;
+        context.fireUserEventTriggered(COMPLETED);
+        context.pipeline().remove(this);
+      } else {
+        refusePeer(context, PeerRefusedException.OTHER_CLUSTER);
+      }
+    }
+  }
+
+  private void receiveHello(ChannelHandlerContext context, byte[] received) {
+    ByteBuffer fields = ByteBuffer.wrap(received);
+    int magic = fields.getInt();
+    int version = fields.getInt();
+    if (magic != MAGIC) {
+      refusePeer(
+          context,
+          "the peer does not speak Tessera's internal protocol, or only one side uses TLS");
+    } else if (version != WIRE_VERSION) {
+      refusePeer(
+          context,
+          "the peer has wire format version " + version + ", and this node has " + WIRE_VERSION);
+    } else {
+      peerHello = received;
+      context.writeAndFlush(Unpooled.wrappedBuffer(computeProof(isClient, hello, received)));
+    }
+  }
+
+  private byte[] computeProof(boolean isClientProof, byte[] senderHello, byte[] receiverHello) {
+    return credentials.computeHmac(
+        (isClientProof ? "client" : "server").getBytes(UTF_8), senderHello, receiverHello);
+  }
+
+  private void refusePeer(ChannelHandlerContext context, String reason) {
+    isFinished = true;
+    context.fireExceptionCaught(new PeerRefusedException(reason));
+  }
+}

@@ -1,0 +1,94 @@
+package dev.tessera.rpc.netty;
+
+import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.RpcServer;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts authenticated connections and dispatches their requests. Thread-safe. */
+public final class NettyRpcServer implements RpcServer, AutoCloseable {
+  private static final int METHOD_ID_LIMIT = 1024;
+
+  /** A connection is not read while more response bytes than this wait for its socket. */
+  private static final WriteBufferWaterMark RESPONSE_BUFFER_BYTES =
+      new WriteBufferWaterMark(4 << 20, 8 << 20);
+
+  record Registration<Q, R>(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {}
+
+  private final AtomicReferenceArray<@Nullable Registration<?, ?>> registrations =
+      new AtomicReferenceArray<>(METHOD_ID_LIMIT);
+  private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+  private final ThrottledLog log = new ThrottledLog(NettyRpcServer.class);
+  private final InetSocketAddress localAddress;
+
+  /** Listens on {@code address} ({@code host:port}; port 0 selects a free one). Blocks. */
+  public NettyRpcServer(EventLoopGroup group, String address, ClusterCredentials credentials)
+      throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(group)
+            .channel(EventLoops.getServerChannelType())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, RESPONSE_BUFFER_BYTES)
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    channels.add(channel);
+                    Handshake.install(channel, channel.remoteAddress(), credentials, false);
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new ServerConnection(
+                                channel, NettyRpcServer.this::findRegistration, log));
+                  }
+                })
+            .bind(Addresses.resolve(address))
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "Cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    channels.add(bound.channel());
+    localAddress = (InetSocketAddress) bound.channel().localAddress();
+  }
+
+  /** Returns the bound {@code host:port}. */
+  public String getAddress() {
+    return Addresses.format(localAddress);
+  }
+
+  @Override
+  public <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    if (method.id() == FrameWriter.PING_METHOD_ID
+        || !registrations.compareAndSet(method.id(), null, new Registration<>(method, handler))) {
+      throw new IllegalStateException(
+          "methodId=" + method.id() + " of " + method.name() + " is already in use");
+    }
+  }
+
+  private @Nullable Registration<?, ?> findRegistration(int methodId) {
+    return methodId < METHOD_ID_LIMIT ? registrations.get(methodId) : null;
+  }
+
+  /** Closes the listener and every connection. Blocks. */
+  @Override
+  public void close() {
+    channels.close().awaitUninterruptibly();
+  }
+}

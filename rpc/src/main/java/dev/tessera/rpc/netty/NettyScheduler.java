@@ -1,0 +1,63 @@
+package dev.tessera.rpc.netty;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tessera.rpc.Scheduler;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+
+/**
+ * A {@link Scheduler} on a Netty event loop. An exception from a task goes to the thread's uncaught
+ * exception handler. Tasks submitted after the loop's shutdown are dropped.
+ */
+public final class NettyScheduler implements Scheduler {
+  private final EventLoop eventLoop;
+
+  public NettyScheduler(EventLoop eventLoop) {
+    this.eventLoop = eventLoop;
+  }
+
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  @Override
+  public long getMillis() {
+    return System.nanoTime() / 1_000_000;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      eventLoop.execute(() -> runTask(task));
+    } catch (RejectedExecutionException exception) {
+      ignoreAfterShutdown(exception);
+    }
+  }
+
+  @Override
+  public Timer schedule(long delayMillis, Runnable task) {
+    try {
+      Future<?> future = eventLoop.schedule(() -> runTask(task), delayMillis, MILLISECONDS);
+      return () -> future.cancel(false);
+    } catch (RejectedExecutionException exception) {
+      ignoreAfterShutdown(exception);
+      return () -> {};
+    }
+  }
+
+  private void ignoreAfterShutdown(RejectedExecutionException exception) {
+    if (!eventLoop.isShuttingDown()) {
+      throw exception;
+    }
+  }
+
+  private static void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error defect) {
+      EventLoops.reportUncaught(defect);
+    }
+  }
+}

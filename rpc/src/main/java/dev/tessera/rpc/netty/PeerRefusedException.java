@@ -1,0 +1,13 @@
+package dev.tessera.rpc.netty;
+
+import java.io.IOException;
+
+/** A peer that failed the handshake. */
+final class PeerRefusedException extends IOException {
+  static final String OTHER_CLUSTER =
+      "the peer belongs to another cluster: its credentials file differs from this node's";
+
+  PeerRefusedException(String reason) {
+    super(reason);
+  }
+}

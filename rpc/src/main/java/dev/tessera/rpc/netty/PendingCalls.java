@@ -1,0 +1,141 @@
+package dev.tessera.rpc.netty;
+
+import dev.tessera.rpc.MalformedMessageException;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcException.Code;
+import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.Scheduler;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+
+/**
+ * The calls that await a response on one connection. One timer covers the earliest deadline, so
+ * under steady traffic it fires about once per timeout, not once per call.
+ */
+final class PendingCalls {
+  private static final long MIN_SCAN_INTERVAL_MILLIS = 2;
+  private static final long MAX_PAUSE_GRACE_MILLIS = 50;
+  private static final long MAX_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(1);
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private record Call<R>(
+      long id,
+      RpcMethod<?, R> method,
+      long timeoutMillis,
+      long deadlineMillis,
+      CompletableFuture<R> result) {
+    void complete(int status, ByteBuf payload) {
+      try {
+        if (status != FrameWriter.STATUS_OK) {
+          result.completeExceptionally(ErrorMessage.readException(status, payload));
+          return;
+        }
+        R response = method.responseCodec().read(payload);
+        if (!result.complete(response)) {
+          method.responseCodec().release(response);
+        }
+      } catch (MalformedMessageException exception) {
+        result.completeExceptionally(
+            new RpcException(
+                Code.INTERNAL,
+                "Malformed " + method.name() + " response: " + exception.getMessage()));
+      }
+    }
+  }
+
+  private final String address;
+  private final Scheduler scheduler;
+  private final LongConsumer onTimeout;
+  private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
+  private Scheduler.Timer timer = () -> {};
+  private long timerMillis = NEVER;
+
+  PendingCalls(String address, Scheduler scheduler, LongConsumer onTimeout) {
+    this.address = address;
+    this.scheduler = scheduler;
+    this.onTimeout = onTimeout;
+  }
+
+  int getCount() {
+    return calls.size();
+  }
+
+  <R> CompletableFuture<R> add(long callId, RpcMethod<?, R> method, long timeoutMillis) {
+    long deadlineMillis = scheduler.getMillis() + Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS);
+    Call<R> call =
+        new Call<>(callId, method, timeoutMillis, deadlineMillis, new CompletableFuture<>());
+    calls.put(callId, call);
+    advanceTimer(deadlineMillis);
+    return call.result();
+  }
+
+  /** Completes a call. A response to a call that has timed out is ignored. */
+  void complete(long callId, int status, ByteBuf payload) {
+    Call<?> call = calls.remove(callId);
+    if (call != null) {
+      call.complete(status, payload);
+    }
+  }
+
+  void failAll(RpcException failure) {
+    timer.cancel();
+    List<Call<?>> failed = List.copyOf(calls.values());
+    calls.clear();
+    failed.forEach(call -> call.result().completeExceptionally(failure));
+  }
+
+  private void advanceTimer(long deadlineMillis) {
+    if (deadlineMillis < timerMillis) {
+      timer.cancel();
+      timerMillis = deadlineMillis;
+      timer =
+          scheduler.schedule(
+              Math.max(MIN_SCAN_INTERVAL_MILLIS, deadlineMillis - scheduler.getMillis()),
+              this::onTimer);
+    }
+  }
+
+  /**
+   * Defers the scan, so that the event loop first reads the responses that arrived during a local
+   * pause. A late timer is evidence of such a pause, which may also have held requests back.
+   */
+  private void onTimer() {
+    long nowMillis = scheduler.getMillis();
+    long graceMillis = Math.clamp(nowMillis - timerMillis, 1, MAX_PAUSE_GRACE_MILLIS);
+    timer = scheduler.schedule(graceMillis, () -> expireCalls(nowMillis));
+  }
+
+  private void expireCalls(long cutoffMillis) {
+    List<Call<?>> expired = new ArrayList<>();
+    long nextDeadlineMillis = NEVER;
+    for (Call<?> call : calls.values()) {
+      if (call.deadlineMillis() <= cutoffMillis) {
+        expired.add(call);
+      } else {
+        nextDeadlineMillis = Math.min(nextDeadlineMillis, call.deadlineMillis());
+      }
+    }
+    timerMillis = NEVER;
+    advanceTimer(nextDeadlineMillis);
+    for (Call<?> call : expired) {
+      calls.remove(call.id());
+      onTimeout.accept(call.id());
+      call.result()
+          .completeExceptionally(
+              new RpcException(
+                  Code.TIMEOUT,
+                  call.method().name()
+                      + " to "
+                      + address
+                      + " timed out after "
+                      + call.timeoutMillis()
+                      + " ms"));
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.tessera.rpc.netty;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.rpc.Codec;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.MalformedMessageException;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcException.Code;
+import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.netty.NettyRpcServer.Registration;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the requests of one accepted connection and writes their responses. */
+final class ServerConnection extends FrameReader {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
+  private static final Codec<Empty> EMPTY_CODEC = Codec.of(Empty.class);
+  private static final int MAX_RUNNING_REQUESTS = 65_536;
+  private static final long MAX_RUNNING_REQUEST_BYTES = 128L << 20;
+
+  private final Channel channel;
+  private final IntFunction<@Nullable Registration<?, ?>> registrations;
+  private final ThrottledLog throttledLog;
+  private final NettyScheduler scheduler;
+  private final FrameWriter writer;
+  private int runningRequestCount;
+  private long runningRequestBytes;
+
+  ServerConnection(
+      Channel channel,
+      IntFunction<@Nullable Registration<?, ?>> registrations,
+      ThrottledLog throttledLog) {
+    this.channel = channel;
+    this.registrations = registrations;
+    this.throttledLog = throttledLog;
+    scheduler = new NettyScheduler(channel.eventLoop());
+    writer = new FrameWriter(scheduler);
+  }
+
+  @Override
+  void onAuthenticated(Channel authenticatedChannel) {
+    writer.attach(authenticatedChannel);
+  }
+
+  @Override
+  void onFailure(String reason, boolean needsOperator) {
+    if (needsOperator) {
+      throttledLog.warn("Refused the connection from {}: {}", channel.remoteAddress(), reason);
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    channel.config().setAutoRead(channel.isWritable());
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    writer.close();
+  }
+
+  @Override
+  void onFrame(long callId, int methodId, ByteBuf payload) {
+    Registration<?, ?> registration = registrations.apply(methodId);
+    if (methodId == FrameWriter.PING_METHOD_ID) {
+      writer.write(callId, FrameWriter.STATUS_OK, EMPTY_CODEC, Empty.INSTANCE);
+    } else if (registration == null) {
+      writeError(callId, Code.UNAVAILABLE, "This node does not serve methodId=" + methodId);
+    } else if (runningRequestCount >= MAX_RUNNING_REQUESTS
+        || runningRequestBytes >= MAX_RUNNING_REQUEST_BYTES) {
+      writeError(
+          callId,
+          Code.OVERLOADED,
+          "The connection has runningRequestCount="
+              + runningRequestCount
+              + " with runningRequestBytes="
+              + runningRequestBytes);
+    } else {
+      runRequest(callId, registration, payload);
+    }
+  }
+
+  private <Q, R> void runRequest(long callId, Registration<Q, R> registration, ByteBuf payload) {
+    RpcMethod<Q, R> method = registration.method();
+    int requestBytes = payload.readableBytes();
+    Q request;
+    try {
+      request = method.requestCodec().read(payload);
+    } catch (MalformedMessageException exception) {
+      writeError(
+          callId,
+          Code.INVALID,
+          "Malformed " + method.name() + " request: " + exception.getMessage());
+      return;
+    }
+    CompletableFuture<R> result;
+    try {
+      result = registration.handler().apply(request);
+    } catch (RuntimeException exception) {
+      result = failedFuture(exception);
+    }
+    runningRequestCount++;
+    runningRequestBytes += requestBytes;
+    Futures.onComplete(
+        result,
+        response -> writeResponse(callId, method, response, requestBytes),
+        failure -> writeFailure(callId, method, failure, requestBytes));
+  }
+
+  /** Encodes on the calling thread, so that the handler may reuse what the response refers to. */
+  private <R> void writeResponse(
+      long callId, RpcMethod<?, R> method, R response, int requestBytes) {
+    Codec<R> codec = method.responseCodec();
+    try {
+      if (channel.eventLoop().inEventLoop()) {
+        writer.write(callId, FrameWriter.STATUS_OK, codec, response);
+        finishRequest(requestBytes);
+      } else {
+        ByteBuf frame = FrameWriter.encodeFrame(callId, FrameWriter.STATUS_OK, codec, response);
+        scheduler.execute(() -> {
+          writer.enqueue(frame);
+          finishRequest(requestBytes);
+        });
+      }
+    } catch (RuntimeException exception) {
+      writeFailure(callId, method, exception, requestBytes);
+    } finally {
+      codec.release(response);
+    }
+  }
+
+  private void writeFailure(
+      long callId, RpcMethod<?, ?> method, Throwable failure, int requestBytes) {
+    RpcException error = convertFailure(method, failure);
+    scheduler.execute(() -> {
+      writeError(callId, error.getCode(), String.valueOf(error.getMessage()));
+      finishRequest(requestBytes);
+    });
+  }
+
+  private static RpcException convertFailure(RpcMethod<?, ?> method, Throwable failure) {
+    return switch (failure) {
+      case RpcException exception -> exception;
+      case RejectedExecutionException _ ->
+          new RpcException(Code.OVERLOADED, "The queue of " + method.name() + " is full");
+      case Error error -> throw error;
+      default -> {
+        LOG.error("The handler of {} failed", method.name(), failure);
+        yield new RpcException(Code.INTERNAL, method.name() + " failed: " + failure);
+      }
+    };
+  }
+
+  private void finishRequest(int requestBytes) {
+    runningRequestCount--;
+    runningRequestBytes -= requestBytes;
+  }
+
+  private void writeError(long callId, Code code, String text) {
+    writer.write(callId, ErrorMessage.getStatus(code), ErrorMessage.CODEC, new ErrorMessage(text));
+  }
+}

@@ -1,0 +1,5 @@
+/** The authenticated TCP transport. Every connection belongs to one event loop. */
+@NullMarked
+package dev.tessera.rpc.netty;
+
+import org.jspecify.annotations.NullMarked;

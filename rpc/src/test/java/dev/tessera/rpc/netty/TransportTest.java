@@ -1,0 +1,293 @@
+package dev.tessera.rpc.netty;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcException.Code;
+import dev.tessera.rpc.RpcMethod;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class TransportTest {
+  record Text(String value) {}
+
+  record Chunk(ByteBuf bytes) {}
+
+  static final RpcMethod<Text, Text> ECHO = RpcMethod.of(1, "Echo", Text.class, Text.class);
+  static final RpcMethod<Text, Text> CUSTOM = RpcMethod.of(2, "Custom", Text.class, Text.class);
+  static final RpcMethod<Chunk, Chunk> COPY =
+      RpcMethod.of(3, "Copy", Chunk.class, Chunk.class).onBulkLane();
+  static final long LONG_TIMEOUT_MILLIS = 30_000;
+  static final Text HELLO = new Text("plaintext-marker");
+  static ClusterCredentials credentials;
+  static ClusterCredentials otherCredentials;
+
+  final EventLoopGroup serverGroup = EventLoops.createGroup("server", 1);
+  final EventLoopGroup clientGroup = EventLoops.createGroup("client", 1);
+  final NettyScheduler scheduler = new NettyScheduler(clientGroup.next());
+  NettyRpcServer server;
+  NettyRpcClient client;
+
+  @BeforeAll
+  static void generateCredentials() throws IOException {
+    credentials = ClusterCredentials.generate();
+    otherCredentials = ClusterCredentials.generate();
+  }
+
+  @BeforeEach
+  void startPlaintext() throws IOException {
+    start(credentials, credentials, "127.0.0.1:0");
+  }
+
+  void start(
+      ClusterCredentials serverCredentials, ClusterCredentials clientCredentials, String address)
+      throws IOException {
+    server = new NettyRpcServer(serverGroup, address, serverCredentials);
+    server.register(ECHO, CompletableFuture::completedFuture);
+    server.register(COPY, CompletableFuture::completedFuture);
+    client = new NettyRpcClient(scheduler, clientCredentials);
+  }
+
+  @AfterEach
+  void stop() {
+    serverGroup.shutdownGracefully(0, 0, SECONDS);
+    clientGroup.shutdownGracefully(0, 0, SECONDS);
+  }
+
+  <Q, R> CompletableFuture<R> call(
+      String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+    return CompletableFuture.supplyAsync(
+            () -> client.call(address, method, request, timeoutMillis), scheduler)
+        .thenCompose(result -> result);
+  }
+
+  <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request) {
+    return call(server.getAddress(), method, request, LONG_TIMEOUT_MILLIS);
+  }
+
+  static RpcException getFailure(CompletableFuture<?> result) {
+    return (RpcException) Futures.unwrap(result.handle((_, failure) -> failure).join());
+  }
+
+  static void blockUntil(CountDownLatch latch) {
+    await().until(() -> latch.getCount() == 0);
+  }
+
+  @Test
+  void deliversRequestsInOrder() {
+    List<String> received = new ArrayList<>();
+    server.register(
+        CUSTOM,
+        request -> {
+          received.add(request.value());
+          return CompletableFuture.supplyAsync(() -> request);
+        });
+    List<String> expected =
+        IntStream.range(0, 5000).mapToObj(index -> index + "x".repeat(index % 700)).toList();
+    List<CompletableFuture<Text>> results =
+        expected.stream().map(value -> call(CUSTOM, new Text(value))).toList();
+    assertThat(results.stream().map(result -> result.join().value())).isEqualTo(expected);
+    assertThat(received).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void transfersLargeBuffers(boolean usesTls) throws IOException {
+    ClusterCredentials chosen = usesTls ? credentials.withLoopbackEncryption() : credentials;
+    start(chosen, chosen, "127.0.0.1:0");
+    byte[] content = new byte[20 << 20];
+    new Random(1).nextBytes(content);
+    ByteBuf request = Unpooled.wrappedBuffer(content);
+    ByteBuf response = call(COPY, new Chunk(request)).join().bytes();
+    assertThat(ByteBufUtil.equals(response, request)).isTrue();
+    response.release();
+    assertThat(request.refCnt()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hidesPayloadOnlyWithTls(boolean usesTls) throws IOException {
+    ClusterCredentials chosen = usesTls ? credentials.withLoopbackEncryption() : credentials;
+    start(chosen, chosen, "127.0.0.1:0");
+    try (TcpProxy proxy = new TcpProxy(server.getAddress())) {
+      assertThat(call(proxy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS).join())
+          .isEqualTo(HELLO);
+      assertThat(proxy.getTraffic().contains(HELLO.value())).isEqualTo(!usesTls);
+    }
+  }
+
+  @Test
+  void requiresTlsForEveryAddressExceptLoopback() {
+    assertThat(credentials.requiresTls(Addresses.resolve("192.0.2.1:1"))).isTrue();
+    assertThat(credentials.requiresTls(Addresses.resolve("[::1]:1"))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesPeerOfAnotherCluster(boolean usesTls) throws IOException {
+    start(
+        usesTls ? credentials.withLoopbackEncryption() : credentials,
+        usesTls ? otherCredentials.withLoopbackEncryption() : otherCredentials,
+        "127.0.0.1:0");
+    assertThat(getFailure(call(ECHO, HELLO))).hasMessageContaining("another cluster");
+  }
+
+  @Test
+  void refusesPlaintextWhereTlsIsRequired() throws IOException {
+    start(credentials.withLoopbackEncryption(), credentials, "127.0.0.1:0");
+    assertThat(getFailure(call(ECHO, HELLO)).getCode()).isEqualTo(Code.DISCONNECTED);
+  }
+
+  @Test
+  void refusesOversizedFrameAndKeepsConnection() {
+    Chunk oversized = new Chunk(Unpooled.wrappedBuffer(new byte[FrameWriter.MAX_FRAME_BYTES]));
+    assertThat(getFailure(call(COPY, oversized)).getCode()).isEqualTo(Code.INVALID);
+    assertThat(call(COPY, new Chunk(Unpooled.EMPTY_BUFFER)).join().bytes().readableBytes())
+        .isZero();
+  }
+
+  @Test
+  void mapsHandlerFailuresToCodes() {
+    assertThat(getFailure(call(CUSTOM, HELLO)).getCode()).isEqualTo(Code.UNAVAILABLE);
+    server.register(
+        CUSTOM,
+        request -> {
+          throw switch (request.value()) {
+            case "invalid" -> new RpcException(Code.INVALID, "reason");
+            case "full" -> new RejectedExecutionException();
+            default -> new IllegalStateException("defect");
+          };
+        });
+    assertThat(getFailure(call(CUSTOM, new Text("invalid"))))
+        .hasMessage("reason")
+        .extracting("code")
+        .isEqualTo(Code.INVALID);
+    assertThat(getFailure(call(CUSTOM, new Text("full"))).getCode()).isEqualTo(Code.OVERLOADED);
+    assertThat(getFailure(call(CUSTOM, HELLO)).getCode()).isEqualTo(Code.INTERNAL);
+  }
+
+  @Test
+  void failsPendingCallsOnCloseAndReconnects() throws IOException {
+    server.register(CUSTOM, _ -> new CompletableFuture<>());
+    CompletableFuture<Text> pending = call(CUSTOM, HELLO);
+    call(ECHO, HELLO).join();
+    server.close();
+    assertThat(getFailure(pending).getCode()).isEqualTo(Code.DISCONNECTED);
+    assertThat(getFailure(call(ECHO, HELLO)).getCode()).isEqualTo(Code.DISCONNECTED);
+    new NettyRpcServer(serverGroup, server.getAddress(), credentials)
+        .register(ECHO, CompletableFuture::completedFuture);
+    await().ignoreExceptions().until(() -> call(ECHO, HELLO).join().equals(HELLO));
+  }
+
+  @Test
+  void resolvesHostNamesAndRefusesMalformedAddresses() {
+    String address = "localhost:" + Addresses.parse(server.getAddress()).getPort();
+    assertThat(call(address, ECHO, HELLO, LONG_TIMEOUT_MILLIS).join()).isEqualTo(HELLO);
+    assertThat(getFailure(call("no port", ECHO, HELLO, LONG_TIMEOUT_MILLIS)))
+        .hasMessageContaining("not host:port");
+  }
+
+  @Test
+  void replacesSilentConnection() throws IOException {
+    try (TcpProxy proxy = new TcpProxy(server.getAddress())) {
+      call(proxy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS).join();
+      proxy.discardTrafficOfOpenConnections();
+      assertThat(getFailure(call(proxy.getAddress(), ECHO, HELLO, 20)).getCode())
+          .isEqualTo(Code.TIMEOUT);
+      await()
+          .ignoreExceptions()
+          .until(() -> call(proxy.getAddress(), ECHO, HELLO, 1000).join().equals(HELLO));
+      assertThat(proxy.getConnectionCount()).isGreaterThan(1);
+    }
+  }
+
+  @Test
+  void keepsConnectionAndCallsWhileServerIsPaused() throws InterruptedException {
+    call(ECHO, HELLO).join();
+    CountDownLatch resumed = new CountDownLatch(1);
+    server.register(
+        CUSTOM,
+        request -> {
+          blockUntil(resumed);
+          return completedFuture(request);
+        });
+    CompletableFuture<Text> pending = call(CUSTOM, HELLO);
+    assertThat(getFailure(call(server.getAddress(), ECHO, HELLO, 20)).getCode())
+        .isEqualTo(Code.TIMEOUT);
+    Thread.sleep(500);
+    resumed.countDown();
+    assertThat(pending.join()).isEqualTo(HELLO);
+  }
+
+  @Test
+  void readsResponseBeforeExpiringCallAfterLocalPause() {
+    call(ECHO, HELLO).join();
+    CountDownLatch answered = new CountDownLatch(1);
+    server.register(
+        CUSTOM,
+        request -> {
+          serverGroup.schedule(answered::countDown, 200, MILLISECONDS);
+          return completedFuture(request);
+        });
+    CompletableFuture<Text> result =
+        CompletableFuture.supplyAsync(
+                () -> {
+                  CompletableFuture<Text> pending =
+                      client.call(server.getAddress(), CUSTOM, HELLO, 20);
+                  scheduler.execute(() -> blockUntil(answered));
+                  return pending;
+                },
+                scheduler)
+            .join();
+    assertThat(result.join()).isEqualTo(HELLO);
+  }
+
+  @Test
+  void refusesCallsBeyondQueueLimit() {
+    CountDownLatch resumed = new CountDownLatch(1);
+    serverGroup.execute(() -> blockUntil(resumed));
+    Text megabyte = new Text("x".repeat(1 << 20));
+    List<CompletableFuture<Text>> results =
+        IntStream.range(0, 70).mapToObj(_ -> call(ECHO, megabyte)).toList();
+    assertThat(getFailure(results.getLast()).getCode()).isEqualTo(Code.OVERLOADED);
+    resumed.countDown();
+    assertThat(results.get(60).join()).isEqualTo(megabyte);
+  }
+
+  @Test
+  void reportsTaskExceptionAsUncaught() {
+    CompletableFuture<Throwable> uncaught = new CompletableFuture<>();
+    scheduler.execute(() ->
+        Thread.currentThread()
+            .setUncaughtExceptionHandler((_, defect) -> uncaught.complete(defect)));
+    scheduler.schedule(
+        1,
+        () -> {
+          throw new IllegalStateException("defect");
+        });
+    assertThat(uncaught.join()).hasMessage("defect");
+  }
+}
