@@ -1,4 +1,4 @@
-/** Node registry, placement, buckets and access keys. */
+/** The Raft group that holds the node registry, the placement, buckets and access keys. */
 @NullMarked
 package dev.tessera.coordinator;
 

@@ -17,6 +17,10 @@ public record NodeInfo(
     String metricsUrl,
     boolean live,
     boolean draining) {
+  public NodeInfo withState(boolean live, boolean draining) {
+    return new NodeInfo(ref, name, role, zone, metricsUrl, live, draining);
+  }
+
   /** The kinds of process. */
   public enum Role {
     GATEWAY,

@@ -1,0 +1,104 @@
+package dev.tessera.coordinator;
+
+import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.ClusterState;
+import dev.tessera.protocol.cluster.Command;
+import dev.tessera.protocol.cluster.StateChange;
+import dev.tessera.protocol.object.Attribute;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rules of the bucket commands. {@link BucketRegistry} states their results. */
+final class BucketCommands {
+  static final int MAX_BUCKET_COUNT = 10_000;
+
+  /** Every node holds all configuration documents, so their total is limited. */
+  static final int MAX_TOTAL_CONFIGURATION_CHARS = 2_000_000;
+
+  private BucketCommands() {}
+
+  static Edit createBucket(ClusterState state, String name, long id, long nowMillis) {
+    if (state.buckets().containsKey(name)) {
+      return Edit.NONE;
+    }
+    if (state.buckets().size() >= MAX_BUCKET_COUNT) {
+      throw Edit.createRefusal("The cluster has its maximum bucketCount=" + MAX_BUCKET_COUNT);
+    }
+    return putBucket(new Bucket(name, id, nowMillis, 0, false, List.of()));
+  }
+
+  static Edit configureBucket(ClusterState state, Command.ConfigureBucket command) {
+    Bucket bucket = findBucket(state, command.name(), command.id());
+    if (bucket == null) {
+      return Edit.NONE;
+    }
+    List<Attribute> configuration = new ArrayList<>(bucket.configuration());
+    configuration.removeIf(document -> document.name().equals(command.document()));
+    if (command.value() != null) {
+      configuration.add(new Attribute(command.document(), command.value()));
+    }
+    long totalChars =
+        state.buckets().values().stream()
+                .mapToLong(other -> countChars(other.configuration()))
+                .sum()
+            - countChars(bucket.configuration())
+            + countChars(configuration);
+    if (totalChars > MAX_TOTAL_CONFIGURATION_CHARS) {
+      throw Edit.createRefusal(
+          "The configuration of all buckets would have %d characters; the limit is %d"
+              .formatted(totalChars, MAX_TOTAL_CONFIGURATION_CHARS));
+    }
+    return putBucket(
+        new Bucket(
+            bucket.name(),
+            bucket.id(),
+            bucket.createdMillis(),
+            bucket.deletionAttempt(),
+            bucket.deleting(),
+            configuration));
+  }
+
+  static Edit startDeletion(ClusterState state, Command.StartDeletion command) {
+    Bucket bucket = findBucket(state, command.name(), command.id());
+    return bucket == null || bucket.deleting()
+        ? new Edit(List.of(), bucket)
+        : putDeletion(bucket, bucket.deletionAttempt() + 1, true);
+  }
+
+  static Edit finishDeletion(ClusterState state, Command.FinishDeletion command) {
+    Bucket bucket = findBucket(state, command.name(), command.id());
+    if (bucket == null || !bucket.deleting() || bucket.deletionAttempt() != command.attempt()) {
+      return new Edit(List.of(), bucket);
+    }
+    return command.delete()
+        ? Edit.of(new StateChange.RemoveBucket(bucket.name()))
+        : putDeletion(bucket, bucket.deletionAttempt(), false);
+  }
+
+  private static @Nullable Bucket findBucket(ClusterState state, String name, long id) {
+    Bucket bucket = state.buckets().get(name);
+    return bucket != null && bucket.id() == id ? bucket : null;
+  }
+
+  private static long countChars(List<Attribute> documents) {
+    return documents.stream()
+        .mapToLong(document -> (long) document.name().length() + document.value().length())
+        .sum();
+  }
+
+  private static Edit putDeletion(Bucket bucket, int attempt, boolean deleting) {
+    return putBucket(
+        new Bucket(
+            bucket.name(),
+            bucket.id(),
+            bucket.createdMillis(),
+            attempt,
+            deleting,
+            bucket.configuration()));
+  }
+
+  private static Edit putBucket(Bucket bucket) {
+    return new Edit(List.of(new StateChange.PutBucket(bucket)), bucket);
+  }
+}

@@ -1,0 +1,62 @@
+package dev.tessera.coordinator;
+
+import dev.tessera.protocol.cluster.ClusterStatus;
+import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
+import dev.tessera.protocol.cluster.NodeInfo;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Locale;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Cluster-wide gauges. Only the leader has values; the other coordinators report 0. */
+final class ClusterMetrics {
+  private final MeterRegistry meters;
+  private volatile @Nullable ClusterStatus status;
+
+  ClusterMetrics(MeterRegistry meters) {
+    this.meters = meters;
+    registerGauge("coordinator.leader", _ -> 1);
+    registerGauge("cluster.groups.degraded", ClusterStatus::degradedGroupCount);
+    registerGauge(
+        "cluster.groups.leaderless", now -> (long) now.map().groups().size() - now.groups().size());
+    registerGauge("cluster.volumes.degraded", now -> now.volumes().degradedCount());
+    registerGauge("cluster.volumes.moving", now -> now.volumes().movingCount());
+    registerGauge("cluster.volumes.blocked", now -> now.volumes().blockedCount());
+    registerGauge("cluster.repair.remaining.bytes", now -> now.volumes().bytesToCopy());
+    registerGauge("cluster.replacement.suspended", now -> now.replacementSuspended() ? 1 : 0);
+    registerNodeSum("cluster.capacity.bytes", NodeStatus::capacityBytes);
+    registerNodeSum("cluster.free.bytes", NodeStatus::freeBytes);
+    registerNodeSum("cluster.blobs.corrupt", NodeStatus::corruptBlobCount);
+    for (NodeInfo.Role role : NodeInfo.Role.values()) {
+      String[] tags = {"node_role", role.name().toLowerCase(Locale.ROOT)};
+      registerNodeSum(
+          "cluster.nodes.live",
+          node -> node.info().role() == role && node.info().live() ? 1 : 0,
+          tags);
+      registerNodeSum(
+          "cluster.nodes.down",
+          node -> node.info().role() == role && !node.info().live() && !node.isDrained() ? 1 : 0,
+          tags);
+    }
+  }
+
+  void setStatus(@Nullable ClusterStatus status) {
+    this.status = status;
+  }
+
+  private void registerNodeSum(String name, ToLongFunction<NodeStatus> getValue, String... tags) {
+    registerGauge(name, now -> now.nodes().stream().mapToLong(getValue).sum(), tags);
+  }
+
+  private void registerGauge(String name, ToLongFunction<ClusterStatus> getValue, String... tags) {
+    Gauge.builder(
+            "tessera." + name,
+            () -> {
+              ClusterStatus current = status;
+              return current == null ? 0 : getValue.applyAsLong(current);
+            })
+        .tags(tags)
+        .register(meters);
+  }
+}

@@ -1,0 +1,241 @@
+package dev.tessera.coordinator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.coordinator.placement.ClusterView;
+import dev.tessera.coordinator.placement.DecommissionRules;
+import dev.tessera.coordinator.placement.ObservedNode;
+import dev.tessera.coordinator.placement.PlacementPlanner;
+import dev.tessera.coordinator.placement.StatusBuilder;
+import dev.tessera.protocol.cluster.ClusterState;
+import dev.tessera.protocol.cluster.ClusterStatus;
+import dev.tessera.protocol.cluster.Command;
+import dev.tessera.protocol.cluster.CoordinatorClient;
+import dev.tessera.protocol.cluster.CoordinatorMethods.CommandRequest;
+import dev.tessera.protocol.cluster.CoordinatorMethods.CommandResult;
+import dev.tessera.protocol.cluster.CoordinatorMethods.Heartbeat;
+import dev.tessera.protocol.cluster.CoordinatorMethods.StateVersion;
+import dev.tessera.protocol.cluster.CoordinatorMethods.SyncRequest;
+import dev.tessera.protocol.cluster.SharedRound;
+import dev.tessera.protocol.cluster.StateChange;
+import dev.tessera.protocol.cluster.StateDelta;
+import dev.tessera.raft.ReplicatedLog;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.Scheduler;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The coordinator during one period of leadership. Confined to the scheduler. */
+final class CoordinatorLeader {
+  static final long TICK_MILLIS = 100;
+
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorLeader.class);
+  private static final long LEASE_RENEWAL_MILLIS = 500;
+  private static final long PLAN_PERIOD_MILLIS = 1_000;
+
+  /** The cluster forms after this long without a new node, so that nodes started together share. */
+  private static final long FORMATION_DELAY_MILLIS = 500;
+
+  /** Bounds the memory and CPU that a whole fleet takes when it asks for snapshots at once. */
+  private static final int MAX_SYNCED_ROWS_PER_TICK = 100_000;
+
+  private static final int MAX_LOGGED_CHANGES = 20;
+
+  private final CoordinatorContext context;
+  private final Scheduler scheduler;
+  private final ReplicatedLog<Boolean> log;
+  private final CoordinatorStateMachine machine;
+  private final ClusterMetrics metrics;
+  private final StateWriter writer;
+  private final NodeTracker tracker;
+  private final CoordinatorMembership membership;
+  private final SharedRound leadershipCheck = new SharedRound(this::confirmLeadership);
+  private long confirmedMillis;
+  private long nextPlanMillis;
+  private int syncedRowCount;
+  private boolean planning;
+  private boolean stopped;
+
+  CoordinatorLeader(
+      CoordinatorContext context,
+      ReplicatedLog<Boolean> log,
+      CoordinatorStateMachine machine,
+      ClusterMetrics metrics,
+      long term) {
+    this.context = context;
+    this.scheduler = context.scheduler();
+    this.log = log;
+    this.machine = machine;
+    this.metrics = metrics;
+    long nowMillis = scheduler.getMillis();
+    this.writer = new StateWriter(scheduler, context.random(), log, machine, term);
+    this.tracker = new NodeTracker(context.settings().replaceAfterMillis(), nowMillis);
+    this.membership =
+        new CoordinatorMembership(
+            scheduler, log, context.getSelf(), context.getMinCoordinatorCount());
+    this.confirmedMillis = nowMillis - CoordinatorClient.LEADER_LEASE_MILLIS;
+    this.nextPlanMillis = nowMillis;
+  }
+
+  void stop() {
+    stopped = true;
+    metrics.setStatus(null);
+  }
+
+  void runTick() {
+    long nowMillis = scheduler.getMillis();
+    syncedRowCount = 0;
+    if (nowMillis - confirmedMillis >= LEASE_RENEWAL_MILLIS && !leadershipCheck.isRunning()) {
+      leadershipCheck.joinNextRound();
+    }
+    if (!planning && nowMillis >= nextPlanMillis && hasLease()) {
+      planning = true;
+      writer.submitEdit(0, this::planChanges).whenComplete((_, _) -> planning = false);
+    }
+  }
+
+  CompletableFuture<StateVersion> handleHeartbeat(Heartbeat heartbeat) {
+    checkLease();
+    ClusterState state = machine.getState();
+    heartbeat.state().checkSameCluster(state);
+    if (heartbeat.state().version() > state.version()) {
+      // Planning for a node that is ahead would reuse group and volume IDs that it knows.
+      throw Edit.createRefusal(
+          "The node has stateVersion=%d and the coordinators only version=%d: they have lost data"
+              .formatted(heartbeat.state().version(), state.version()));
+    }
+    tracker.recordHeartbeat(heartbeat, state.map(), scheduler.getMillis());
+    return completedFuture(StateVersion.of(state));
+  }
+
+  CompletableFuture<StateDelta> handleSync(SyncRequest request) {
+    if (request.linearizable()) {
+      return leadershipCheck.joinNextRound().thenApply(_ -> getDeltaAfter(request.state()));
+    }
+    checkLease();
+    return completedFuture(getDeltaAfter(request.state()));
+  }
+
+  CompletableFuture<CommandResult> handleCommand(CommandRequest request) {
+    return writer.submitEdit(request.requestId(), state -> decideCommand(state, request.command()));
+  }
+
+  CompletableFuture<ClusterStatus> handleGetStatus(Empty request) {
+    checkLease();
+    ClusterState state = machine.getState();
+    return completedFuture(buildStatus(buildView(state), state));
+  }
+
+  private StateDelta getDeltaAfter(StateVersion caller) {
+    ClusterState state = machine.getState();
+    caller.checkSameCluster(state);
+    if (syncedRowCount >= MAX_SYNCED_ROWS_PER_TICK && caller.version() < state.version()) {
+      throw new RpcException(RpcException.Code.OVERLOADED, "Too many nodes are fetching the state");
+    }
+    StateDelta delta = machine.getDeltaAfter(caller);
+    syncedRowCount += delta.changes().size();
+    return delta;
+  }
+
+  private Edit decideCommand(ClusterState state, Command command) {
+    return switch (command) {
+      case Command.CreateBucket(String name) ->
+          BucketCommands.createBucket(
+              state,
+              name,
+              context.random().nextLong(1, Long.MAX_VALUE),
+              context.wallClock().millis());
+      case Command.ConfigureBucket configure -> BucketCommands.configureBucket(state, configure);
+      case Command.StartDeletion start -> BucketCommands.startDeletion(state, start);
+      case Command.FinishDeletion finish -> BucketCommands.finishDeletion(state, finish);
+      case Command.CreateAccessKey create -> AccessKeyCommands.createKey(state, create.key());
+      case Command.PutGrant put -> AccessKeyCommands.putGrant(state, put.keyId(), put.grant());
+      case Command.RevokeGrants revoke -> AccessKeyCommands.revokeGrants(state, revoke);
+      case Command.DeleteAccessKey delete -> AccessKeyCommands.deleteKey(state, delete.keyId());
+      case Command.SetDraining(int nodeId, boolean draining) ->
+          setDraining(state, nodeId, draining);
+    };
+  }
+
+  private Edit setDraining(ClusterState state, int nodeId, boolean draining) {
+    ClusterView view = buildView(state);
+    ObservedNode node = view.findNode(nodeId);
+    if (node == null) {
+      throw Edit.createRefusal("No node has nodeId=" + nodeId);
+    }
+    if (draining && !node.info().draining()) {
+      Optional<String> objection =
+          DecommissionRules.findObjection(view, node, context.getMinCoordinatorCount());
+      if (objection.isPresent() && !view.isComplete()) {
+        throw new RpcException(RpcException.Code.UNAVAILABLE, "Not every node has reported yet");
+      } else if (objection.isPresent()) {
+        throw Edit.createRefusal(
+            "Cannot decommission %s: %s".formatted(node.info().name(), objection.get()));
+      }
+    }
+    return Edit.of(new StateChange.PutNode(node.info().withState(node.info().live(), draining)));
+  }
+
+  private Edit planChanges(ClusterState state) {
+    if (stopped || !hasLease()) {
+      return Edit.NONE;
+    }
+    long nowMillis = scheduler.getMillis();
+    boolean formed = !state.map().groups().isEmpty();
+    nextPlanMillis = nowMillis + (formed ? PLAN_PERIOD_MILLIS : TICK_MILLIS);
+    ClusterView view = buildView(state);
+    metrics.setStatus(buildStatus(view, state));
+    membership.convergeVoters(view);
+    List<StateChange> changes =
+        formed || nowMillis - tracker.getLastArrivalMillis() >= FORMATION_DELAY_MILLIS
+            ? PlacementPlanner.planChanges(view, context.settings().groupCount(), context.random())
+            : PlacementPlanner.planNodes(view);
+    for (StateChange change : changes) {
+      if (change instanceof StateChange.RemoveNode(int nodeId)) {
+        tracker.removeNode(nodeId);
+      }
+    }
+    changes.stream().limit(MAX_LOGGED_CHANGES).forEach(change -> LOG.info("Placement: {}", change));
+    return new Edit(changes, null);
+  }
+
+  private ClusterView buildView(ClusterState state) {
+    return tracker.buildView(state.map(), log.getVoters(), scheduler.getMillis());
+  }
+
+  private ClusterStatus buildStatus(ClusterView view, ClusterState state) {
+    return StatusBuilder.buildStatus(
+        view, state, context.getSelf(), tracker.isReplacementSuspended());
+  }
+
+  private CompletableFuture<?> confirmLeadership() {
+    long requestMillis = scheduler.getMillis();
+    return log.awaitReadIndex()
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure == null) {
+                if (!hasLease()) {
+                  tracker.restartObservation(scheduler.getMillis());
+                }
+                confirmedMillis = requestMillis;
+              }
+            },
+            scheduler);
+  }
+
+  /** Returns whether this replica had every committed change a short time ago. */
+  private boolean hasLease() {
+    return scheduler.getMillis() - confirmedMillis < CoordinatorClient.LEADER_LEASE_MILLIS;
+  }
+
+  private void checkLease() {
+    if (!hasLease()) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE, "This coordinator has not confirmed its leadership");
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.tessera.coordinator;
+
+import dev.tessera.coordinator.placement.ClusterView;
+import dev.tessera.coordinator.placement.ObservedNode;
+import dev.tessera.protocol.cluster.NodeHealth;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.raft.ReplicatedLog;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.Scheduler;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes the registered coordinators the voters of their Raft group, one change at a time. */
+final class CoordinatorMembership {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorMembership.class);
+
+  private final Scheduler scheduler;
+  private final ReplicatedLog<?> log;
+  private final NodeRef self;
+  private final int minVoterCount;
+  private boolean changing;
+
+  CoordinatorMembership(
+      Scheduler scheduler, ReplicatedLog<?> log, NodeRef self, int minVoterCount) {
+    this.scheduler = scheduler;
+    this.log = log;
+    this.self = self;
+    this.minVoterCount = minVoterCount;
+  }
+
+  void convergeVoters(ClusterView view) {
+    if (changing) {
+      return;
+    }
+    List<NodeRef> voters = view.getCoordinators();
+    List<NodeRef> available =
+        view
+            .getNodes(node -> node.info().role() == NodeInfo.Role.COORDINATOR && node.isAvailable())
+            .stream()
+            .map(node -> node.info().ref())
+            .toList();
+    List<NodeRef> availableVoters = available.stream().filter(voters::contains).toList();
+    for (NodeRef voter : voters) {
+      ObservedNode node = view.findNode(voter.id());
+      // A founder whose disk was wiped before its first heartbeat is not in the registry.
+      boolean superseded =
+          node == null
+              ? available.stream().anyMatch(other -> other.address().equals(voter.address()))
+              : node.health() == NodeHealth.SUPERSEDED;
+      boolean redundant =
+          node != null && node.isLeaving() && availableVoters.size() >= minVoterCount;
+      if (voter.equals(self) && redundant) {
+        log.transferLeadership(availableVoters.getFirst());
+        return;
+      } else if (!voter.equals(self) && (superseded || redundant)) {
+        runChange("Removing", voter, log.removeReplica(voter));
+        return;
+      }
+    }
+    available.stream()
+        .filter(node -> voters.stream().noneMatch(voter -> voter.address().equals(node.address())))
+        .findFirst()
+        .ifPresent(node -> runChange("Adding", node, log.addVoter(node)));
+  }
+
+  private void runChange(String action, NodeRef node, CompletableFuture<Empty> change) {
+    LOG.info("{} coordinator={}", action, node);
+    changing = true;
+    Futures.onCompleteAsync(
+        change,
+        scheduler,
+        _ -> changing = false,
+        failure -> {
+          LOG.warn("{} coordinator={} failed: {}", action, node, failure.getMessage());
+          changing = false;
+        });
+  }
+}

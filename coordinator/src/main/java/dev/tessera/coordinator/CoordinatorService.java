@@ -1,0 +1,145 @@
+package dev.tessera.coordinator;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.protocol.cluster.CoordinatorMethods;
+import dev.tessera.raft.RaftReplica;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.RpcServer;
+import dev.tessera.rpc.Scheduler;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One coordinator: opens its Raft replica, and serves {@link CoordinatorMethods} while it leads.
+ * Its process also runs a {@link CoordinatorClient}, through which the leader learns of it.
+ */
+public final class CoordinatorService {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorService.class);
+  private static final String GROUP_NAME = "coordinator";
+  private static final String FOUNDERS_FILE = "coordinator-founders";
+  private static final long REOPEN_DELAY_MILLIS = 1_000;
+
+  private final CoordinatorContext context;
+  private final Scheduler scheduler;
+  private final ClusterMetrics metrics;
+  private @Nullable CoordinatorLeader leader;
+
+  private CoordinatorService(CoordinatorContext context, MeterRegistry meters) {
+    this.context = context;
+    this.scheduler = context.scheduler();
+    this.metrics = new ClusterMetrics(meters);
+  }
+
+  /**
+   * Starts a coordinator. Blocks to read one file.
+   *
+   * @param dataDirectory a directory that is lost together with the node's ID
+   */
+  public static CoordinatorService start(
+      CoordinatorContext context, RpcServer server, Path dataDirectory, MeterRegistry meters) {
+    CoordinatorService service = new CoordinatorService(context, meters);
+    FounderDiscovery discovery =
+        new FounderDiscovery(context, dataDirectory.resolve(FOUNDERS_FILE));
+    Scheduler scheduler = context.scheduler();
+    server.register(FounderDiscovery.DISCOVER, scheduler, discovery::handleDiscover);
+    service.register(server, CoordinatorMethods.HEARTBEAT, CoordinatorLeader::handleHeartbeat);
+    service.register(server, CoordinatorMethods.SYNC, CoordinatorLeader::handleSync);
+    service.register(server, CoordinatorMethods.EXECUTE, CoordinatorLeader::handleCommand);
+    service.register(server, CoordinatorMethods.GET_STATUS, CoordinatorLeader::handleGetStatus);
+    scheduler.scheduleRepeating(CoordinatorLeader.TICK_MILLIS, service::runTick);
+    scheduler.execute(() ->
+        Futures.onComplete(
+            discovery.findFounders(), service::openReplica, CoordinatorService::halt));
+    return service;
+  }
+
+  private <Q, R> void register(
+      RpcServer server,
+      RpcMethod<Q, R> method,
+      BiFunction<CoordinatorLeader, Q, CompletableFuture<R>> handler) {
+    server.register(
+        method,
+        scheduler,
+        request ->
+            leader != null
+                ? handler.apply(leader, request)
+                : failedFuture(
+                    new RpcException(
+                        RpcException.Code.UNAVAILABLE, "This coordinator does not lead")));
+  }
+
+  private void runTick() {
+    if (leader != null) {
+      leader.runTick();
+    }
+  }
+
+  private void openReplica(List<NodeRef> founders) {
+    Replica replica = new Replica();
+    Futures.onCompleteAsync(
+        CompletableFuture.supplyAsync(
+            () -> context.raftHost().openReplica(GROUP_NAME, founders, replica.machine),
+            context.blockingExecutor()),
+        scheduler,
+        log -> {
+          replica.log = log;
+          replica.setLeaderTerm(replica.leaderTerm);
+          Futures.onCompleteAsync(
+              log.getFailure(),
+              scheduler,
+              _ -> reopenReplica(replica, log, founders),
+              _ -> reopenReplica(replica, log, founders));
+        },
+        CoordinatorService::halt);
+  }
+
+  private void reopenReplica(Replica replica, RaftReplica<Boolean> log, List<NodeRef> founders) {
+    LOG.warn("The coordinator's replica failed, and restarts");
+    replica.setLeaderTerm(0);
+    replica.log = null;
+    Futures.onComplete(
+        CompletableFuture.runAsync(log::close, context.blockingExecutor()),
+        _ -> scheduler.schedule(REOPEN_DELAY_MILLIS, () -> openReplica(founders)),
+        CoordinatorService::halt);
+  }
+
+  private static void halt(Throwable failure) {
+    throw new IllegalStateException("The coordinator cannot open its replica", failure);
+  }
+
+  /** One run of the Raft replica. It can win an election before {@code openReplica} returns. */
+  private final class Replica {
+    private final CoordinatorStateMachine machine =
+        new CoordinatorStateMachine(
+            term -> scheduler.execute(() -> setLeaderTerm(term)),
+            () -> scheduler.execute(() -> setLeaderTerm(0)));
+    private @Nullable RaftReplica<Boolean> log;
+    private long leaderTerm;
+
+    void setLeaderTerm(long term) {
+      leaderTerm = term;
+      if (log == null) {
+        return;
+      }
+      if (leader != null) {
+        leader.stop();
+        leader = null;
+      }
+      if (term != 0) {
+        LOG.info("Leading the coordinators in term={}", term);
+        leader = new CoordinatorLeader(context, log, machine, metrics, term);
+        leader.runTick();
+      }
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package dev.tessera.coordinator;
+
+/**
+ * The coordinator's settings.
+ *
+ * @param groupCount metadata groups for every three storage nodes, and so replicas for each node
+ * @param replaceAfterMillis how long a storage node may be down before its replicas are replaced
+ */
+public record CoordinatorSettings(int groupCount, long replaceAfterMillis) {
+  public static final CoordinatorSettings DEFAULTS = new CoordinatorSettings(3, 300_000);
+
+  private static final int MAX_GROUP_COUNT = 64;
+
+  public CoordinatorSettings {
+    if (groupCount < 1 || groupCount > MAX_GROUP_COUNT) {
+      throw new IllegalArgumentException(
+          "groupCount=%d is outside [1, %d]".formatted(groupCount, MAX_GROUP_COUNT));
+    }
+    if (replaceAfterMillis < 1) {
+      throw new IllegalArgumentException(
+          "replaceAfterMillis=%d is not positive".formatted(replaceAfterMillis));
+    }
+  }
+}

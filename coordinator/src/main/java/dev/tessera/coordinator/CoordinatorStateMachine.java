@@ -1,0 +1,199 @@
+package dev.tessera.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.ClusterState;
+import dev.tessera.protocol.cluster.CoordinatorMethods.CommandResult;
+import dev.tessera.protocol.cluster.CoordinatorMethods.StateVersion;
+import dev.tessera.protocol.cluster.StateChange;
+import dev.tessera.protocol.cluster.StateDelta;
+import dev.tessera.raft.KeyValueStore;
+import dev.tessera.raft.KeyValueView;
+import dev.tessera.raft.StateMachine;
+import dev.tessera.raft.WriteSet;
+import dev.tessera.rpc.Codec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the {@link ClusterState}. The leader decides every change, so an entry is only a delta,
+ * which applies if the state still has the version on which the leader decided. The getters are
+ * thread-safe.
+ */
+final class CoordinatorStateMachine implements StateMachine<Boolean> {
+  /** A request ID is remembered for this many log entries, far longer than a client retries. */
+  static final int RECEIPT_SLOT_COUNT = 16_384;
+
+  /** A node that is more versions behind than this gets a snapshot. */
+  static final int MAX_HISTORY_LENGTH = 256;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final byte[] HEADER_KEY = {'h'};
+  private static final String STATE_PREFIX = "s";
+  private static final String RECEIPT_PREFIX = "r";
+  private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class);
+  private static final Codec<Receipt> RECEIPT_CODEC = Codec.of(Receipt.class);
+  private static final Codec<StateChange> CHANGE_CODEC = Codec.of(StateChange.class);
+  static final Codec<Entry> ENTRY_CODEC = Codec.of(Entry.class);
+
+  /**
+   * A log entry.
+   *
+   * @param requestId 0 for an entry of the leader's own
+   */
+  record Entry(long requestId, StateDelta delta, @Nullable Bucket result) {}
+
+  record Header(int formatVersion, long clusterId, long version) {}
+
+  record Receipt(int slot, long requestId, CommandResult result) {}
+
+  private record Applied(ClusterState state, List<StateDelta> history) {}
+
+  private final LongConsumer leaderStartListener;
+  private final Runnable leaderStopListener;
+  private final Map<Integer, Long> requestIdsBySlot = new HashMap<>();
+  private final Map<Long, CommandResult> results = new ConcurrentHashMap<>();
+  private volatile Applied applied = new Applied(ClusterState.EMPTY, List.of());
+  private @Nullable KeyValueStore store;
+
+  CoordinatorStateMachine(LongConsumer leaderStartListener, Runnable leaderStopListener) {
+    this.leaderStartListener = leaderStartListener;
+    this.leaderStopListener = leaderStopListener;
+  }
+
+  ClusterState getState() {
+    return applied.state;
+  }
+
+  /** Returns the result of a request. It is visible before the state that includes the request. */
+  @Nullable CommandResult findResult(long requestId) {
+    return results.get(requestId);
+  }
+
+  /** Returns the delta from {@code caller} to the current state. */
+  StateDelta getDeltaAfter(StateVersion caller) {
+    Applied current = applied;
+    ClusterState state = current.state;
+    long missingCount = state.version() - caller.version();
+    if (missingCount <= 0) {
+      return state.toEmptyDelta();
+    }
+    if (caller.version() == 0 || missingCount > current.history.size()) {
+      return state.toSnapshot();
+    }
+    List<StateChange> changes =
+        current.history.stream()
+            .skip(current.history.size() - missingCount)
+            .flatMap(delta -> delta.changes().stream())
+            .toList();
+    return new StateDelta(state.clusterId(), caller.version(), state.version(), changes);
+  }
+
+  @Override
+  public void restore(KeyValueStore store) {
+    this.store = store;
+    requestIdsBySlot.clear();
+    results.clear();
+    ClusterState state = ClusterState.EMPTY;
+    byte[] headerRow = store.get(HEADER_KEY);
+    if (headerRow != null) {
+      Header header = HEADER_CODEC.decode(headerRow);
+      if (header.formatVersion != FORMAT_VERSION) {
+        throw new IllegalStateException(
+            "The coordinator's store has formatVersion=%d, expected %d"
+                .formatted(header.formatVersion, FORMAT_VERSION));
+      }
+      readRows(store, RECEIPT_PREFIX, RECEIPT_CODEC).forEach(this::addReceipt);
+      List<StateChange> rows = readRows(store, STATE_PREFIX, CHANGE_CODEC);
+      state = state.apply(new StateDelta(header.clusterId, 0, header.version, rows));
+    }
+    applied = new Applied(state, List.of());
+  }
+
+  @Override
+  public Boolean apply(long index, long term, byte[] bytes) {
+    Entry entry = ENTRY_CODEC.decode(bytes);
+    StateDelta delta = entry.delta;
+    if (delta.baseVersion() != applied.state.version() || results.containsKey(entry.requestId)) {
+      return false;
+    }
+    WriteSet rows = new WriteSet();
+    rows.put(
+        HEADER_KEY,
+        HEADER_CODEC.encode(new Header(FORMAT_VERSION, delta.clusterId(), delta.version())));
+    delta.changes().forEach(change -> writeChange(change, rows));
+    if (entry.requestId != 0) {
+      int slot = (int) (index % RECEIPT_SLOT_COUNT);
+      Receipt receipt =
+          new Receipt(slot, entry.requestId, new CommandResult(delta.version(), entry.result));
+      rows.put((RECEIPT_PREFIX + slot).getBytes(UTF_8), RECEIPT_CODEC.encode(receipt));
+      addReceipt(receipt);
+    }
+    requireNonNull(store).write(rows, index);
+    if (delta.version() > delta.baseVersion()) {
+      List<StateDelta> history = new ArrayList<>(applied.history);
+      history.add(delta);
+      if (history.size() > MAX_HISTORY_LENGTH) {
+        history.removeFirst();
+      }
+      applied = new Applied(applied.state.apply(delta), history);
+    }
+    return true;
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    leaderStartListener.accept(term);
+  }
+
+  @Override
+  public void onLeaderStop() {
+    leaderStopListener.run();
+  }
+
+  private void addReceipt(Receipt receipt) {
+    Long evictedId = requestIdsBySlot.put(receipt.slot, receipt.requestId);
+    if (evictedId != null) {
+      results.remove(evictedId);
+    }
+    results.put(receipt.requestId, receipt.result);
+  }
+
+  private static void writeChange(StateChange change, WriteSet rows) {
+    String name =
+        switch (change) {
+          case StateChange.PutNode put -> "n" + put.node().ref().id();
+          case StateChange.RemoveNode remove -> "n" + remove.nodeId();
+          case StateChange.PutGroup put -> "g" + put.group().id();
+          case StateChange.PutVolume put -> "v" + put.volume().id();
+          case StateChange.PutAccessKey put -> "k" + put.key().id();
+          case StateChange.RemoveAccessKey remove -> "k" + remove.keyId();
+          case StateChange.PutBucket put -> "b" + put.bucket().name();
+          case StateChange.RemoveBucket remove -> "b" + remove.name();
+        };
+    byte[] key = (STATE_PREFIX + name).getBytes(UTF_8);
+    switch (change) {
+      case StateChange.RemoveNode _, StateChange.RemoveAccessKey _, StateChange.RemoveBucket _ ->
+          rows.delete(key);
+      default -> rows.put(key, CHANGE_CODEC.encode(change));
+    }
+  }
+
+  private static <T> List<T> readRows(KeyValueStore store, String prefix, Codec<T> codec) {
+    byte[] start = prefix.getBytes(UTF_8);
+    List<T> rows = new ArrayList<>();
+    try (KeyValueView.Cursor cursor = store.openCursor(start, new byte[] {(byte) (start[0] + 1)})) {
+      for (; cursor.isValid(); cursor.next()) {
+        rows.add(codec.decode(cursor.getValue()));
+      }
+    }
+    return rows;
+  }
+}

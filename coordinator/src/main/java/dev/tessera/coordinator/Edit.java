@@ -1,0 +1,25 @@
+package dev.tessera.coordinator;
+
+import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.StateChange;
+import dev.tessera.rpc.RpcException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a command or a plan does to the state.
+ *
+ * @param bucket the result of a bucket command
+ */
+record Edit(List<StateChange> changes, @Nullable Bucket bucket) {
+  static final Edit NONE = new Edit(List.of(), null);
+
+  static Edit of(StateChange change) {
+    return new Edit(List.of(change), null);
+  }
+
+  /** Returns the exception with which the coordinator refuses a command. */
+  static RpcException createRefusal(String message) {
+    return new RpcException(RpcException.Code.INVALID, message);
+  }
+}

@@ -1,0 +1,116 @@
+package dev.tessera.coordinator;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.protocol.cluster.ClusterState;
+import dev.tessera.protocol.cluster.CoordinatorMethods.CommandResult;
+import dev.tessera.protocol.cluster.StateDelta;
+import dev.tessera.raft.ReplicatedLog;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.Scheduler;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Decides and commits the leader's edits one at a time, each on the state after the last. */
+final class StateWriter {
+  private static final int MAX_QUEUE_LENGTH = 1_024;
+
+  private record Pending(
+      long requestId,
+      Function<ClusterState, Edit> decide,
+      CompletableFuture<CommandResult> result) {}
+
+  private final Scheduler scheduler;
+  private final ReplicatedLog<Boolean> log;
+  private final CoordinatorStateMachine machine;
+  private final long term;
+  private final long newClusterId;
+  private final Queue<Pending> queue = new ArrayDeque<>();
+  private boolean proposing;
+
+  StateWriter(
+      Scheduler scheduler,
+      RandomGenerator random,
+      ReplicatedLog<Boolean> log,
+      CoordinatorStateMachine machine,
+      long term) {
+    this.scheduler = scheduler;
+    this.log = log;
+    this.machine = machine;
+    this.term = term;
+    this.newClusterId = random.nextLong(1, Long.MAX_VALUE);
+  }
+
+  /**
+   * Commits the edit that {@code decide} returns, unless {@code requestId} was committed before.
+   * {@code decide} may refuse with an {@link RpcException}.
+   */
+  CompletableFuture<CommandResult> submitEdit(long requestId, Function<ClusterState, Edit> decide) {
+    if (queue.size() >= MAX_QUEUE_LENGTH) {
+      return failedFuture(
+          new RpcException(
+              RpcException.Code.OVERLOADED,
+              "The command queue has its maximum length=" + queue.size()));
+    }
+    Pending pending = new Pending(requestId, decide, new CompletableFuture<>());
+    queue.add(pending);
+    drainQueue();
+    return pending.result;
+  }
+
+  private void drainQueue() {
+    while (!proposing && !queue.isEmpty()) {
+      Pending pending = queue.remove();
+      try {
+        proposeEdit(pending);
+      } catch (RpcException refusal) {
+        pending.result.completeExceptionally(refusal);
+      }
+    }
+  }
+
+  private void proposeEdit(Pending pending) {
+    ClusterState state = machine.getState();
+    CommandResult earlier = machine.findResult(pending.requestId);
+    if (earlier != null) {
+      pending.result.complete(earlier);
+      return;
+    }
+    Edit edit = pending.decide.apply(state);
+    long version = edit.changes().isEmpty() ? state.version() : state.version() + 1;
+    CommandResult result = new CommandResult(version, edit.bucket());
+    // A command without changes is still committed: that makes its answer linearizable and final.
+    if (edit.changes().isEmpty() && pending.requestId == 0) {
+      pending.result.complete(result);
+      return;
+    }
+    long clusterId = state.clusterId() == 0 ? newClusterId : state.clusterId();
+    StateDelta delta = new StateDelta(clusterId, state.version(), version, edit.changes());
+    byte[] entry =
+        CoordinatorStateMachine.ENTRY_CODEC.encode(
+            new CoordinatorStateMachine.Entry(pending.requestId, delta, edit.bucket()));
+    proposing = true;
+    Futures.onCompleteAsync(
+        log.propose(entry, term),
+        scheduler,
+        applied -> finishProposal(pending, applied ? result : null),
+        _ -> finishProposal(pending, null));
+  }
+
+  private void finishProposal(Pending pending, @Nullable CommandResult result) {
+    if (result != null) {
+      pending.result.complete(result);
+    } else {
+      pending.result.completeExceptionally(
+          new RpcException(
+              RpcException.Code.UNAVAILABLE, "The change was not confirmed in term=" + term));
+    }
+    proposing = false;
+    drainQueue();
+  }
+}

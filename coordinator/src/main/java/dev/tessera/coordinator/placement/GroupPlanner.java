@@ -1,0 +1,187 @@
+package dev.tessera.coordinator.placement;
+
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.rpc.NodeRef;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** Creates metadata groups, and chooses their replicas and preferred leaders. */
+final class GroupPlanner {
+  /** Every gateway and group leader knows every group, so their number is limited. */
+  static final int MAX_GROUP_COUNT = 256;
+
+  /** The groups that one node copies, as source or destination, at a time. */
+  static final int MAX_CHANGES_PER_NODE = 2;
+
+  private final ClusterView view;
+  private final List<ObservedNode> hosts;
+  private final NodePool pool;
+  private final TreeMap<Integer, GroupPlacement> groups = new TreeMap<>();
+  private final Map<Integer, Integer> changeCounts = new HashMap<>();
+  private final Map<Integer, Integer> leaderCounts = new HashMap<>();
+
+  GroupPlanner(ClusterView view, RandomGenerator random) {
+    this.view = view;
+    this.hosts = view.getNodes(ObservedNode::acceptsGroups);
+    Map<Integer, Double> replicaCounts = new HashMap<>();
+    for (GroupPlacement group : view.getMap().groups()) {
+      groups.put(group.id(), group);
+      group.replicas().forEach(replica -> replicaCounts.merge(replica.id(), 1.0, Double::sum));
+      leaderCounts.merge(group.replicas().getFirst().id(), 1, Integer::sum);
+      GroupStatus status = view.findLeaderReport(group.id());
+      if (status != null && !isConverged(group)) {
+        countChange(group.replicas());
+      }
+    }
+    this.pool = new NodePool(hosts, replicaCounts, random);
+  }
+
+  /** Returns the placement of every group, changed or not. */
+  List<GroupPlacement> planGroups(int groupsPerTrio) {
+    List.copyOf(groups.values()).forEach(this::replaceLeavingReplica);
+    if (view.isComplete()) {
+      createGroups(Math.min(MAX_GROUP_COUNT, groupsPerTrio * NodePool.countTrios(hosts)));
+      pool.listOverloaded().forEach(this::moveReplicaFrom);
+      List.copyOf(groups.values()).forEach(this::balanceLeader);
+    }
+    return List.copyOf(groups.values());
+  }
+
+  private void createGroups(int targetCount) {
+    boolean initial = groups.isEmpty();
+    while (groups.size() < targetCount) {
+      List<NodeRef> replicas = new ArrayList<>(NodePool.toRefs(pool.takeTrio()));
+      replicas.sort(Comparator.comparingInt(this::getLeaderCount));
+      leaderCounts.merge(replicas.getFirst().id(), 1, Integer::sum);
+      int id = groups.isEmpty() ? 1 : groups.lastKey() + 1;
+      List<KeyRange> ranges = initial ? List.of(getInitialRange(id - 1, targetCount)) : List.of();
+      groups.put(id, new GroupPlacement(id, replicas, ranges, replicas, 0));
+    }
+  }
+
+  private static KeyRange getInitialRange(int index, int count) {
+    long bucketIdsPerGroup = Long.MAX_VALUE / count;
+    return new KeyRange(
+        index == 0 ? ObjectKey.MIN : ObjectKey.of(bucketIdsPerGroup * index, ""),
+        index == count - 1 ? ObjectKey.MAX : ObjectKey.of(bucketIdsPerGroup * (index + 1), ""));
+  }
+
+  private void replaceLeavingReplica(GroupPlacement group) {
+    GroupStatus status = view.findLeaderReport(group.id());
+    if (status == null) {
+      return;
+    }
+    boolean converged = isConverged(group);
+    List<ObservedNode> replicas = view.getNodes(group.replicas());
+    for (ObservedNode outgoing : replicas) {
+      List<ObservedNode> others = NodePool.copyWithout(replicas, outgoing);
+      if ((!outgoing.isLeaving() && NodePool.isInOtherZone(outgoing, others))
+          || !others.stream().allMatch(ObservedNode::isLive)) {
+        continue;
+      }
+      // Before the last change has finished, only its own destination may be exchanged.
+      boolean allowed =
+          converged
+              ? hasChangeCapacity(others)
+              : status.voters().containsAll(NodePool.toRefs(others))
+                  && !status.voters().contains(outgoing.info().ref());
+      ObservedNode incoming =
+          allowed ? pool.findLeastLoaded(node -> canJoin(node, outgoing, others)) : null;
+      if (incoming != null) {
+        replaceReplica(group, outgoing, incoming);
+        return;
+      }
+    }
+  }
+
+  private void moveReplicaFrom(ObservedNode source) {
+    for (GroupPlacement group : groups.values()) {
+      if (!group.replicas().contains(source.info().ref()) || !isConverged(group)) {
+        continue;
+      }
+      List<ObservedNode> replicas = view.getNodes(group.replicas());
+      if (replicas.stream().allMatch(ObservedNode::isAvailable) && hasChangeCapacity(replicas)) {
+        List<ObservedNode> others = NodePool.copyWithout(replicas, source);
+        ObservedNode incoming =
+            pool.findMoveTarget(source, 1, node -> canJoin(node, source, others));
+        if (incoming != null) {
+          replaceReplica(group, source, incoming);
+          return;
+        }
+      }
+    }
+  }
+
+  private void balanceLeader(GroupPlacement group) {
+    if (!isConverged(group)) {
+      return;
+    }
+    NodeRef current = group.replicas().getFirst();
+    NodePool.toRefs(
+            view.getNodes(group.replicas()).stream().filter(ObservedNode::isAvailable).toList())
+        .stream()
+        .min(Comparator.comparingInt(this::getLeaderCount))
+        .filter(leader -> getLeaderCount(leader) + 1 < getLeaderCount(current))
+        .ifPresent(leader -> {
+          List<NodeRef> replicas = new ArrayList<>(group.replicas());
+          Collections.swap(replicas, 0, replicas.indexOf(leader));
+          setReplicas(group, replicas);
+        });
+  }
+
+  private boolean canJoin(ObservedNode node, ObservedNode outgoing, List<ObservedNode> others) {
+    return node.getId() != outgoing.getId()
+        && NodePool.isInOtherZone(node, others)
+        && hasChangeCapacity(List.of(node));
+  }
+
+  private void replaceReplica(GroupPlacement group, ObservedNode outgoing, ObservedNode incoming) {
+    List<NodeRef> replicas = new ArrayList<>(group.replicas());
+    replicas.set(replicas.indexOf(outgoing.info().ref()), incoming.info().ref());
+    pool.addLoad(outgoing.getId(), -1);
+    pool.addLoad(incoming.getId(), 1);
+    countChange(replicas);
+    setReplicas(group, replicas);
+  }
+
+  private void setReplicas(GroupPlacement group, List<NodeRef> replicas) {
+    leaderCounts.merge(group.replicas().getFirst().id(), -1, Integer::sum);
+    leaderCounts.merge(replicas.getFirst().id(), 1, Integer::sum);
+    groups.put(
+        group.id(),
+        new GroupPlacement(
+            group.id(),
+            group.founders(),
+            group.initialRanges(),
+            replicas,
+            group.preferredWitness()));
+  }
+
+  private boolean isConverged(GroupPlacement group) {
+    GroupStatus status = view.findLeaderReport(group.id());
+    return status != null && Set.copyOf(status.voters()).equals(Set.copyOf(group.replicas()));
+  }
+
+  private boolean hasChangeCapacity(List<ObservedNode> nodes) {
+    return nodes.stream()
+        .allMatch(node -> changeCounts.getOrDefault(node.getId(), 0) < MAX_CHANGES_PER_NODE);
+  }
+
+  private void countChange(List<NodeRef> replicas) {
+    replicas.forEach(replica -> changeCounts.merge(replica.id(), 1, Integer::sum));
+  }
+
+  private int getLeaderCount(NodeRef node) {
+    return leaderCounts.getOrDefault(node.id(), 0);
+  }
+}

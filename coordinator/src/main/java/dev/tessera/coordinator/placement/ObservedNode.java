@@ -1,0 +1,66 @@
+package dev.tessera.coordinator.placement;
+
+import dev.tessera.protocol.blob.BlobReport;
+import dev.tessera.protocol.cluster.NodeHealth;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.cluster.NodeReport;
+import dev.tessera.protocol.metadata.GroupStatus;
+import java.util.List;
+
+/**
+ * A node and its last heartbeat.
+ *
+ * @param stateVersion the newest state version that the node has saved
+ */
+public record ObservedNode(NodeInfo info, NodeHealth health, NodeReport report, long stateVersion) {
+  public int getId() {
+    return info.ref().id();
+  }
+
+  public boolean isLive() {
+    return health == NodeHealth.LIVE;
+  }
+
+  /** Returns whether the node may be given more work. */
+  public boolean isAvailable() {
+    return isLive() && !info.draining();
+  }
+
+  /** Returns whether the node's replicas must be replaced. */
+  public boolean isLeaving() {
+    return health.isGone() || info.draining();
+  }
+
+  boolean acceptsGroups() {
+    return isAvailable() && report.groups() != null;
+  }
+
+  boolean acceptsVolumes() {
+    return isAvailable() && report.blobs() != null && !isFull();
+  }
+
+  boolean isFull() {
+    return report.blobs() != null && report.blobs().freeBytes() == 0;
+  }
+
+  long getFreeBytes() {
+    return report.blobs() == null ? 0 : report.blobs().freeBytes();
+  }
+
+  long getCapacityBytes() {
+    return report.blobs() == null ? 0 : report.blobs().capacityBytes();
+  }
+
+  long getLiveBytes() {
+    return getVolumeReports().stream().mapToLong(BlobReport.VolumeReport::liveBytes).sum();
+  }
+
+  List<BlobReport.VolumeReport> getVolumeReports() {
+    return report.blobs() == null ? List.of() : report.blobs().volumes();
+  }
+
+  /** Returns the status of each replica on the node, as last reported. */
+  public List<GroupStatus> getGroupReports() {
+    return report.groups() == null ? List.of() : report.groups();
+  }
+}

@@ -1,0 +1,77 @@
+package dev.tessera.coordinator.placement;
+
+import dev.tessera.protocol.blob.BlobReport;
+import dev.tessera.protocol.cluster.ClusterState;
+import dev.tessera.protocol.cluster.ClusterStatus;
+import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
+import dev.tessera.protocol.cluster.ClusterStatus.VolumeSummary;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.rpc.NodeRef;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Summarizes a {@link ClusterView} for operators. */
+public final class StatusBuilder {
+  private StatusBuilder() {}
+
+  public static ClusterStatus buildStatus(
+      ClusterView view, ClusterState state, NodeRef leader, boolean replacementSuspended) {
+    List<GroupStatus> groups = new ArrayList<>();
+    int degradedGroupCount = 0;
+    long propagatedVersion = state.version();
+    for (GroupPlacement group : view.getMap().groups()) {
+      GroupStatus status = view.findLeaderReport(group.id());
+      if (status != null) {
+        groups.add(status);
+      }
+      if (status == null
+          || status.voters().stream().filter(view::isLive).count() < ClusterView.REPLICA_COUNT) {
+        degradedGroupCount++;
+      }
+      long[] versions =
+          view.getNodes(group.replicas()).stream()
+              .mapToLong(ObservedNode::stateVersion)
+              .sorted()
+              .toArray();
+      propagatedVersion = Math.min(propagatedVersion, versions[(versions.length - 1) / 2]);
+    }
+    ReplicaCounts counts = new ReplicaCounts(view);
+    return new ClusterStatus(
+        state.clusterId(),
+        propagatedVersion,
+        view.getMap(),
+        leader,
+        view.getCoordinators(),
+        view.getNodes().stream().map(node -> buildNodeStatus(node, counts)).toList(),
+        groups,
+        degradedGroupCount,
+        summarizeVolumes(view.getVolumes()),
+        replacementSuspended);
+  }
+
+  private static NodeStatus buildNodeStatus(ObservedNode node, ReplicaCounts counts) {
+    BlobReport blobs = node.report().blobs();
+    return new NodeStatus(
+        node.info(),
+        node.health(),
+        counts.getGroupCount(node),
+        counts.getVolumeCount(node),
+        node.getCapacityBytes(),
+        node.getFreeBytes(),
+        node.getLiveBytes(),
+        blobs == null ? 0 : blobs.repairedBytes(),
+        blobs == null ? 0 : blobs.corruptBlobCount());
+  }
+
+  private static VolumeSummary summarizeVolumes(List<VolumeView> volumes) {
+    List<VolumeView> changing = volumes.stream().filter(VolumeView::hasOutgoing).toList();
+    List<VolumeView> moving =
+        changing.stream().filter(volume -> !volume.isTargetComplete()).toList();
+    return new VolumeSummary(
+        (int) volumes.stream().filter(VolumeView::isDegraded).count(),
+        moving.size(),
+        (int) changing.stream().filter(VolumeView::isBlocked).count(),
+        moving.stream().mapToLong(VolumeView::getBytesToCopy).sum());
+  }
+}

@@ -1,0 +1,285 @@
+package dev.tessera.coordinator.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.protocol.cluster.Volume;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Creates, repairs and moves volumes. A membership change first adds the new replica, and drops the
+ * old one only when the new one has reported a complete copy.
+ */
+final class VolumePlanner {
+  /** Writable volumes for every three nodes. More of them give finer balancing. */
+  static final int WRITABLE_VOLUMES_PER_TRIO = 12;
+
+  /** A volume of this size takes no more blobs until it has shrunk by half. */
+  static final long MAX_VOLUME_BYTES = 500_000_000_000L;
+
+  /** The volumes that one node copies, as source or destination, at a time. */
+  static final int MAX_COPIES_PER_NODE = 4;
+
+  /** Balancing leaves capacity for a repair. */
+  private static final int MAX_BALANCING_COPIES_PER_NODE = MAX_COPIES_PER_NODE - 1;
+
+  /** What an empty volume weighs, so that an empty cluster is balanced by volume count. */
+  private static final long EMPTY_VOLUME_BYTES = 256 * 1024;
+
+  /** Bounds the size of one Raft entry. */
+  private static final int MAX_NEW_VOLUMES = 2_000;
+
+  /** Bounds the search for a move when zones or sizes allow none. */
+  private static final int MAX_BALANCING_SOURCES = 100;
+
+  private final ClusterView view;
+  private final RandomGenerator random;
+  private final List<ObservedNode> hosts;
+  private final NodePool pool;
+  private final Map<Integer, Integer> copyCounts = new HashMap<>();
+  private final Map<Integer, Long> incomingBytes = new HashMap<>();
+  private final Map<Integer, Volume> changed = new TreeMap<>();
+  private boolean copyingData;
+
+  VolumePlanner(ClusterView view, RandomGenerator random) {
+    this.view = view;
+    this.random = random;
+    this.hosts = view.getNodes(ObservedNode::acceptsVolumes);
+    Map<Integer, Double> loads = new HashMap<>();
+    for (VolumeView volume : view.getVolumes()) {
+      volume.getTarget().forEach(node -> loads.merge(node.getId(), getWeight(volume), Double::sum));
+      if (volume.hasOutgoing() && !volume.isTargetComplete()) {
+        countCopy(volume, volume.getMembers());
+      }
+    }
+    // Full nodes are in the pool as sources; canReceive keeps them from being destinations.
+    List<ObservedNode> nodes =
+        view.getNodes(node -> node.isAvailable() && node.report().blobs() != null);
+    this.pool = new NodePool(nodes, loads, ObservedNode::getCapacityBytes, random);
+  }
+
+  /** Returns the volumes that are new or changed. */
+  List<Volume> planVolumes() {
+    if (!view.isComplete()) {
+      return List.of();
+    }
+    view.getVolumes().stream()
+        .filter(volume -> selectKeptReplicas(volume).size() < ClusterView.REPLICA_COUNT)
+        .sorted(Comparator.comparingLong(VolumePlanner::countLiveMembers))
+        .forEach(this::replaceLeavingReplicas);
+    view.getVolumes().forEach(this::finishChange);
+    // Data moves to new nodes first, and new volumes then even out the counts. In the other
+    // order, the old nodes would end with few writable volumes and the new ones with many.
+    balanceVolumes(volume -> volume.getLiveBytes() >= EMPTY_VOLUME_BYTES);
+    if (!createVolumes()) {
+      balanceVolumes(volume -> volume.getLiveBytes() < EMPTY_VOLUME_BYTES);
+    }
+    return List.copyOf(changed.values());
+  }
+
+  private static long countLiveMembers(VolumeView volume) {
+    return volume.getMembers().stream().filter(ObservedNode::isLive).count();
+  }
+
+  private static List<ObservedNode> selectKeptReplicas(VolumeView volume) {
+    List<ObservedNode> kept = new ArrayList<>(ClusterView.REPLICA_COUNT);
+    for (ObservedNode node : volume.getTarget()) {
+      if (!node.isLeaving() && NodePool.isInOtherZone(node, kept)) {
+        kept.add(node);
+      }
+    }
+    return kept;
+  }
+
+  private void replaceLeavingReplicas(VolumeView volume) {
+    if (countLiveMembers(volume) == 0
+        || (!volume.hasOutgoing() && !hasCopyCapacity(volume.getMembers(), MAX_COPIES_PER_NODE))) {
+      return;
+    }
+    List<ObservedNode> target = selectKeptReplicas(volume);
+    int keptCount = target.size();
+    // A move whose destination failed returns to its source.
+    for (ObservedNode node : volume.getOutgoing()) {
+      if (target.size() < ClusterView.REPLICA_COUNT
+          && node.isAvailable()
+          && NodePool.isInOtherZone(node, target)) {
+        target.add(node);
+      }
+    }
+    while (target.size() < ClusterView.REPLICA_COUNT) {
+      ObservedNode incoming =
+          pool.findLeastLoaded(node -> canReceive(node, volume, target, MAX_COPIES_PER_NODE));
+      if (incoming == null) {
+        break;
+      }
+      target.add(incoming);
+    }
+    if (target.size() > keptCount) {
+      // Replicas for which there is no substitute stay in the target.
+      for (ObservedNode node : volume.getTarget()) {
+        if (target.size() < ClusterView.REPLICA_COUNT && NodePool.isInOtherZone(node, target)) {
+          target.add(node);
+        }
+      }
+      if (target.size() == ClusterView.REPLICA_COUNT) {
+        setTarget(volume, target);
+      }
+    }
+  }
+
+  private void finishChange(VolumeView state) {
+    Volume volume = state.getVolume();
+    if (changed.containsKey(volume.id())) {
+      return;
+    }
+    if (!state.hasOutgoing()) {
+      long limitBytes = volume.writable() ? MAX_VOLUME_BYTES : MAX_VOLUME_BYTES / 2;
+      boolean writable = state.getLiveBytes() < limitBytes;
+      if (writable != volume.writable() && countLiveMembers(state) > 0) {
+        putVolume(new Volume(volume.id(), volume.membershipVersion(), volume.replicas(), writable));
+      }
+    } else if (state.isTargetComplete() && !state.isBlocked()) {
+      putVolume(
+          new Volume(
+              volume.id(),
+              volume.membershipVersion() + 1,
+              NodePool.toRefs(state.getTarget()),
+              state.getLiveBytes() < MAX_VOLUME_BYTES));
+    }
+  }
+
+  private void balanceVolumes(Predicate<VolumeView> filter) {
+    List<ObservedNode> sources = new ArrayList<>(pool.listOverloaded());
+    if (sources.size() > MAX_BALANCING_SOURCES) {
+      // The most loaded nodes may have no possible move, so the others get a random turn.
+      Collections.shuffle(sources.subList(MAX_BALANCING_SOURCES / 2, sources.size()), random);
+      sources = sources.subList(0, MAX_BALANCING_SOURCES);
+    }
+    Map<Integer, List<VolumeView>> candidates = new HashMap<>();
+    sources.forEach(source -> candidates.put(source.getId(), new ArrayList<>()));
+    for (VolumeView volume : view.getVolumes()) {
+      for (ObservedNode member : volume.getMembers()) {
+        List<VolumeView> volumes = candidates.get(member.getId());
+        if (volumes != null && filter.test(volume)) {
+          volumes.add(volume);
+        }
+      }
+    }
+    for (ObservedNode source : sources) {
+      List<VolumeView> volumes = requireNonNull(candidates.get(source.getId()));
+      volumes.sort(Comparator.comparingLong(VolumeView::getLiveBytes).reversed());
+      volumes.forEach(volume -> moveIfUnbalanced(volume, source));
+    }
+  }
+
+  private void moveIfUnbalanced(VolumeView volume, ObservedNode source) {
+    if (changed.containsKey(volume.getVolume().id())
+        || volume.hasOutgoing()
+        || !volume.isTargetComplete()
+        || !hasCopyCapacity(volume.getMembers(), MAX_BALANCING_COPIES_PER_NODE)) {
+      return;
+    }
+    List<ObservedNode> target = NodePool.copyWithout(volume.getTarget(), source);
+    ObservedNode incoming =
+        pool.findMoveTarget(
+            source,
+            getWeight(volume),
+            node -> canReceive(node, volume, target, MAX_BALANCING_COPIES_PER_NODE));
+    if (incoming != null) {
+      target.add(incoming);
+      setTarget(volume, target);
+    }
+  }
+
+  /** Returns whether any volume was created. */
+  private boolean createVolumes() {
+    Map<Integer, Double> writableCounts = new HashMap<>();
+    int missingCount = WRITABLE_VOLUMES_PER_TRIO * NodePool.countTrios(hosts);
+    if (copyingData) {
+      missingCount /= 4;
+    }
+    for (VolumeView volume : view.getVolumes()) {
+      if (offersSpace(volume)) {
+        missingCount--;
+        volume.getTarget().forEach(node -> writableCounts.merge(node.getId(), 1.0, Double::sum));
+      }
+    }
+    NodePool byCount = new NodePool(hosts, writableCounts, ObservedNode::getCapacityBytes, random);
+    List<Volume> existing = view.getMap().volumes();
+    int lastId = existing.isEmpty() ? 0 : existing.getLast().id();
+    for (int index = 1; index <= Math.min(missingCount, MAX_NEW_VOLUMES); index++) {
+      putVolume(new Volume(lastId + index, 1, NodePool.toRefs(byCount.takeTrio()), true));
+    }
+    return missingCount > 0;
+  }
+
+  /** Returns whether the volume takes blobs, or will when its repair or move has finished. */
+  private static boolean offersSpace(VolumeView volume) {
+    if (volume.hasOutgoing()
+        ? volume.isBlocked() || volume.getLiveBytes() >= MAX_VOLUME_BYTES
+        : !volume.getVolume().writable()) {
+      return false;
+    }
+    int goneCount = 0;
+    for (ObservedNode node : volume.getTarget()) {
+      if (node.isFull()) {
+        return false;
+      }
+      goneCount += node.health().isGone() ? 1 : 0;
+    }
+    return goneCount <= 1;
+  }
+
+  private boolean canReceive(
+      ObservedNode node, VolumeView volume, List<ObservedNode> others, int maxCopies) {
+    long reservedBytes = incomingBytes.getOrDefault(node.getId(), 0L);
+    return NodePool.isInOtherZone(node, others)
+        && copyCounts.getOrDefault(node.getId(), 0) < maxCopies
+        && node.getFreeBytes() - reservedBytes > volume.getLiveBytes()
+        && !volume.getVolume().replicas().contains(node.info().ref());
+  }
+
+  private void setTarget(VolumeView state, List<ObservedNode> target) {
+    List<ObservedNode> members = state.getMembers();
+    for (ObservedNode node : target) {
+      members = NodePool.copyWithout(members, node);
+    }
+    members.addAll(target);
+    state.getTarget().forEach(node -> pool.addLoad(node.getId(), -getWeight(state)));
+    target.forEach(node -> pool.addLoad(node.getId(), getWeight(state)));
+    countCopy(state, members);
+    Volume volume = state.getVolume();
+    putVolume(
+        new Volume(volume.id(), volume.membershipVersion() + 1, NodePool.toRefs(members), false));
+  }
+
+  private boolean hasCopyCapacity(List<ObservedNode> members, int maxCopies) {
+    return members.stream().allMatch(node -> copyCounts.getOrDefault(node.getId(), 0) < maxCopies);
+  }
+
+  /** A node that is down takes no part in a copy, so its volumes are all repaired in parallel. */
+  private void countCopy(VolumeView volume, List<ObservedNode> members) {
+    for (ObservedNode node : members) {
+      if (node.isLive()) {
+        copyCounts.merge(node.getId(), 1, Integer::sum);
+      }
+    }
+    incomingBytes.merge(members.getLast().getId(), volume.getLiveBytes(), Long::sum);
+    copyingData |= volume.getLiveBytes() >= EMPTY_VOLUME_BYTES;
+  }
+
+  private void putVolume(Volume volume) {
+    changed.put(volume.id(), volume);
+  }
+
+  private static double getWeight(VolumeView volume) {
+    return (double) volume.getLiveBytes() + EMPTY_VOLUME_BYTES;
+  }
+}

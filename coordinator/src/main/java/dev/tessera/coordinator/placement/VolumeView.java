@@ -1,0 +1,108 @@
+package dev.tessera.coordinator.placement;
+
+import dev.tessera.protocol.blob.BlobReport.VolumeReport;
+import dev.tessera.protocol.cluster.Volume;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A volume and its replicas' reports. The last three replicas are the <i>target</i>; any before
+ * them are <i>outgoing</i>, and are dropped once the target holds their blobs.
+ */
+final class VolumeView {
+  private final Volume volume;
+  private final List<ObservedNode> members;
+  private final @Nullable VolumeReport[] reports;
+  private long liveBytes;
+
+  VolumeView(Volume volume, List<ObservedNode> members) {
+    this.volume = volume;
+    this.members = members;
+    this.reports = new VolumeReport[members.size()];
+  }
+
+  void addReport(ObservedNode node, VolumeReport report) {
+    for (int index = 0; index < reports.length; index++) {
+      if (members.get(index).getId() == node.getId()) {
+        liveBytes = Math.max(liveBytes, report.liveBytes());
+        if (node.isLive() && report.membershipVersion() == volume.membershipVersion()) {
+          reports[index] = report;
+        }
+      }
+    }
+  }
+
+  Volume getVolume() {
+    return volume;
+  }
+
+  long getLiveBytes() {
+    return liveBytes;
+  }
+
+  List<ObservedNode> getMembers() {
+    return members;
+  }
+
+  List<ObservedNode> getTarget() {
+    return members.subList(getOutgoingCount(), members.size());
+  }
+
+  List<ObservedNode> getOutgoing() {
+    return members.subList(0, getOutgoingCount());
+  }
+
+  boolean hasOutgoing() {
+    return getOutgoingCount() > 0;
+  }
+
+  /** Returns whether each target replica is live, and has every blob of every reachable member. */
+  boolean isTargetComplete() {
+    for (int index = getOutgoingCount(); index < reports.length; index++) {
+      VolumeReport report = reports[index];
+      if (report == null) {
+        return false;
+      }
+      for (int peerId : report.unsyncedPeers()) {
+        if (getOutgoing().stream().noneMatch(node -> node.getId() == peerId && !node.isLive())) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether dropping the outgoing replicas could lose a blob. Every acknowledged blob has
+   * two copies, so one unreachable replica holds nothing alone; two might. A node that an operator
+   * decommissioned after it failed does not count.
+   */
+  boolean isBlocked() {
+    return getOutgoing().stream()
+            .filter(node -> !node.isLive() && !(node.info().draining() && node.health().isGone()))
+            .count()
+        > 1;
+  }
+
+  /** Returns whether fewer than three live replicas are known to hold every blob. */
+  boolean isDegraded() {
+    if (isTargetComplete()) {
+      return false;
+    }
+    // A planned move keeps three complete replicas while the fourth is being filled.
+    return !hasOutgoing() || !members.stream().allMatch(ObservedNode::isLive);
+  }
+
+  long getBytesToCopy() {
+    long missingBytes = 0;
+    for (int index = getOutgoingCount(); index < reports.length; index++) {
+      VolumeReport report = reports[index];
+      missingBytes += liveBytes - (report == null ? 0 : report.liveBytes());
+    }
+    return missingBytes;
+  }
+
+  private int getOutgoingCount() {
+    return members.size() - ClusterView.REPLICA_COUNT;
+  }
+}

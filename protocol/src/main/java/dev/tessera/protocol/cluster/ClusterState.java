@@ -1,0 +1,133 @@
+package dev.tessera.protocol.cluster;
+
+import dev.tessera.protocol.cluster.StateChange.PutAccessKey;
+import dev.tessera.protocol.cluster.StateChange.PutBucket;
+import dev.tessera.protocol.cluster.StateChange.PutGroup;
+import dev.tessera.protocol.cluster.StateChange.PutNode;
+import dev.tessera.protocol.cluster.StateChange.PutVolume;
+import dev.tessera.protocol.cluster.StateChange.RemoveAccessKey;
+import dev.tessera.protocol.cluster.StateChange.RemoveBucket;
+import dev.tessera.protocol.cluster.StateChange.RemoveNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that the coordinators replicate, at one version. Immutable. Every node holds a copy,
+ * so that requests need no coordinator.
+ *
+ * @param clusterId a random number drawn by the first coordinator leader; 0 before that
+ * @param map the placement, with each list in ID order. It is the same object until it changes.
+ * @param accessKeys by key ID
+ * @param buckets by name
+ */
+public record ClusterState(
+    long clusterId,
+    long version,
+    ClusterMap map,
+    Map<String, AccessKey> accessKeys,
+    Map<String, Bucket> buckets) {
+  public static final ClusterState EMPTY =
+      new ClusterState(0, 0, ClusterMap.EMPTY, Map.of(), Map.of());
+
+  /** Returns whether {@code delta} is newer than this state and applies to it. */
+  public boolean canApply(StateDelta delta) {
+    return (clusterId == 0 || clusterId == delta.clusterId())
+        && delta.version() > version
+        && (delta.baseVersion() == 0 || delta.baseVersion() == version);
+  }
+
+  /** Returns the state after {@code delta}, which must satisfy {@link #canApply}. */
+  public ClusterState apply(StateDelta delta) {
+    ClusterState base = delta.baseVersion() == 0 ? EMPTY : this;
+    Map<Integer, @Nullable NodeInfo> nodeEdits = new HashMap<>();
+    Map<Integer, @Nullable GroupPlacement> groupEdits = new HashMap<>();
+    Map<Integer, @Nullable Volume> volumeEdits = new HashMap<>();
+    Map<String, @Nullable AccessKey> keyEdits = new HashMap<>();
+    Map<String, @Nullable Bucket> bucketEdits = new HashMap<>();
+    for (StateChange change : delta.changes()) {
+      switch (change) {
+        case PutNode(NodeInfo node) -> nodeEdits.put(node.ref().id(), node);
+        case RemoveNode(int nodeId) -> nodeEdits.put(nodeId, null);
+        case PutGroup(GroupPlacement group) -> groupEdits.put(group.id(), group);
+        case PutVolume(Volume volume) -> volumeEdits.put(volume.id(), volume);
+        case PutAccessKey(AccessKey key) -> keyEdits.put(key.id(), key);
+        case RemoveAccessKey(String keyId) -> keyEdits.put(keyId, null);
+        case PutBucket(Bucket bucket) -> bucketEdits.put(bucket.name(), bucket);
+        case RemoveBucket(String name) -> bucketEdits.put(name, null);
+      }
+    }
+    ClusterMap nextMap = base.map;
+    if (!nodeEdits.isEmpty() || !groupEdits.isEmpty() || !volumeEdits.isEmpty()) {
+      nextMap =
+          new ClusterMap(
+              delta.version(),
+              editList(base.map.nodes(), node -> node.ref().id(), nodeEdits),
+              editList(base.map.groups(), GroupPlacement::id, groupEdits),
+              editList(base.map.volumes(), Volume::id, volumeEdits));
+    }
+    return new ClusterState(
+        delta.clusterId(),
+        delta.version(),
+        nextMap,
+        editMap(base.accessKeys, keyEdits),
+        editMap(base.buckets, bucketEdits));
+  }
+
+  /** Returns the delta that builds this state from nothing. */
+  public StateDelta toSnapshot() {
+    List<StateChange> changes = new ArrayList<>();
+    map.nodes().forEach(node -> changes.add(new PutNode(node)));
+    map.groups().forEach(group -> changes.add(new PutGroup(group)));
+    map.volumes().forEach(volume -> changes.add(new PutVolume(volume)));
+    accessKeys.values().forEach(key -> changes.add(new PutAccessKey(key)));
+    buckets.values().forEach(bucket -> changes.add(new PutBucket(bucket)));
+    return new StateDelta(clusterId, 0, version, changes);
+  }
+
+  /** Returns the answer for a node that is not behind this state. */
+  public StateDelta toEmptyDelta() {
+    return new StateDelta(clusterId, version, version, List.of());
+  }
+
+  /** Returns the buckets in name order. */
+  public List<Bucket> listBuckets() {
+    return buckets.values().stream().sorted(Comparator.comparing(Bucket::name)).toList();
+  }
+
+  private static <T> List<T> editList(
+      List<T> rows, Function<T, Integer> getId, Map<Integer, @Nullable T> edits) {
+    if (edits.isEmpty()) {
+      return rows;
+    }
+    List<T> result = new ArrayList<>(rows);
+    result.removeIf(row -> edits.containsKey(getId.apply(row)));
+    for (T row : edits.values()) {
+      if (row != null) {
+        result.add(row);
+      }
+    }
+    result.sort(Comparator.comparing(getId));
+    return List.copyOf(result);
+  }
+
+  private static <T> Map<String, T> editMap(Map<String, T> rows, Map<String, @Nullable T> edits) {
+    if (edits.isEmpty()) {
+      return rows;
+    }
+    Map<String, T> result = new HashMap<>(rows);
+    edits.forEach((name, row) -> {
+      if (row == null) {
+        result.remove(name);
+      } else {
+        result.put(name, row);
+      }
+    });
+    return Collections.unmodifiableMap(result);
+  }
+}

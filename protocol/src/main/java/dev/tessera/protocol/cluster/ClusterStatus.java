@@ -1,0 +1,59 @@
+package dev.tessera.protocol.cluster;
+
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.rpc.NodeRef;
+import java.util.List;
+
+/**
+ * The coordinator leader's view of the cluster. Reports are up to one heartbeat period old.
+ *
+ * @param propagatedVersion the newest state version that a majority of every group has saved
+ * @param coordinators the voters of the coordinator group
+ * @param groups the report of each group's leader; a group without a live leader is absent
+ * @param degradedGroupCount groups with fewer than three live voters, or without a leader
+ * @param replacementSuspended whether so many storage nodes are down that none is replaced
+ */
+public record ClusterStatus(
+    long clusterId,
+    long propagatedVersion,
+    ClusterMap map,
+    NodeRef leader,
+    List<NodeRef> coordinators,
+    List<NodeStatus> nodes,
+    List<GroupStatus> groups,
+    int degradedGroupCount,
+    VolumeSummary volumes,
+    boolean replacementSuspended) {
+  /**
+   * One node. The byte counts come from its last blob report.
+   *
+   * @param groupCount the Raft groups of which it is or will be a member; for a witness, its shards
+   */
+  public record NodeStatus(
+      NodeInfo info,
+      NodeHealth health,
+      int groupCount,
+      int volumeCount,
+      long capacityBytes,
+      long freeBytes,
+      long liveBytes,
+      long repairedBytes,
+      int corruptBlobCount) {
+    /** Returns whether decommissioning has finished, so that the process can be stopped. */
+    public boolean isDrained() {
+      return info.draining() && groupCount == 0 && volumeCount == 0;
+    }
+  }
+
+  /**
+   * Redundancy and repair progress over all volumes.
+   *
+   * @param degradedCount volumes with fewer than three live replicas known to be complete
+   * @param movingCount volumes that are being copied to a new replica
+   * @param blockedCount volumes that keep two unreachable replicas until those return or are
+   *     decommissioned, because only they may hold blobs that were written with two copies
+   * @param bytesToCopy what the new replicas of the moving volumes still lack
+   */
+  public record VolumeSummary(
+      int degradedCount, int movingCount, int blockedCount, long bytesToCopy) {}
+}

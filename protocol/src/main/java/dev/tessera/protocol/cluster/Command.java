@@ -1,0 +1,44 @@
+package dev.tessera.protocol.cluster;
+
+import dev.tessera.rpc.Tag;
+import org.jspecify.annotations.Nullable;
+
+/** A change that a gateway or an operator requests from the coordinator. */
+public sealed interface Command {
+  /** See {@link BucketRegistry#createBucket}. */
+  @Tag(1)
+  record CreateBucket(String name) implements Command {}
+
+  /** See {@link BucketRegistry#configureBucket}. */
+  @Tag(2)
+  record ConfigureBucket(String name, long id, String document, @Nullable String value)
+      implements Command {}
+
+  /** See {@link BucketRegistry#startDeletion}. */
+  @Tag(3)
+  record StartDeletion(String name, long id) implements Command {}
+
+  /** See {@link BucketRegistry#finishDeletion}. */
+  @Tag(4)
+  record FinishDeletion(String name, long id, int attempt, boolean delete) implements Command {}
+
+  /** Adds a key. It has no effect if a key with the same ID and secret exists. */
+  @Tag(5)
+  record CreateAccessKey(AccessKey key) implements Command {}
+
+  /** Sets the permission of a key on one bucket and prefix. */
+  @Tag(6)
+  record PutGrant(String keyId, AccessKey.Grant grant) implements Command {}
+
+  /** Removes a key's grant on {@code prefix} in {@code bucket}; for null, those on all prefixes. */
+  @Tag(7)
+  record RevokeGrants(String keyId, String bucket, @Nullable String prefix) implements Command {}
+
+  /** Removes a key. */
+  @Tag(8)
+  record DeleteAccessKey(String keyId) implements Command {}
+
+  /** Starts or cancels the decommissioning of a node. */
+  @Tag(9)
+  record SetDraining(int nodeId, boolean draining) implements Command {}
+}

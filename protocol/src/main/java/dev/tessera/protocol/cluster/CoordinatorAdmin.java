@@ -1,0 +1,55 @@
+package dev.tessera.protocol.cluster;
+
+import dev.tessera.protocol.cluster.CoordinatorMethods.StateVersion;
+import dev.tessera.protocol.cluster.CoordinatorMethods.SyncRequest;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.Scheduler;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The coordinator's interface for operator tools. Methods are callable from any thread. A refused
+ * command fails with {@link RpcException.Code#INVALID} and a message for the operator.
+ */
+public final class CoordinatorAdmin {
+  private static final long TIMEOUT_MILLIS = 5_000;
+
+  private final Scheduler scheduler;
+  private final CoordinatorConnection connection;
+
+  public CoordinatorAdmin(
+      Scheduler scheduler, RpcClient client, RandomGenerator random, List<String> addresses) {
+    this.scheduler = scheduler;
+    this.connection = new CoordinatorConnection(scheduler, client, random, addresses);
+  }
+
+  /** Adds {@code key}. It has no effect if a key with the same ID and secret exists. */
+  public CompletableFuture<Long> putAccessKey(AccessKey key) {
+    return execute(new Command.CreateAccessKey(key));
+  }
+
+  /** Executes {@code command}, and returns the first state version that includes it. */
+  public CompletableFuture<Long> execute(Command command) {
+    return callOnScheduler(() -> connection.execute(command, TIMEOUT_MILLIS))
+        .thenApply(CoordinatorMethods.CommandResult::version);
+  }
+
+  public CompletableFuture<ClusterStatus> getStatus() {
+    return callOnScheduler(
+        () -> connection.call(CoordinatorMethods.GET_STATUS, Empty.INSTANCE, TIMEOUT_MILLIS));
+  }
+
+  /** Returns the current map, buckets and access keys. */
+  public CompletableFuture<ClusterState> fetchState() {
+    SyncRequest request = new SyncRequest(StateVersion.of(ClusterState.EMPTY), true);
+    return callOnScheduler(() -> connection.call(CoordinatorMethods.SYNC, request, TIMEOUT_MILLIS))
+        .thenApply(ClusterState.EMPTY::apply);
+  }
+
+  private <T> CompletableFuture<T> callOnScheduler(Supplier<CompletableFuture<T>> call) {
+    return CompletableFuture.supplyAsync(call, scheduler).thenCompose(result -> result);
+  }
+}

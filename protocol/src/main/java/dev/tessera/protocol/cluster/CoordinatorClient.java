@@ -1,0 +1,252 @@
+package dev.tessera.protocol.cluster;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.protocol.blob.BlobReport;
+import dev.tessera.protocol.cluster.CoordinatorMethods.CommandResult;
+import dev.tessera.protocol.cluster.CoordinatorMethods.Heartbeat;
+import dev.tessera.protocol.cluster.CoordinatorMethods.StateVersion;
+import dev.tessera.protocol.cluster.CoordinatorMethods.SyncRequest;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcServer;
+import dev.tessera.rpc.Scheduler;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's link to the coordinator: sends heartbeats, and keeps a copy of the {@link ClusterState}.
+ * Configure it, then call {@link #start}. Afterwards every public method is thread-safe.
+ */
+public final class CoordinatorClient {
+  /** The longest time for which a gateway still honors a key after its revocation propagated. */
+  public static final long REVOCATION_BOUND_MILLIS = 10_000;
+
+  /** A coordinator answers heartbeats for this long after it last confirmed its leadership. */
+  public static final long LEADER_LEASE_MILLIS = 2_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
+  private static final long KEY_LEASE_MILLIS = REVOCATION_BOUND_MILLIS - LEADER_LEASE_MILLIS;
+  private static final long STORAGE_SYNC_AGE_MILLIS = 3_000;
+  private static final long STORAGE_SYNC_PERIOD_MILLIS = 500;
+  private static final long HEARTBEAT_PERIOD_MILLIS = 1_000;
+  private static final long FORMING_HEARTBEAT_PERIOD_MILLIS = 200;
+  private static final long HEARTBEAT_TIMEOUT_MILLIS = 1_000;
+  private static final long READ_TIMEOUT_MILLIS = 2_500;
+  private static final long COMMAND_TIMEOUT_MILLIS = 5_000;
+  private static final long DOWNLOAD_TIMEOUT_MILLIS = 20_000;
+
+  private final Scheduler scheduler;
+  private final NodeInfo self;
+  private final CoordinatorConnection connection;
+  private final LocalState local;
+  private final SharedRound download;
+  private final SharedRound linearizableSync;
+  private final SharedRound storageSync;
+  private Supplier<? extends @Nullable List<GroupStatus>> groupReports = () -> null;
+  private Supplier<? extends @Nullable BlobReport> blobReports = () -> null;
+  private boolean heartbeatFailing;
+  private volatile long keyLeaseEndMillis = Long.MIN_VALUE;
+
+  public CoordinatorClient(
+      Scheduler scheduler,
+      RpcClient client,
+      RandomGenerator random,
+      List<String> coordinatorAddresses,
+      NodeInfo self) {
+    this.scheduler = scheduler;
+    this.self = self;
+    this.connection = new CoordinatorConnection(scheduler, client, random, coordinatorAddresses);
+    this.local = new LocalState(scheduler);
+    StorageQuorumSync storage = new StorageQuorumSync(client, random, local);
+    this.download = new SharedRound(() -> syncState(false, DOWNLOAD_TIMEOUT_MILLIS));
+    this.linearizableSync =
+        new SharedRound(() -> renewKeyLease(() -> syncState(true, READ_TIMEOUT_MILLIS)));
+    this.storageSync = new SharedRound(() -> renewKeyLease(storage::syncState));
+  }
+
+  /** Loads the state from {@code file}, which blocks, and saves every later state there. */
+  public void persistTo(Path file, Executor blockingExecutor) {
+    local.persistTo(file, blockingExecutor);
+  }
+
+  /** Lets gateways that reach no coordinator read this storage node's copy of the state. */
+  public void serveState(RpcServer server) {
+    server.register(
+        CoordinatorMethods.SYNC_FROM_STORAGE,
+        scheduler,
+        caller -> {
+          ClusterState state = local.getState();
+          caller.checkSameCluster(state);
+          if (state.version() == 0) {
+            throw new RpcException(RpcException.Code.UNAVAILABLE, "This node has no cluster state");
+          }
+          return completedFuture(
+              state.version() > caller.version() ? state.toSnapshot() : state.toEmptyDelta());
+        });
+  }
+
+  /** Offers this node for metadata groups. {@code reports} runs on the client's scheduler. */
+  public void reportGroups(Supplier<List<GroupStatus>> reports) {
+    groupReports = reports;
+  }
+
+  /** Offers this node for volumes. {@code reports} runs on the client's scheduler. */
+  public void reportBlobs(Supplier<BlobReport> reports) {
+    blobReports = reports;
+  }
+
+  public void start() {
+    local.addListener(scheduler, connection::learnAddresses);
+    scheduler.execute(this::sendHeartbeat);
+    if (self.role() == NodeInfo.Role.GATEWAY) {
+      scheduler.scheduleRepeating(STORAGE_SYNC_PERIOD_MILLIS, this::syncFromStorageIfDue);
+    }
+  }
+
+  public ClusterMap getMap() {
+    return local.getState().map();
+  }
+
+  /** Runs {@code listener} on {@code executor} with the current map, and with each later one. */
+  public void addListener(Executor executor, Consumer<ClusterMap> listener) {
+    local.addListener(executor, listener);
+  }
+
+  /** Returns whether the known map has groups. The first volumes are created with them. */
+  public boolean isFormed() {
+    return !getMap().groups().isEmpty();
+  }
+
+  /** Returns the locally known key. Authorize with it only while {@link #isKeySetCurrent}. */
+  public @Nullable AccessKey getAccessKey(String id) {
+    return local.getState().accessKeys().get(id);
+  }
+
+  /** Returns whether the local keys were confirmed recently enough for the revocation bound. */
+  public boolean isKeySetCurrent() {
+    return scheduler.getMillis() < keyLeaseEndMillis;
+  }
+
+  /**
+   * Updates the state and renews {@link #isKeySetCurrent}: from the coordinator, or else from
+   * storage nodes. Concurrent calls share one request. The future completes on {@code loop}.
+   */
+  public CompletableFuture<Empty> refresh(Executor loop) {
+    return callFrom(
+        loop,
+        () ->
+            heartbeatFailing
+                ? storageSync.joinNextRound()
+                : linearizableSync
+                    .joinNextRound()
+                    .exceptionallyCompose(_ -> storageSync.joinNextRound()));
+  }
+
+  /** Returns a registry whose futures complete on {@code loop}. All share this client's copy. */
+  public BucketRegistry createBucketRegistry(Executor loop) {
+    return new RemoteBucketRegistry(this, loop);
+  }
+
+  ClusterState getState() {
+    return local.getState();
+  }
+
+  /** Returns a state that includes every change committed before the call. */
+  CompletableFuture<ClusterState> fetchState(Executor loop) {
+    return callFrom(loop, () -> linearizableSync.joinNextRound().thenApply(_ -> getState()));
+  }
+
+  /** Executes {@code command}, then tries to bring the local copy up to its result. */
+  CompletableFuture<CommandResult> execute(Executor loop, Command command) {
+    return callFrom(
+        loop,
+        () ->
+            connection
+                .execute(command, COMMAND_TIMEOUT_MILLIS)
+                .thenCompose(result ->
+                    result.version() <= getState().version()
+                        ? completedFuture(result)
+                        : linearizableSync.joinNextRound().handle((_, _) -> result)));
+  }
+
+  private <T> CompletableFuture<T> callFrom(Executor loop, Supplier<CompletableFuture<T>> call) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    scheduler.execute(() ->
+        Futures.onCompleteAsync(call.get(), loop, result::complete, result::completeExceptionally));
+    return result;
+  }
+
+  private void sendHeartbeat() {
+    long startMillis = scheduler.getMillis();
+    Heartbeat heartbeat =
+        new Heartbeat(
+            self, local.getSavedVersion(), new NodeReport(groupReports.get(), blobReports.get()));
+    Futures.onComplete(
+        connection.call(CoordinatorMethods.HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_MILLIS),
+        leaderVersion -> {
+          if (heartbeatFailing) {
+            LOG.info("The coordinator answers heartbeats");
+          }
+          heartbeatFailing = false;
+          followLeader(leaderVersion, startMillis);
+          scheduleHeartbeat(startMillis);
+        },
+        failure -> {
+          if (!heartbeatFailing || RpcException.hasCode(failure, RpcException.Code.INVALID)) {
+            LOG.warn("Heartbeat failed: {}", failure.getMessage());
+          }
+          heartbeatFailing = true;
+          scheduleHeartbeat(startMillis);
+        });
+  }
+
+  private void scheduleHeartbeat(long previousMillis) {
+    long periodMillis = isFormed() ? HEARTBEAT_PERIOD_MILLIS : FORMING_HEARTBEAT_PERIOD_MILLIS;
+    scheduler.schedule(
+        Math.max(0, previousMillis + periodMillis - scheduler.getMillis()), this::sendHeartbeat);
+  }
+
+  private void followLeader(StateVersion leaderVersion, long requestMillis) {
+    if (leaderVersion.version() <= local.getSavedVersion().version()) {
+      extendKeyLease(requestMillis);
+    } else if (!download.isRunning()) {
+      download.joinNextRound().thenRun(() -> extendKeyLease(requestMillis));
+    }
+  }
+
+  private CompletableFuture<Empty> syncState(boolean linearizable, long timeoutMillis) {
+    SyncRequest request = new SyncRequest(local.getNewestVersion(), linearizable);
+    return connection
+        .call(CoordinatorMethods.SYNC, request, timeoutMillis)
+        .thenCompose(local::applyDelta);
+  }
+
+  private void syncFromStorageIfDue() {
+    long dueMillis = scheduler.getMillis() + KEY_LEASE_MILLIS - STORAGE_SYNC_AGE_MILLIS;
+    if (keyLeaseEndMillis < dueMillis && !storageSync.isRunning()) {
+      storageSync.joinNextRound();
+    }
+  }
+
+  private CompletableFuture<?> renewKeyLease(Supplier<CompletableFuture<Empty>> sync) {
+    long requestMillis = scheduler.getMillis();
+    return sync.get().thenRun(() -> extendKeyLease(requestMillis));
+  }
+
+  /** The lease counts from the request, so an answer that waited through a pause renews nothing. */
+  private void extendKeyLease(long requestMillis) {
+    keyLeaseEndMillis = Math.max(keyLeaseEndMillis, requestMillis + KEY_LEASE_MILLIS);
+  }
+}

@@ -1,0 +1,72 @@
+package dev.tessera.protocol.cluster;
+
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcMethod;
+import org.jspecify.annotations.Nullable;
+
+/** The coordinator's procedures. Only the leader serves them; others answer {@code UNAVAILABLE}. */
+public final class CoordinatorMethods {
+  /** Registers a node, or reports that it is still running. Returns the leader's state version. */
+  public static final RpcMethod<Heartbeat, StateVersion> HEARTBEAT =
+      RpcMethod.of(100, "coordinator.heartbeat", Heartbeat.class, StateVersion.class);
+
+  /** Returns the changes after the caller's version. */
+  public static final RpcMethod<SyncRequest, StateDelta> SYNC =
+      RpcMethod.of(101, "coordinator.sync", SyncRequest.class, StateDelta.class).onBulkLane();
+
+  /** Executes a command once, however often its request ID is sent. */
+  public static final RpcMethod<CommandRequest, CommandResult> EXECUTE =
+      RpcMethod.of(102, "coordinator.execute", CommandRequest.class, CommandResult.class);
+
+  public static final RpcMethod<Empty, ClusterStatus> GET_STATUS =
+      RpcMethod.of(103, "coordinator.getStatus", Empty.class, ClusterStatus.class).onBulkLane();
+
+  /** Served by storage nodes: returns their copy of the state if it is newer than the caller's. */
+  public static final RpcMethod<StateVersion, StateDelta> SYNC_FROM_STORAGE =
+      RpcMethod.of(104, "storage.syncState", StateVersion.class, StateDelta.class);
+
+  private CoordinatorMethods() {}
+
+  /** Identifies a {@link ClusterState}. */
+  public record StateVersion(long clusterId, long version) {
+    public static StateVersion of(ClusterState state) {
+      return new StateVersion(state.clusterId(), state.version());
+    }
+
+    /** Throws {@code INVALID} if this version and {@code state} belong to different clusters. */
+    public void checkSameCluster(ClusterState state) {
+      if (clusterId != 0 && state.clusterId() != 0 && clusterId != state.clusterId()) {
+        throw new RpcException(
+            RpcException.Code.INVALID,
+            "The caller belongs to clusterId=%x, and this node to clusterId=%x"
+                .formatted(clusterId, state.clusterId()));
+      }
+    }
+  }
+
+  /**
+   * A node's periodic report.
+   *
+   * @param state the newest state that the node would still have after a restart
+   */
+  public record Heartbeat(NodeInfo node, StateVersion state, NodeReport report) {}
+
+  /**
+   * A request for the changes after {@code state}.
+   *
+   * @param linearizable whether the answer must include every change committed before the request
+   */
+  public record SyncRequest(StateVersion state, boolean linearizable) {}
+
+  /** A command with a random, nonzero {@code requestId}. */
+  public record CommandRequest(long requestId, Command command) {}
+
+  /**
+   * The outcome of a command.
+   *
+   * @param version the first state version that includes the command
+   * @param bucket the result of a bucket command
+   */
+  public record CommandResult(long version, @Nullable Bucket bucket) {}
+}

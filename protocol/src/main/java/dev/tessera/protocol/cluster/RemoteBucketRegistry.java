@@ -1,0 +1,61 @@
+package dev.tessera.protocol.cluster;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** One event loop's view of the buckets in a {@link CoordinatorClient}. */
+final class RemoteBucketRegistry implements BucketRegistry {
+  private final CoordinatorClient client;
+  private final Executor loop;
+
+  RemoteBucketRegistry(CoordinatorClient client, Executor loop) {
+    this.client = client;
+    this.loop = loop;
+  }
+
+  @Override
+  public @Nullable Bucket getCachedBucket(String name) {
+    return client.getState().buckets().get(name);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> fetchBucket(String name) {
+    return client
+        .fetchState(loop)
+        .thenApply(state -> Optional.ofNullable(state.buckets().get(name)));
+  }
+
+  @Override
+  public CompletableFuture<List<Bucket>> listBuckets() {
+    return client.fetchState(loop).thenApply(ClusterState::listBuckets);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> createBucket(String name) {
+    return execute(new Command.CreateBucket(name));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> configureBucket(
+      Bucket bucket, String name, @Nullable String value) {
+    return execute(new Command.ConfigureBucket(bucket.name(), bucket.id(), name, value));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> startDeletion(Bucket bucket) {
+    return execute(new Command.StartDeletion(bucket.name(), bucket.id()));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> finishDeletion(Bucket bucket, boolean delete) {
+    return execute(
+        new Command.FinishDeletion(bucket.name(), bucket.id(), bucket.deletionAttempt(), delete));
+  }
+
+  private CompletableFuture<Optional<Bucket>> execute(Command command) {
+    return client.execute(loop, command).thenApply(result -> Optional.ofNullable(result.bucket()));
+  }
+}

@@ -1,0 +1,38 @@
+package dev.tessera.protocol.cluster;
+
+import dev.tessera.rpc.Tag;
+
+/** One edit of the {@link ClusterState}. The coordinator also stores its rows in this form. */
+public sealed interface StateChange {
+  /** Adds or replaces a node. */
+  @Tag(1)
+  record PutNode(NodeInfo node) implements StateChange {}
+
+  /** Removes a node that no group or volume names. */
+  @Tag(2)
+  record RemoveNode(int nodeId) implements StateChange {}
+
+  /** Adds or replaces a group placement. */
+  @Tag(3)
+  record PutGroup(GroupPlacement group) implements StateChange {}
+
+  /** Adds or replaces a volume. */
+  @Tag(4)
+  record PutVolume(Volume volume) implements StateChange {}
+
+  /** Adds or replaces an access key. */
+  @Tag(5)
+  record PutAccessKey(AccessKey key) implements StateChange {}
+
+  /** Removes an access key. */
+  @Tag(6)
+  record RemoveAccessKey(String keyId) implements StateChange {}
+
+  /** Adds or replaces a bucket. */
+  @Tag(7)
+  record PutBucket(Bucket bucket) implements StateChange {}
+
+  /** Frees a bucket name. */
+  @Tag(8)
+  record RemoveBucket(String name) implements StateChange {}
+}
