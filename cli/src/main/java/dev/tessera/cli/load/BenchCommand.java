@@ -1,0 +1,128 @@
+package dev.tessera.cli.load;
+
+import dev.tessera.loadtest.bench.BenchReport;
+import dev.tessera.loadtest.bench.BenchSettings;
+import dev.tessera.loadtest.bench.ReportPrinter;
+import dev.tessera.loadtest.bench.Scenarios;
+import dev.tessera.loadtest.bench.Session;
+import dev.tessera.loadtest.driver.History;
+import dev.tessera.loadtest.driver.ServerProcess;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
+
+/** {@code tessera bench}: checked load against any S3 store. */
+@Command(
+    name = "bench",
+    description = "Generate S3 load, check every answer, and report throughput and latency.",
+    showDefaultValues = true,
+    sortOptions = false,
+    mixinStandardHelpOptions = true,
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {"0:No violation", "1:Violation", "2:Invalid options", "3:Incomplete run"})
+@SuppressWarnings("NullAway.Init") // picocli injects spec.
+public final class BenchCommand implements Callable<Integer> {
+  static final int EXIT_VIOLATION = 1;
+  static final int EXIT_INCOMPLETE = 3;
+
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description =
+          "Read ENDPOINTS, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION and PIDS from DIR/env, not from the environment.")
+  @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "TIME",
+      converter = Units.DurationConverter.class,
+      defaultValue = "60s",
+      description = "Measured time; 0 only preloads and verifies.")
+  Duration duration = Duration.ZERO;
+
+  @Mixin WorkloadOptions workload = new WorkloadOptions();
+  @Mixin ScenarioOptions scenario = new ScenarioOptions();
+
+  @Option(
+      names = "--state",
+      paramLabel = "FILE",
+      description =
+          "Reuse the data set that FILE describes, if it exists, and save it there at the end.")
+  @Nullable Path stateFile;
+
+  @Option(names = "--no-verify", description = "Skip the final GET and LIST of every key.")
+  boolean skipsVerification;
+
+  @Option(
+      names = "--history",
+      paramLabel = "FILE",
+      description = "Write one JSON line per attempt.")
+  @Nullable Path historyFile;
+
+  @Option(names = "--json", description = "Print the report as JSON, with a per-second timeline.")
+  boolean printsJson;
+
+  @Override
+  public Integer call() throws IOException {
+    BenchSettings settings = workload.createSettings(duration, scenario.createSettings());
+    TargetEnvironment environment = TargetEnvironment.read(dataDirectory);
+    List<ServerProcess> servers = environment.parseProcesses();
+    try (History history = historyFile == null ? null : new History(historyFile)) {
+      Session session =
+          new Session(
+              environment.createTarget(workload.bucket),
+              servers,
+              workload.threads,
+              workload.seed,
+              history,
+              spec.commandLine().getErr());
+      try (var _ = new ShutdownGuard(session::interrupt)) {
+        return runSession(session, settings);
+      }
+    }
+  }
+
+  private int runSession(Session session, BenchSettings settings) throws IOException {
+    if (stateFile != null && Files.exists(stateFile)) {
+      session.loadState(stateFile);
+    }
+    BenchReport report =
+        session.run(() -> {
+          new Scenarios(session, settings).run();
+          if (!skipsVerification) {
+            session.verifyDataSets();
+          }
+        });
+    PrintWriter output = spec.commandLine().getOut();
+    if (printsJson) {
+      output.println(formatJson(report));
+      output.flush();
+    } else {
+      new ReportPrinter(output).print(report);
+    }
+    if (stateFile != null) {
+      session.saveState(stateFile);
+    }
+    if (report.violations() > 0) {
+      return EXIT_VIOLATION;
+    }
+    return report.error() == null ? 0 : EXIT_INCOMPLETE;
+  }
+
+  static String formatJson(Object report) {
+    return JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(report);
+  }
+}

@@ -1,0 +1,75 @@
+package dev.tessera.cli.load;
+
+import dev.tessera.loadtest.bench.BenchSettings;
+import dev.tessera.loadtest.bench.Scenario;
+import dev.tessera.loadtest.workload.DataSetSpec.NameOrder;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+
+/** The options that select a scenario and size its traffic. */
+final class ScenarioOptions {
+  @Option(
+      names = "--scenario",
+      paramLabel = "NAME",
+      converter = ScenarioConverter.class,
+      defaultValue = "main",
+      description = "main, viral, hot-object, photos, multipart, recursive-list or delete-objects.")
+  Scenario scenario = Scenario.MAIN;
+
+  @Option(
+      names = "--write-rate",
+      paramLabel = "N",
+      description =
+          "Scenario writes per second; 0 runs a closed loop. Default: viral 60000, hot-object 50, photos none.")
+  @Nullable Double writeRate;
+
+  @Option(
+      names = "--read-rate",
+      paramLabel = "N",
+      description =
+          "Scenario reads per second; 0 runs a closed loop. Default: viral 5000, hot-object 100000, photos 0 unless it writes.")
+  @Nullable Double readRate;
+
+  @Option(
+      names = "--scenario-connections",
+      paramLabel = "N",
+      description = "Limit on requests in flight for each class of scenario traffic.")
+  @Nullable Integer connections;
+
+  @Option(
+      names = "--random-names",
+      description = "Viral writes use random names, not ascending ones.")
+  boolean hasRandomNames;
+
+  @Option(
+      names = "--multipart-size",
+      paramLabel = "SIZE",
+      converter = Units.SizeConverter.class,
+      defaultValue = "1GiB",
+      description = "Size of the multipart object.")
+  long multipartBytes;
+
+  @Option(
+      names = "--no-main",
+      description = "Run viral, hot-object or photos without the main traffic.")
+  boolean skipsMainTraffic;
+
+  static final class ScenarioConverter implements ITypeConverter<Scenario> {
+    @Override
+    public Scenario convert(String text) {
+      return Units.parseEnum(Scenario.class, text);
+    }
+  }
+
+  BenchSettings.ScenarioSettings createSettings() {
+    return new BenchSettings.ScenarioSettings(
+        scenario,
+        writeRate,
+        readRate,
+        connections,
+        hasRandomNames ? NameOrder.RANDOM : NameOrder.ASCENDING,
+        multipartBytes,
+        !skipsMainTraffic);
+  }
+}

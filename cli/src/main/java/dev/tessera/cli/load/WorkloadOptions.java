@@ -1,0 +1,160 @@
+package dev.tessera.cli.load;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tessera.loadtest.bench.BenchSettings;
+import dev.tessera.loadtest.client.RetryPolicy;
+import dev.tessera.loadtest.data.SizeDistribution;
+import dev.tessera.loadtest.driver.Pace;
+import dev.tessera.loadtest.workload.DataSetSpec;
+import dev.tessera.loadtest.workload.Mix;
+import dev.tessera.loadtest.workload.Workload;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of the main traffic. A command sets its own defaults before they are parsed. */
+final class WorkloadOptions {
+  private static final int CLOSED_LOOP_CONNECTIONS = 512;
+  private static final int OPEN_LOOP_CONNECTIONS = 4096;
+  private static final int LIST_PAGE_SIZE = 1000;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Requests per second, open loop; 0 runs a closed loop.")
+  double rate;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description =
+          "Limit on requests in flight. Default: "
+              + CLOSED_LOOP_CONNECTIONS
+              + " in a closed loop, "
+              + OPEN_LOOP_CONNECTIONS
+              + " in an open loop.")
+  @Nullable Integer connections;
+
+  @Option(names = "--threads", paramLabel = "N", description = "Event loops of the generator.")
+  int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4);
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "TIME",
+      converter = Units.DurationConverter.class,
+      description = "Checked but unmeasured load at the start.")
+  Duration warmUp = Duration.ofSeconds(10);
+
+  @Option(names = "--objects", paramLabel = "N", description = "Objects to preload.")
+  int objectCount = 1_000_000;
+
+  @Option(names = "--objects-per-prefix", paramLabel = "N", description = "Objects in each prefix.")
+  int objectsPerPrefix = 30;
+
+  @Option(
+      names = "--sizes",
+      paramLabel = "SIZE",
+      split = ",",
+      converter = Units.SizeConverter.class,
+      defaultValue = "100B,4KiB,256KiB",
+      description = "One object size, or MIN,MEDIAN,MAX of a log-normal distribution.")
+  List<Long> sizes = List.of();
+
+  @Option(names = "--size-sigma", paramLabel = "X", description = "Standard deviation of ln(size).")
+  double sizeSigma = 1;
+
+  @Option(
+      names = "--max-live-size",
+      paramLabel = "SIZE",
+      converter = Units.SizeConverter.class,
+      defaultValue = "10GiB",
+      description = "Size of a data set at which new PUTs become overwrites.")
+  long maxLiveBytes;
+
+  @Option(
+      names = "--mix",
+      paramLabel = "WEIGHTS",
+      description = "Relative frequencies of operations.")
+  String mix = Mix.MAIN;
+
+  @Option(
+      names = "--skew",
+      paramLabel = "X",
+      description = "Zipf exponent of object popularity; 0 is uniform.")
+  double skew = 0.99;
+
+  @Option(
+      names = "--recency",
+      paramLabel = "X",
+      description = "Share of reads, overwrites and deletes that go to recently written keys.")
+  double recency = 0.1;
+
+  @Option(
+      names = "--read-back",
+      paramLabel = "X",
+      description = "Share of writes that are read at once through another gateway.")
+  double readBack = 0.3;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Seed of sizes and random choices.")
+  long seed = 1;
+
+  @Option(
+      names = "--attempt-timeout",
+      paramLabel = "TIME",
+      converter = Units.DurationConverter.class,
+      description = "Time without a response byte after which a request is retried.")
+  Duration attemptTimeout = Duration.ofSeconds(5);
+
+  @Option(
+      names = "--max-attempts",
+      paramLabel = "N",
+      description = "Attempts after which a request counts as failed.")
+  int maxAttempts = 5;
+
+  @Option(names = "--bucket", paramLabel = "NAME", description = "Bucket, created if missing.")
+  String bucket = "bench";
+
+  @Option(
+      names = "--prefix",
+      paramLabel = "NAME",
+      description = "Empty prefix that only this run writes. Default: a random one.")
+  @Nullable String prefix;
+
+  /** Throws {@link IllegalArgumentException} if a value is out of range. */
+  BenchSettings createSettings(Duration duration, BenchSettings.ScenarioSettings scenario) {
+    if (sizes.size() != 1 && sizes.size() != 3) {
+      throw new IllegalArgumentException(
+          "--sizes needs SIZE or MIN,MEDIAN,MAX, but has " + sizes.size() + " values");
+    }
+    int[] bytes = sizes.stream().mapToInt(size -> Math.clamp(size, 0, Integer.MAX_VALUE)).toArray();
+    SizeDistribution distribution =
+        new SizeDistribution(bytes[0], bytes[bytes.length / 2], bytes[bytes.length - 1], sizeSigma);
+    String root =
+        requireNonNullElse(
+            prefix, "run-" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt()));
+    return new BenchSettings(
+        new DataSetSpec(
+            root.endsWith("/") ? root : root + "/",
+            seed,
+            objectCount,
+            DataSetSpec.computeMaxCount(objectCount, maxLiveBytes, distribution),
+            objectsPerPrefix,
+            DataSetSpec.NameOrder.INTERLEAVED,
+            distribution),
+        new Workload(Mix.parse(mix), skew, recency, readBack, LIST_PAGE_SIZE),
+        new Pace(
+            threads,
+            requireNonNullElse(
+                connections, rate == 0 ? CLOSED_LOOP_CONNECTIONS : OPEN_LOOP_CONNECTIONS),
+            rate),
+        new RetryPolicy(maxAttempts, attemptTimeout),
+        warmUp,
+        duration,
+        maxLiveBytes,
+        scenario);
+  }
+}

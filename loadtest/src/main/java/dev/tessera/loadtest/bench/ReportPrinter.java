@@ -1,0 +1,145 @@
+package dev.tessera.loadtest.bench;
+
+import dev.tessera.loadtest.check.Findings;
+import dev.tessera.loadtest.driver.PhaseReport;
+import dev.tessera.loadtest.driver.TrafficReport;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** Prints a {@link BenchReport} as text. */
+public final class ReportPrinter {
+  private final PrintWriter output;
+
+  public ReportPrinter(PrintWriter output) {
+    this.output = output;
+  }
+
+  public void print(BenchReport report) {
+    for (PhaseReport phase : report.phases()) {
+      if (phase.name().equals(Session.PRELOAD_PHASE)
+          || phase.name().startsWith(Session.VERIFY_PHASE_PREFIX)) {
+        output.printf(
+            Locale.ROOT,
+            "%n%s of %s: %,d requests in %.1f s (%,.0f/s)%n",
+            phase.name(),
+            phase.traffic().getFirst().name(),
+            phase.countSucceeded(),
+            phase.seconds(),
+            phase.requestsPerSecond());
+      } else {
+        printMeasuredPhase(phase);
+      }
+      printFindings(phase.findings());
+    }
+    output.printf(Locale.ROOT, "%nViolations: %,d%n", report.violations());
+    if (report.error() != null) {
+      output.println("Incomplete: " + report.error());
+    }
+    output.flush();
+  }
+
+  private void printMeasuredPhase(PhaseReport phase) {
+    output.printf(
+        Locale.ROOT,
+        "%n%s: %,.0f requests/s for %.1f s%n",
+        phase.name(),
+        phase.requestsPerSecond(),
+        phase.seconds());
+    if (phase.requestsPerServerCpuSecond() != null) {
+      output.printf(
+          Locale.ROOT,
+          "  %,.0f requests per server CPU-second%n",
+          phase.requestsPerServerCpuSecond());
+      output.printf(
+          Locale.ROOT,
+          "  server cores: %s%n",
+          phase.serverCpuSeconds().entrySet().stream()
+              .map(entry ->
+                  String.format(
+                      Locale.ROOT, "%s %.2f", entry.getKey(), entry.getValue() / phase.seconds()))
+              .collect(Collectors.joining(", ")));
+    }
+    output.printf(
+        Locale.ROOT,
+        "  generator cores: %.2f (%.1f us per request)%n",
+        phase.generatorCpuSeconds() / phase.seconds(),
+        phase.generatorCpuSeconds() * 1e6 / Math.max(1, phase.countSucceeded()));
+    if (phase.cacheHitRate() != null) {
+      output.printf(Locale.ROOT, "  cache hit rate: %.1f%%%n", phase.cacheHitRate() * 100);
+    }
+    phase.traffic().forEach(this::printTraffic);
+  }
+
+  private void printTraffic(TrafficReport traffic) {
+    output.printf(
+        Locale.ROOT,
+        "%n  %s (%s, %,d connections): %,.0f requests/s, %.2f%% accepted%n",
+        traffic.name(),
+        traffic.offeredRate() == 0
+            ? "closed loop"
+            : String.format(Locale.ROOT, "%,.0f/s offered", traffic.offeredRate()),
+        traffic.connections(),
+        traffic.requestsPerSecond(),
+        traffic.acceptedShare() * 100);
+    output.printf(
+        Locale.ROOT,
+        "  longest outage %,.0f ms; %,d failed, %,d unsent, %,d 503s%n",
+        traffic.longestOutageMillis(),
+        traffic.failed(),
+        traffic.unsent(),
+        traffic.responses503());
+    if (!traffic.failedAttempts().isEmpty()) {
+      output.println("  failed attempts: " + traffic.failedAttempts());
+    }
+    output.printf(
+        "  %-16s %10s %10s %8s %8s %8s %8s %8s %8s %7s%n",
+        "operation",
+        "requests/s",
+        "objects/s",
+        "MB/s",
+        "p50 ms",
+        "p90 ms",
+        "p99 ms",
+        "p99.9 ms",
+        "max ms",
+        "failed");
+    traffic
+        .operations()
+        .forEach((name, operation) ->
+            output.printf(
+                Locale.ROOT,
+                "  %-16s %,10.0f %,10.0f %8.1f %8.2f %8.2f %8.2f %8.2f %8.1f %7d%n",
+                name,
+                operation.requestsPerSecond(),
+                operation.objectsPerSecond(),
+                operation.megabytesPerSecond(),
+                operation.p50Millis(),
+                operation.p90Millis(),
+                operation.p99Millis(),
+                operation.p999Millis(),
+                operation.maxMillis(),
+                operation.failed()));
+  }
+
+  private void printFindings(Findings.Summary findings) {
+    findings
+        .counts()
+        .forEach((anomaly, count) ->
+            output.printf(
+                Locale.ROOT,
+                "  %s: %,d%s%n",
+                anomaly,
+                count,
+                anomaly.isViolation() ? "" : " (not a violation)"));
+    for (Findings.Finding finding : findings.examples()) {
+      output.printf(
+          "    %s %s %s: %s%n",
+          Instant.ofEpochMilli(finding.epochMillis()),
+          finding.anomaly(),
+          finding.key(),
+          finding.description());
+    }
+  }
+}

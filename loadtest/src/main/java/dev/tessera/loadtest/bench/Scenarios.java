@@ -1,0 +1,224 @@
+package dev.tessera.loadtest.bench;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tessera.loadtest.data.Catalog;
+import dev.tessera.loadtest.data.Content;
+import dev.tessera.loadtest.data.SizeDistribution;
+import dev.tessera.loadtest.driver.Pace;
+import dev.tessera.loadtest.driver.PhaseRunner;
+import dev.tessera.loadtest.driver.TrafficSpec;
+import dev.tessera.loadtest.workload.DataSet;
+import dev.tessera.loadtest.workload.DataSetSpec;
+import dev.tessera.loadtest.workload.DataSetSpec.NameOrder;
+import dev.tessera.loadtest.workload.FiniteSource;
+import dev.tessera.loadtest.workload.Mix;
+import dev.tessera.loadtest.workload.MixSource;
+import dev.tessera.loadtest.workload.MultipartObject;
+import dev.tessera.loadtest.workload.RecursiveListSource;
+import dev.tessera.loadtest.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Defines the data sets, traffic and phases of each {@link Scenario}. */
+public final class Scenarios {
+  private static final SizeDistribution VIRAL_SIZES = new SizeDistribution(1024, 2048, 4096, 0.4);
+  private static final SizeDistribution HOT_OBJECT_SIZES =
+      new SizeDistribution(4096, 4096, 4096, 0);
+  private static final SizeDistribution PHOTO_SIZES =
+      new SizeDistribution(100_000, 4_412_000, 50_000_000, 0.5);
+  private static final int VIRAL_INITIAL_COUNT = 1000;
+  private static final int VIRAL_PAGE_SIZE = 100;
+  private static final int PHOTO_INITIAL_COUNT = 120;
+  private static final int PHOTOS_PER_PREFIX = 30;
+  private static final int RECURSIVE_LIST_COUNT = 3;
+
+  private final Session session;
+  private final BenchSettings settings;
+  private final BenchSettings.ScenarioSettings scenario;
+
+  public Scenarios(Session session, BenchSettings settings) {
+    this.session = session;
+    this.settings = settings;
+    this.scenario = settings.scenario();
+  }
+
+  /** Runs the scenario of the settings. */
+  public void run() {
+    switch (scenario.kind()) {
+      case MAIN -> runLoad(List.of());
+      case VIRAL -> runLoad(createViralTraffic());
+      case HOT_OBJECT -> runLoad(createHotObjectTraffic());
+      case PHOTOS -> runLoad(createPhotoTraffic());
+      case MULTIPART -> transferMultipartObject();
+      case RECURSIVE_LIST -> {
+        DataSet dataSet = openMainDataSet();
+        for (int index = 1; index <= RECURSIVE_LIST_COUNT; index++) {
+          session.runToCompletion(
+              "recursive-list-" + index, "main", 1, new RecursiveListSource(dataSet));
+        }
+      }
+      case DELETE_OBJECTS ->
+          session.runToCompletion(
+              "delete-objects",
+              "main",
+              getConnections(8),
+              FiniteSource.createFullDelete(openMainDataSet()));
+    }
+  }
+
+  /** Preloads the main data set if necessary, and returns the main traffic. */
+  public TrafficSpec createMainTraffic() {
+    return createTraffic("main", settings.pace(), openMainDataSet(), settings.workload());
+  }
+
+  private DataSet openMainDataSet() {
+    return session.openDataSet("main", settings.dataSet());
+  }
+
+  private void runLoad(List<TrafficSpec> scenarioTraffic) {
+    List<TrafficSpec> traffic = new ArrayList<>(scenarioTraffic);
+    if (traffic.isEmpty() || scenario.includesMainTraffic()) {
+      traffic.addFirst(createMainTraffic());
+    }
+    if (settings.duration().isPositive()) {
+      session.runLoad(
+          traffic, settings.warmUp(), () -> PhaseRunner.completeAfter(settings.duration()));
+    }
+  }
+
+  private List<TrafficSpec> createViralTraffic() {
+    int maxCount =
+        Math.min(
+            DataSetSpec.computeMaxCount(VIRAL_INITIAL_COUNT, settings.maxLiveBytes(), VIRAL_SIZES),
+            Catalog.MAX_KEYS_PER_PREFIX);
+    DataSet dataSet =
+        openDataSet(
+            "viral", VIRAL_INITIAL_COUNT, maxCount, maxCount, scenario.nameOrder(), VIRAL_SIZES);
+    return List.of(
+        createTraffic(
+            "viral-writes",
+            createPace(4096, scenario.writeRate(), 60_000),
+            dataSet,
+            new Workload(Mix.parse("put=85,overwrite=10,delete=5"), 0, 0.5, 0, VIRAL_PAGE_SIZE)),
+        createTraffic(
+            "viral-reads",
+            createPace(512, scenario.readRate(), 5_000),
+            dataSet,
+            new Workload(
+                Mix.parse("get=55,head=25,conditional-get=10,list=10"),
+                settings.workload().skew(),
+                0.7,
+                0,
+                VIRAL_PAGE_SIZE)));
+  }
+
+  private List<TrafficSpec> createHotObjectTraffic() {
+    DataSet dataSet = openDataSet("hot", 1, 1, 1, NameOrder.ASCENDING, HOT_OBJECT_SIZES);
+    return List.of(
+        createTraffic(
+            "hot-writes",
+            new Pace(1, 1, requireNonNullElse(scenario.writeRate(), 50.0)),
+            dataSet,
+            createUniformWorkload("overwrite=1")),
+        createTraffic(
+            "hot-reads",
+            createPace(2048, scenario.readRate(), 100_000),
+            dataSet,
+            createUniformWorkload("get=55,head=30,conditional-get=15")));
+  }
+
+  /**
+   * Returns closed-loop downloads if no rate is set, and otherwise the traffic whose rate is set.
+   */
+  private List<TrafficSpec> createPhotoTraffic() {
+    int maxCount =
+        DataSetSpec.computeMaxCount(PHOTO_INITIAL_COUNT, settings.maxLiveBytes(), PHOTO_SIZES);
+    DataSet dataSet =
+        openDataSet(
+            "photos",
+            PHOTO_INITIAL_COUNT,
+            maxCount,
+            PHOTOS_PER_PREFIX,
+            NameOrder.ASCENDING,
+            PHOTO_SIZES);
+    List<TrafficSpec> traffic = new ArrayList<>();
+    if (scenario.writeRate() != null) {
+      traffic.add(
+          createTraffic(
+              "photo-writes",
+              createPace(32, scenario.writeRate(), 0),
+              dataSet,
+              createUniformWorkload("put=1")));
+    }
+    if (scenario.readRate() != null || traffic.isEmpty()) {
+      traffic.add(
+          createTraffic(
+              "photo-reads",
+              createPace(32, scenario.readRate(), 0),
+              dataSet,
+              createUniformWorkload("get=1")));
+    }
+    return traffic;
+  }
+
+  private void transferMultipartObject() {
+    String name = formatRoot("multipart") + "video.mp4";
+    MultipartObject object =
+        new MultipartObject(
+            name,
+            new Content(settings.dataSet().seed(), scenario.multipartBytes()),
+            session.getFindings());
+    session.send("CreateMultipartUpload", object.createStart());
+    session.runToCompletion("upload", "multipart", getConnections(10), object.createUploads());
+    session.runToCompletion("complete", "multipart", 1, FiniteSource.of(object.createCompletion()));
+    session.runToCompletion("download", "multipart", getConnections(10), object.createDownloads());
+    session.send("DeleteObject", object.createDelete());
+  }
+
+  private DataSet openDataSet(
+      String name,
+      int initialCount,
+      int maxCount,
+      int keysPerPrefix,
+      NameOrder order,
+      SizeDistribution sizes) {
+    return session.openDataSet(
+        name,
+        new DataSetSpec(
+            formatRoot(name),
+            settings.dataSet().seed(),
+            initialCount,
+            maxCount,
+            keysPerPrefix,
+            order,
+            sizes));
+  }
+
+  /** Returns a sibling of the main data set's root, so that neither contains the other. */
+  private String formatRoot(String name) {
+    String mainRoot = settings.dataSet().root();
+    return mainRoot.substring(0, mainRoot.length() - 1) + "." + name + "/";
+  }
+
+  private TrafficSpec createTraffic(String name, Pace pace, DataSet dataSet, Workload workload) {
+    return new TrafficSpec(
+        name, pace, settings.retryPolicy(), random -> new MixSource(dataSet, workload, random));
+  }
+
+  private static Workload createUniformWorkload(String mix) {
+    return new Workload(Mix.parse(mix), 0, 0, 0, 1);
+  }
+
+  private Pace createPace(int defaultConnections, @Nullable Double rate, double defaultRate) {
+    return new Pace(
+        Math.ceilDiv(settings.pace().threads(), 2),
+        getConnections(defaultConnections),
+        requireNonNullElse(rate, defaultRate));
+  }
+
+  private int getConnections(int defaultConnections) {
+    return requireNonNullElse(scenario.connections(), defaultConnections);
+  }
+}

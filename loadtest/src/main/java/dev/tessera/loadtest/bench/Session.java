@@ -1,0 +1,228 @@
+package dev.tessera.loadtest.bench;
+
+import dev.tessera.loadtest.check.Findings;
+import dev.tessera.loadtest.client.HttpRequest;
+import dev.tessera.loadtest.client.RetryPolicy;
+import dev.tessera.loadtest.client.Target;
+import dev.tessera.loadtest.driver.History;
+import dev.tessera.loadtest.driver.Pace;
+import dev.tessera.loadtest.driver.PhaseReport;
+import dev.tessera.loadtest.driver.PhaseRunner;
+import dev.tessera.loadtest.driver.ServerProcess;
+import dev.tessera.loadtest.driver.TrafficSpec;
+import dev.tessera.loadtest.workload.DataSet;
+import dev.tessera.loadtest.workload.DataSetSpec;
+import dev.tessera.loadtest.workload.FiniteSource;
+import dev.tessera.loadtest.workload.PlainRequest;
+import dev.tessera.loadtest.workload.RecursiveListSource;
+import dev.tessera.loadtest.workload.Request;
+import dev.tessera.loadtest.workload.RequestSource;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The data sets and completed phases of one run against one bucket. */
+public final class Session {
+  public static final String LOAD_PHASE = "load";
+  public static final String PRELOAD_PHASE = "preload";
+  public static final String VERIFY_PHASE_PREFIX = "verify-";
+
+  private static final RetryPolicy SINGLE_REQUEST_RETRIES =
+      new RetryPolicy(8, Duration.ofSeconds(10));
+  private static final RetryPolicy BULK_RETRIES = new RetryPolicy(40, Duration.ofSeconds(30));
+  private static final int BULK_CONNECTIONS_PER_THREAD = 64;
+  private static final int MAX_BULK_BYTES_IN_FLIGHT = 128 * 1024 * 1024;
+
+  private final Findings findings = new Findings();
+  private final Map<String, DataSet> dataSets = new LinkedHashMap<>();
+  private final List<PhaseReport> phases = new ArrayList<>();
+  private final CompletableFuture<Void> interrupted = new CompletableFuture<>();
+  private final PhaseRunner runner;
+  private final int threads;
+  private final PrintWriter progress;
+
+  public Session(
+      Target target,
+      List<ServerProcess> servers,
+      int threads,
+      long seed,
+      @Nullable History history,
+      PrintWriter progress) {
+    this.runner = new PhaseRunner(target, servers, findings, seed, history, progress);
+    this.threads = threads;
+    this.progress = progress;
+  }
+
+  /** Ends the current phase and prevents further ones. Any thread may call this. */
+  public void interrupt() {
+    interrupted.complete(null);
+  }
+
+  /** Creates the bucket, then runs {@code steps} and reports all phases, also after a failure. */
+  public BenchReport run(Runnable steps) {
+    String error = null;
+    try {
+      createBucketIfMissing();
+      steps.run();
+    } catch (IncompleteRunException e) {
+      error = e.getMessage();
+    }
+    return BenchReport.of(phases, error);
+  }
+
+  /** Reads and lists every key of every data set. */
+  public void verifyDataSets() {
+    dataSets.forEach((name, dataSet) -> {
+      runToCompletion(
+          VERIFY_PHASE_PREFIX + "get",
+          name,
+          getBulkConnections(dataSet),
+          FiniteSource.createFullRead(dataSet));
+      runToCompletion(VERIFY_PHASE_PREFIX + "list", name, 1, new RecursiveListSource(dataSet));
+    });
+  }
+
+  /** Runs the measured phase. {@code endSignal} is called when the warm-up has ended. */
+  public void runLoad(
+      List<TrafficSpec> traffic, Duration warmUp, Supplier<CompletableFuture<?>> endSignal) {
+    PhaseReport report =
+        runner.runPhase(
+            LOAD_PHASE,
+            traffic,
+            warmUp,
+            () -> CompletableFuture.anyOf(interrupted, endSignal.get()));
+    phases.add(report);
+    checkOutcome(LOAD_PHASE, report, report.countSucceeded() > 0 || report.countFailed() == 0);
+  }
+
+  /** Takes over the data sets of an earlier run. */
+  public void loadState(Path file) throws IOException {
+    dataSets.putAll(StateFile.consume(file, findings));
+  }
+
+  public void saveState(Path file) throws IOException {
+    StateFile.write(file, dataSets);
+  }
+
+  Findings getFindings() {
+    return findings;
+  }
+
+  /** Returns the data set with this name, and first preloads it if no earlier run has. */
+  DataSet openDataSet(String name, DataSetSpec spec) {
+    DataSet existing = dataSets.get(name);
+    if (existing != null) {
+      progress.printf(
+          Locale.ROOT,
+          "Reusing %,d keys below %s with their saved sizes and limit%n",
+          existing.getKeyCount(),
+          existing.getSpec().root());
+      return existing;
+    }
+    AtomicBoolean isOccupied = new AtomicBoolean();
+    send(
+        "ListObjectsV2",
+        new PlainRequest(
+            HttpRequest.of(
+                "GET", "", "list-type=2&max-keys=1&prefix=" + HttpRequest.encode(spec.root())),
+            response -> {
+              isOccupied.set(response.getBody().contains("<Contents>"));
+              return response.getStatus() == 200;
+            }));
+    if (isOccupied.get()) {
+      throw new IncompleteRunException(
+          "prefix "
+              + spec.root()
+              + " already has objects and no saved state; choose another prefix");
+    }
+    DataSet dataSet = new DataSet(spec, findings);
+    progress.printf(
+        Locale.ROOT,
+        "Preloading %,d objects (%,.0f MB) below %s%n",
+        spec.initialCount(),
+        spec.initialCount() * spec.sizes().computeMeanBytes() / 1e6,
+        spec.root());
+    progress.flush();
+    runToCompletion(
+        PRELOAD_PHASE, name, getBulkConnections(dataSet), FiniteSource.createPreload(dataSet));
+    dataSets.put(name, dataSet);
+    return dataSet;
+  }
+
+  /** Runs a reported phase in which every request must succeed. */
+  void runToCompletion(
+      String phaseName, String trafficName, int connections, RequestSource source) {
+    PhaseReport report =
+        runClosedLoop(
+            phaseName,
+            new TrafficSpec(
+                trafficName, new Pace(threads, connections, 0), BULK_RETRIES, _ -> source));
+    phases.add(report);
+    checkOutcome(phaseName, report, report.countFailed() == 0);
+  }
+
+  /** Sends one request, which must succeed and is not reported. */
+  void send(String name, Request request) {
+    PhaseReport report =
+        runClosedLoop(
+            name,
+            new TrafficSpec(
+                "request",
+                new Pace(1, 1, 0),
+                SINGLE_REQUEST_RETRIES,
+                _ -> FiniteSource.of(request)));
+    checkOutcome(name, report, report.countFailed() == 0);
+  }
+
+  private PhaseReport runClosedLoop(String name, TrafficSpec traffic) {
+    return runner.runPhase(name, List.of(traffic), Duration.ZERO, interrupted::copy);
+  }
+
+  private void checkOutcome(String name, PhaseReport report, boolean isSuccess) {
+    if (interrupted.isDone()) {
+      throw new IncompleteRunException("interrupted during " + name);
+    }
+    if (!isSuccess) {
+      throw new IncompleteRunException(
+          name + " failed; failed attempts: " + report.traffic().getFirst().failedAttempts());
+    }
+  }
+
+  private void createBucketIfMissing() {
+    AtomicBoolean isMissing = new AtomicBoolean();
+    // Unlike HeadBucket, this request gets an error code if the credentials are wrong.
+    send(
+        "Access to the bucket",
+        new PlainRequest(
+            HttpRequest.of("GET", "", "list-type=2&max-keys=1"),
+            response -> {
+              isMissing.set(response.getStatus() == 404);
+              return isMissing.get() || response.getStatus() == 200;
+            }));
+    if (isMissing.get()) {
+      // 409 means that another generator has just created it.
+      send(
+          "CreateBucket",
+          new PlainRequest(
+              HttpRequest.of("PUT", "", ""),
+              response -> response.getStatus() == 200 || response.getStatus() == 409));
+    }
+  }
+
+  private int getBulkConnections(DataSet dataSet) {
+    return Math.clamp(
+        MAX_BULK_BYTES_IN_FLIGHT / dataSet.getSpec().sizes().medianBytes(),
+        1,
+        threads * BULK_CONNECTIONS_PER_THREAD);
+  }
+}

@@ -1,0 +1,163 @@
+package dev.tessera.loadtest.check;
+
+import dev.tessera.loadtest.data.Catalog;
+import dev.tessera.loadtest.data.Etag;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/**
+ * Checks each read of a data set against the writes of the same key. Thread-safe.
+ *
+ * <p>A reader takes the key's state before it sends the first byte, and a writer updates the state
+ * after it has received the acknowledgement. Both errors in timing widen the set of permitted
+ * answers, so a linearizable store causes no violation.
+ */
+public final class Checker {
+  /** The value of a read that found no object. Every other value is the version of a PUT. */
+  public static final int ABSENT = 0;
+
+  /** The result of {@link #identifyVersion} for metadata that matches no version. */
+  public static final int UNKNOWN_VERSION = -1;
+
+  /** How far below the acknowledged version a stale ETag is still told from a corrupt one. */
+  private static final int MAX_STALE_VERSION_DISTANCE = 512;
+
+  private final Catalog catalog;
+  private final KeyTable table;
+  private final UnresolvedWrites unresolvedWrites = new UnresolvedWrites();
+  private final Findings findings;
+
+  public Checker(Catalog catalog, int keyCapacity, Findings findings) {
+    this.catalog = catalog;
+    this.table = new KeyTable(keyCapacity);
+    this.findings = findings;
+  }
+
+  public KeyTable getTable() {
+    return table;
+  }
+
+  /** Records that an attempt of the pending write of {@code key} has an unknown outcome. */
+  public void addUnresolvedWrite(int key) {
+    long state = table.getState(key);
+    int version = KeyState.getIssuedVersion(state);
+    unresolvedWrites.add(
+        key, KeyState.hasFlag(state, KeyState.PUT_PENDING) ? version : ABSENT, version);
+  }
+
+  public Etag getEtag(int key, int version) {
+    Etag etag = table.getEtag(key, version);
+    return etag != null ? etag : Etag.compute(catalog.getContent(key, version).generate());
+  }
+
+  /** Returns the version with this ETag and size, or {@link #UNKNOWN_VERSION}. */
+  public int identifyVersion(int key, long startState, Etag etag, long size) {
+    int startVersion = KeyState.getAcknowledgedVersion(startState);
+    if (KeyState.isPresent(startState) && matches(key, startVersion, etag, size)) {
+      return startVersion;
+    }
+    int lowestVersion = Math.max(1, startVersion - MAX_STALE_VERSION_DISTANCE);
+    for (int version = KeyState.getNextPutVersion(table.getState(key));
+        version >= lowestVersion;
+        version -= 2) {
+      if (matches(key, version, etag, size)) {
+        return version;
+      }
+    }
+    for (int value : unresolvedWrites.getValues(key)) {
+      if (value != ABSENT && matches(key, value, etag, size)) {
+        return value;
+      }
+    }
+    return UNKNOWN_VERSION;
+  }
+
+  private boolean matches(int key, int version, Etag etag, long size) {
+    return catalog.getContent(key, version).size() == size && getEtag(key, version).equals(etag);
+  }
+
+  /**
+   * Checks a completed read.
+   *
+   * @param startState the key's state before the request was sent
+   * @param value {@link #ABSENT}, or a result of {@link #identifyVersion}
+   * @param method GET, HEAD or LIST
+   */
+  public void checkRead(int key, long startState, int value, String method) {
+    if (value == UNKNOWN_VERSION) {
+      report(
+          Anomaly.CORRUPT_CONTENT,
+          key,
+          method + " returned an ETag and size that match no version");
+      return;
+    }
+    int startVersion = KeyState.getAcknowledgedVersion(startState);
+    boolean isStartValue = value == (KeyState.isPresent(startState) ? startVersion : ABSENT);
+    boolean wasSuperseded = KeyState.hasFlag(startState, KeyState.SUPERSEDED);
+    if (isStartValue && !wasSuperseded) {
+      return;
+    }
+    long endState = table.getState(key);
+    int endVersion = KeyState.getIssuedVersion(endState);
+    boolean isNewerWrite =
+        value == ABSENT
+            ? KeyState.getLastDeleteVersion(endState) > startVersion
+                || KeyState.hasFlag(endState, KeyState.DELETE_PENDING)
+            : value > startVersion && value <= endVersion;
+    if (!isNewerWrite) {
+      UnresolvedWrites.Explanation explanation =
+          unresolvedWrites.explain(key, value, startVersion, endVersion);
+      if (explanation == UnresolvedWrites.Explanation.NONE) {
+        Anomaly anomaly =
+            isStartValue ? Anomaly.NON_MONOTONIC_READ : classify(startState, value, method);
+        report(anomaly, key, describeRead(method, value, startState, endVersion));
+        return;
+      }
+      if (explanation == UnresolvedWrites.Explanation.LATE_WRITE) {
+        report(Anomaly.LATE_WRITE, key, describeRead(method, value, startState, endVersion));
+      }
+    }
+    if (!isStartValue) {
+      table.markSuperseded(key, startVersion);
+    }
+  }
+
+  private static Anomaly classify(long startState, int value, String method) {
+    if (value == ABSENT) {
+      return method.equals("LIST") ? Anomaly.LIST_OMISSION : Anomaly.LOST_WRITE;
+    }
+    if (value > KeyState.getAcknowledgedVersion(startState)) {
+      return Anomaly.INVALID_RESPONSE; // The server refused this write and then exposed it.
+    }
+    return KeyState.isPresent(startState) ? Anomaly.STALE_READ : Anomaly.RESURRECTION;
+  }
+
+  private static String describeRead(String method, int value, long startState, int endVersion) {
+    return "%s returned %s; acknowledged before it: %s version %d%s; issued by its end: version %d"
+        .formatted(
+            method,
+            value == ABSENT ? "no object" : "version " + value,
+            KeyState.isPresent(startState) ? "PUT" : "DELETE",
+            KeyState.getAcknowledgedVersion(startState),
+            KeyState.hasFlag(startState, KeyState.SUPERSEDED)
+                ? ", which an earlier read showed replaced"
+                : "",
+            endVersion);
+  }
+
+  public void report(Anomaly anomaly, int key, String description) {
+    findings.add(anomaly, catalog.formatName(key), description);
+  }
+
+  /** Saves the state. No request may be in flight. */
+  public void writeTo(DataOutput output) throws IOException {
+    table.writeTo(output);
+    unresolvedWrites.writeTo(output);
+  }
+
+  public void readFrom(DataInput input) throws IOException {
+    table.readFrom(input);
+    unresolvedWrites.readFrom(input);
+  }
+}

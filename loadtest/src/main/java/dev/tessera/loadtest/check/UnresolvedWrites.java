@@ -1,0 +1,101 @@
+package dev.tessera.loadtest.check;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Write attempts with an unknown outcome. Each may take effect once, at any later time.
+ *
+ * <p>A read has a window: the versions from the one acknowledged at its start to the one issued at
+ * its end. An acknowledged write separates two reads with disjoint windows, so the same value in
+ * both needs two attempts. More pairwise disjoint windows than attempts prove a violation.
+ */
+final class UnresolvedWrites {
+  enum Explanation {
+    /** No attempt can have produced the value. */
+    NONE,
+    /** An attempt explains the value, and is either in order or was already counted as late. */
+    EXPLAINED,
+    /** An attempt took effect after a later write had been acknowledged. */
+    LATE_WRITE
+  }
+
+  private record Window(int firstVersion, int lastVersion) {}
+
+  private static final class Attempts {
+    int count;
+    int highestVersion;
+    final List<Window> disjointWindows = new ArrayList<>();
+  }
+
+  /** Attempts by key and by the value that a read would return. */
+  private final Map<Integer, Map<Integer, Attempts>> attemptsByKey = new HashMap<>();
+
+  synchronized void add(int key, int value, int version) {
+    Attempts attempts = getOrCreateAttempts(key, value);
+    attempts.count++;
+    attempts.highestVersion = Math.max(attempts.highestVersion, version);
+  }
+
+  synchronized List<Integer> getValues(int key) {
+    return List.copyOf(attemptsByKey.getOrDefault(key, Map.of()).keySet());
+  }
+
+  synchronized Explanation explain(int key, int value, int firstVersion, int lastVersion) {
+    Attempts attempts = attemptsByKey.getOrDefault(key, Map.of()).get(value);
+    if (attempts == null) {
+      return Explanation.NONE;
+    }
+    for (Window window : attempts.disjointWindows) {
+      if (window.firstVersion <= lastVersion && firstVersion <= window.lastVersion) {
+        return Explanation.EXPLAINED;
+      }
+    }
+    if (attempts.disjointWindows.size() == attempts.count) {
+      return Explanation.NONE;
+    }
+    attempts.disjointWindows.add(new Window(firstVersion, lastVersion));
+    return attempts.highestVersion < firstVersion ? Explanation.LATE_WRITE : Explanation.EXPLAINED;
+  }
+
+  synchronized void writeTo(DataOutput output) throws IOException {
+    for (var keyEntry : attemptsByKey.entrySet()) {
+      for (var valueEntry : keyEntry.getValue().entrySet()) {
+        Attempts attempts = valueEntry.getValue();
+        output.writeBoolean(true);
+        output.writeInt(keyEntry.getKey());
+        output.writeInt(valueEntry.getKey());
+        output.writeInt(attempts.count);
+        output.writeInt(attempts.highestVersion);
+        output.writeInt(attempts.disjointWindows.size());
+        for (Window window : attempts.disjointWindows) {
+          output.writeInt(window.firstVersion);
+          output.writeInt(window.lastVersion);
+        }
+      }
+    }
+    output.writeBoolean(false);
+  }
+
+  synchronized void readFrom(DataInput input) throws IOException {
+    while (input.readBoolean()) {
+      Attempts attempts = getOrCreateAttempts(input.readInt(), input.readInt());
+      attempts.count = input.readInt();
+      attempts.highestVersion = input.readInt();
+      for (int remaining = input.readInt(); remaining > 0; remaining--) {
+        attempts.disjointWindows.add(new Window(input.readInt(), input.readInt()));
+      }
+    }
+  }
+
+  private Attempts getOrCreateAttempts(int key, int value) {
+    return attemptsByKey
+        .computeIfAbsent(key, _ -> new HashMap<>())
+        .computeIfAbsent(value, _ -> new Attempts());
+  }
+}

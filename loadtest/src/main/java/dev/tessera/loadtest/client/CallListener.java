@@ -1,0 +1,14 @@
+package dev.tessera.loadtest.client;
+
+/** Receives the progress of one {@link Call}, after the call itself has seen it. */
+public interface CallListener {
+  /**
+   * Reports the end of an attempt.
+   *
+   * @param result the status and S3 error code, or the transport error
+   */
+  void onAttemptEnd(int endpointIndex, long startNanos, String result, boolean isSuccess);
+
+  /** Reports the end of the last attempt. */
+  void onCallEnd(int endpointIndex, boolean isSuccess);
+}

@@ -1,0 +1,120 @@
+package dev.tessera.loadtest.client;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A keep-alive connection with at most one request in flight. */
+final class Connection extends ByteToMessageDecoder {
+  final int endpointIndex;
+  private final S3Client client;
+  private @Nullable Channel channel;
+  private @Nullable Exchange exchange;
+
+  /** Non-null from the first byte of a request to the last byte of its response. */
+  private @Nullable ResponseParser parser;
+
+  private long lastActivityNanos;
+  private boolean isResponsePartial;
+
+  Connection(S3Client client, int endpointIndex) {
+    this.client = client;
+    this.endpointIndex = endpointIndex;
+  }
+
+  /** Sends the request now, or once the connection is established. */
+  void start(Exchange newExchange) {
+    exchange = newExchange;
+    lastActivityNanos = newExchange.attemptStartNanos;
+    if (channel != null) {
+      writeRequest(channel, newExchange.call);
+    }
+  }
+
+  void onConnected(Channel connectedChannel) {
+    channel = connectedChannel;
+    if (exchange == null) {
+      connectedChannel.close(); // The attempt timed out first.
+    } else {
+      writeRequest(connectedChannel, exchange.call);
+    }
+  }
+
+  boolean isWaitingSince(long nanos) {
+    return exchange != null && lastActivityNanos - nanos < 0;
+  }
+
+  /** Closes the connection and fails the attempt in flight, if any. */
+  void abort(String reason) {
+    Exchange failedExchange = exchange;
+    boolean wasSent = parser != null;
+    exchange = null;
+    parser = null;
+    client.remove(this);
+    if (channel != null) {
+      channel.close();
+    }
+    if (failedExchange != null) {
+      client.onTransportError(failedExchange, reason, wasSent);
+    }
+  }
+
+  private void writeRequest(Channel output, Call call) {
+    HttpRequest request = call.createRequest();
+    parser = new ResponseParser(call, request.method().equals("HEAD"));
+    byte[] head = client.formatHead(request, endpointIndex);
+    byte[] body = request.payload().bytes();
+    output.writeAndFlush(
+        output.alloc().directBuffer(head.length + body.length).writeBytes(head).writeBytes(body),
+        output.voidPromise());
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    Exchange current = exchange;
+    if (parser == null || current == null) {
+      input.skipBytes(input.readableBytes());
+      abort("unsolicited response");
+      return;
+    }
+    HttpResponse response = parser.parse(input);
+    isResponsePartial = response == null;
+    if (response == null) {
+      lastActivityNanos = System.nanoTime();
+      return;
+    }
+    exchange = null;
+    parser = null;
+    if (response.closesConnection || input.isReadable()) {
+      abort("closed");
+    } else {
+      client.release(this);
+    }
+    client.onResponse(current, response);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    // A server that leaves Nagle's algorithm on holds the rest of a response until this ACK.
+    if (isResponsePartial && context.channel().isActive()) {
+      context.channel().config().setOption(EpollChannelOption.TCP_QUICKACK, true);
+    }
+    super.channelReadComplete(context);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    abort("connection closed");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    abort(cause instanceof IOException ? "connection closed" : cause.toString());
+  }
+}

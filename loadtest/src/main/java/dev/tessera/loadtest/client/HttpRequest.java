@@ -1,0 +1,27 @@
+package dev.tessera.loadtest.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+
+/**
+ * An unsigned S3 request.
+ *
+ * @param key the object key, which must need no percent-encoding; empty for the bucket itself
+ * @param query the canonical query string: encoded, sorted by name, with {@code =} after each name
+ * @param headers further header lines, each ending in CRLF; they are not signed
+ */
+public record HttpRequest(
+    String method, String key, String query, String headers, Payload payload) {
+  public static HttpRequest of(String method, String key, String query) {
+    return new HttpRequest(method, key, query, "", Payload.EMPTY);
+  }
+
+  /** Percent-encodes a query value as SigV4 requires. */
+  public static String encode(String value) {
+    return URLEncoder.encode(value, UTF_8)
+        .replace("+", "%20")
+        .replace("*", "%2A")
+        .replace("%7E", "~");
+  }
+}

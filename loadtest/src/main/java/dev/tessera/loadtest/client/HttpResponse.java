@@ -1,0 +1,46 @@
+package dev.tessera.loadtest.client;
+
+/** The parts of a response that the checks need. */
+public final class HttpResponse {
+  final int status;
+  long contentLength = -1;
+  String etag = "";
+  String body = "";
+  boolean isChunked;
+  boolean closesConnection;
+
+  HttpResponse(int status) {
+    this.status = status;
+  }
+
+  public int getStatus() {
+    return status;
+  }
+
+  /** Returns the Content-Length header, or -1. */
+  public long getContentLength() {
+    return contentLength;
+  }
+
+  /** Returns the ETag header, or an empty string. */
+  public String getEtag() {
+    return etag;
+  }
+
+  /** Returns the body as ISO 8859-1 text; empty if a consumer received the body. */
+  public String getBody() {
+    return body;
+  }
+
+  /** Returns the text of the body's first XML element with this name, or an empty string. */
+  public String getElement(String name) {
+    int tagIndex = body.indexOf("<" + name + ">");
+    int endIndex = tagIndex < 0 ? -1 : body.indexOf('<', tagIndex + 1);
+    return endIndex < 0 ? "" : body.substring(tagIndex + name.length() + 2, endIndex);
+  }
+
+  /** Returns the status and the S3 error code, such as {@code 503 SlowDown}. */
+  public String describe() {
+    return status < 400 ? Integer.toString(status) : (status + " " + getElement("Code")).strip();
+  }
+}

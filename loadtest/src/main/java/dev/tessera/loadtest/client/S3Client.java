@@ -1,0 +1,187 @@
+package dev.tessera.loadtest.client;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.NetUtil;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * Sends each call to a random endpoint, and retries it on another one. Like a load balancer, it
+ * sends only occasional probes to an endpoint after a transport error. Confined to one event loop.
+ */
+public final class S3Client {
+  public static final int NO_ENDPOINT = -1;
+  private static final long TIMEOUT_CHECK_INTERVAL_MILLIS = 25;
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int MIN_READ_BYTES = 32 * 1024;
+  private static final int MAX_READ_BYTES = 512 * 1024;
+
+  private static final class Endpoint {
+    final String host;
+    final ArrayDeque<Connection> idleConnections = new ArrayDeque<>();
+    boolean isSuspected;
+    long nextProbeNanos;
+
+    Endpoint(String host) {
+      this.host = host;
+    }
+  }
+
+  private final EventLoop eventLoop;
+  private final Target target;
+  private final RetryPolicy retryPolicy;
+  private final RandomGenerator random;
+  private final RequestSigner signer;
+  private final List<Endpoint> endpoints;
+  private final Set<Connection> connections = new HashSet<>();
+
+  public S3Client(
+      EventLoop eventLoop, Target target, RetryPolicy retryPolicy, RandomGenerator random) {
+    this.eventLoop = eventLoop;
+    this.target = target;
+    this.retryPolicy = retryPolicy;
+    this.random = random;
+    this.signer = new RequestSigner(target);
+    this.endpoints =
+        target.endpoints().stream()
+            .map(address ->
+                new Endpoint(
+                    NetUtil.toSocketAddressString(address.getHostString(), address.getPort())))
+            .toList();
+    eventLoop.scheduleWithFixedDelay(
+        this::abortTimedOutAttempts,
+        TIMEOUT_CHECK_INTERVAL_MILLIS,
+        TIMEOUT_CHECK_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  /** Starts a call, on an endpoint other than {@code excludedEndpointIndex} if one is available. */
+  public void send(Call call, int excludedEndpointIndex, CallListener listener) {
+    startAttempt(new Exchange(call, listener, excludedEndpointIndex));
+  }
+
+  private void startAttempt(Exchange exchange) {
+    exchange.attemptCount++;
+    exchange.attemptStartNanos = System.nanoTime();
+    exchange.endpointIndex = chooseEndpoint(exchange);
+    Connection idle = endpoints.get(exchange.endpointIndex).idleConnections.pollLast();
+    if (idle != null) {
+      idle.start(exchange);
+      return;
+    }
+    Connection connection = new Connection(this, exchange.endpointIndex);
+    connections.add(connection);
+    connection.start(exchange);
+    ChannelFuture connected =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(EpollSocketChannel.class)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES))
+            .handler(connection)
+            .connect(target.endpoints().get(exchange.endpointIndex));
+    connected.addListener(result -> {
+      if (result.isSuccess()) {
+        connection.onConnected(connected.channel());
+      } else {
+        connection.abort("connection failed");
+      }
+    });
+  }
+
+  /** Draws uniformly among the usable endpoints. Only a first attempt serves as a probe. */
+  private int chooseEndpoint(Exchange exchange) {
+    int chosenIndex = NO_ENDPOINT;
+    int candidateCount = 0;
+    for (int index = 0; index < endpoints.size(); index++) {
+      Endpoint endpoint = endpoints.get(index);
+      boolean isUsable =
+          !endpoint.isSuspected
+              || (exchange.attemptCount == 1
+                  && exchange.attemptStartNanos - endpoint.nextProbeNanos >= 0);
+      if (isUsable && index != exchange.endpointIndex && random.nextInt(++candidateCount) == 0) {
+        chosenIndex = index;
+      }
+    }
+    if (chosenIndex == NO_ENDPOINT) {
+      boolean canRepeat =
+          exchange.endpointIndex != NO_ENDPOINT
+              && !endpoints.get(exchange.endpointIndex).isSuspected;
+      return canRepeat ? exchange.endpointIndex : random.nextInt(endpoints.size());
+    }
+    endpoints.get(chosenIndex).nextProbeNanos = exchange.attemptStartNanos + PROBE_INTERVAL_NANOS;
+    return chosenIndex;
+  }
+
+  byte[] formatHead(HttpRequest request, int endpointIndex) {
+    return signer.formatHead(
+        request, endpoints.get(endpointIndex).host, System.currentTimeMillis() / 1000);
+  }
+
+  void release(Connection connection) {
+    endpoints.get(connection.endpointIndex).idleConnections.addLast(connection);
+  }
+
+  void remove(Connection connection) {
+    if (connections.remove(connection)) {
+      endpoints.get(connection.endpointIndex).idleConnections.remove(connection);
+    }
+  }
+
+  void onResponse(Exchange exchange, HttpResponse response) {
+    endpoints.get(exchange.endpointIndex).isSuspected = false;
+    String result = response.describe();
+    if (response.status >= 500) {
+      // SlowDown is a refusal. Any other server error leaves the outcome open.
+      if (!result.equals("503 SlowDown")) {
+        exchange.call.onUnknownOutcome();
+      }
+      endAttempt(exchange, result, false, true);
+    } else {
+      endAttempt(exchange, result, exchange.call.onResponse(response), false);
+    }
+  }
+
+  void onTransportError(Exchange exchange, String reason, boolean wasSent) {
+    Endpoint endpoint = endpoints.get(exchange.endpointIndex);
+    endpoint.isSuspected = true;
+    endpoint.nextProbeNanos = System.nanoTime() + PROBE_INTERVAL_NANOS;
+    if (wasSent) {
+      exchange.call.onUnknownOutcome();
+    }
+    endAttempt(exchange, reason, false, true);
+  }
+
+  private void endAttempt(
+      Exchange exchange, String result, boolean isSuccess, boolean isRetryable) {
+    exchange.listener.onAttemptEnd(
+        exchange.endpointIndex, exchange.attemptStartNanos, result, isSuccess);
+    if (isRetryable && exchange.attemptCount < retryPolicy.maxAttempts()) {
+      long backoffMillis = retryPolicy.drawBackoffMillis(exchange.attemptCount, random);
+      eventLoop.schedule(() -> startAttempt(exchange), backoffMillis, TimeUnit.MILLISECONDS);
+      return;
+    }
+    if (!isSuccess) {
+      exchange.call.onFailure();
+    }
+    exchange.listener.onCallEnd(exchange.endpointIndex, isSuccess);
+  }
+
+  private void abortTimedOutAttempts() {
+    long cutoffNanos = System.nanoTime() - retryPolicy.attemptTimeout().toNanos();
+    connections.stream()
+        .filter(connection -> connection.isWaitingSince(cutoffNanos))
+        .toList()
+        .forEach(connection -> connection.abort("timeout"));
+  }
+}

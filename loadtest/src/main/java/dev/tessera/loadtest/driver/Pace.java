@@ -1,0 +1,19 @@
+package dev.tessera.loadtest.driver;
+
+/**
+ * The intensity of one class of traffic.
+ *
+ * @param connections the limit on requests in flight; each has a connection to itself
+ * @param rate Poisson arrivals per second (open loop), or 0 to keep all connections busy (closed
+ *     loop)
+ */
+public record Pace(int threads, int connections, double rate) {
+  public Pace {
+    if (threads < 1 || connections < 1 || !(rate >= 0)) {
+      throw new IllegalArgumentException(
+          "threads=%d and connections=%d must be positive, and rate=%s not negative"
+              .formatted(threads, connections, rate));
+    }
+    threads = Math.min(threads, connections);
+  }
+}

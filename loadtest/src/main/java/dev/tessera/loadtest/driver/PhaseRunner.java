@@ -1,0 +1,139 @@
+package dev.tessera.loadtest.driver;
+
+import dev.tessera.loadtest.check.Findings;
+import dev.tessera.loadtest.client.Target;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs classes of traffic side by side, shows their progress and measures them. */
+public final class PhaseRunner {
+  private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+
+  private final Target target;
+  private final List<ServerProcess> servers;
+  private final Findings findings;
+  private final SplittableRandom random;
+  private final @Nullable History history;
+  private final PrintWriter progress;
+
+  public PhaseRunner(
+      Target target,
+      List<ServerProcess> servers,
+      Findings findings,
+      long seed,
+      @Nullable History history,
+      PrintWriter progress) {
+    this.target = target;
+    this.servers = servers;
+    this.findings = findings;
+    this.random = new SplittableRandom(seed);
+    this.history = history;
+    this.progress = progress;
+  }
+
+  /**
+   * Runs a phase until its sources are exhausted or its end signal completes, and then waits for
+   * the requests in flight. {@code endSignal} is called once, when the warm-up has ended.
+   */
+  public PhaseReport runPhase(
+      String name,
+      List<TrafficSpec> specs,
+      Duration warmUp,
+      Supplier<CompletableFuture<?>> endSignal) {
+    List<Traffic> traffics =
+        specs.stream().map(spec -> new Traffic(spec, target, random, history)).toList();
+    try {
+      if (warmUp.isPositive()) {
+        traffics.forEach(Traffic::restart);
+        sampleUntil("warm-up", traffics, System.nanoTime(), completeAfter(warmUp), () -> {});
+      }
+      ServerMonitor monitor = new ServerMonitor(servers);
+      double initialGeneratorCpuSeconds = readOwnCpuSeconds();
+      traffics.forEach(Traffic::restart);
+      long startEpochMillis = System.currentTimeMillis();
+      long startNanos = System.nanoTime();
+      endSignal.get().whenComplete((_, _) -> traffics.forEach(Traffic::stop));
+      CompletableFuture<?> finished =
+          CompletableFuture.allOf(
+              traffics.stream().map(Traffic::whenFinished).toArray(CompletableFuture[]::new));
+      double seconds = sampleUntil(name, traffics, startNanos, finished, monitor::sampleCpu);
+
+      Map<String, Double> serverCpuSeconds = monitor.sampleCpu();
+      double generatorCpuSeconds = readOwnCpuSeconds() - initialGeneratorCpuSeconds;
+      List<TrafficReport> reports =
+          traffics.stream().map(traffic -> traffic.createReport(seconds)).toList();
+      long succeeded = reports.stream().mapToLong(TrafficReport::succeeded).sum();
+      double totalCpuSeconds =
+          serverCpuSeconds.values().stream().mapToDouble(Double::doubleValue).sum();
+      return new PhaseReport(
+          name,
+          startEpochMillis,
+          seconds,
+          succeeded / seconds,
+          totalCpuSeconds == 0 ? null : succeeded / totalCpuSeconds,
+          serverCpuSeconds,
+          generatorCpuSeconds,
+          monitor.fetchCacheHitRate(),
+          findings.drain(),
+          reports);
+    } finally {
+      traffics.forEach(Traffic::close);
+    }
+  }
+
+  public static CompletableFuture<Boolean> completeAfter(Duration delay) {
+    return new CompletableFuture<Boolean>()
+        .completeOnTimeout(true, delay.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Takes a sample per interval and a last one at {@code end}. Returns the elapsed seconds. */
+  private double sampleUntil(
+      String name,
+      List<Traffic> traffics,
+      long startNanos,
+      CompletableFuture<?> end,
+      Runnable onSample) {
+    double previousSeconds = 0;
+    for (int index = 1; ; index++) {
+      Duration remaining =
+          SAMPLE_INTERVAL.multipliedBy(index).minusNanos(System.nanoTime() - startNanos);
+      CompletableFuture.anyOf(end, completeAfter(remaining)).join();
+      boolean isLast = end.isDone();
+      double seconds = (System.nanoTime() - startNanos) / 1e9;
+      StringBuilder line = new StringBuilder(String.format(Locale.ROOT, "%s %4d s", name, index));
+      for (Traffic traffic : traffics) {
+        TrafficReport.Sample sample = traffic.takeSample(previousSeconds, seconds);
+        line.append(
+            String.format(
+                Locale.ROOT,
+                " | %s %,7.0f/s  p50 %.1f  p99 %.1f  max %.0f ms  failed %d  503s %d",
+                traffic.getName(),
+                sample.computeRate(),
+                sample.p50Millis(),
+                sample.p99Millis(),
+                sample.longestMillis(),
+                sample.failed(),
+                sample.responses503()));
+      }
+      if (isLast) {
+        return seconds;
+      }
+      progress.println(line + " | violations " + findings.summarize().countViolations());
+      progress.flush();
+      onSample.run();
+      previousSeconds = seconds;
+    }
+  }
+
+  private static double readOwnCpuSeconds() {
+    return ServerMonitor.readCpuSeconds(ProcessHandle.current()).orElseThrow();
+  }
+}

@@ -1,0 +1,7 @@
+package dev.tessera.loadtest.driver;
+
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+
+/** A server process on this machine, with its Prometheus endpoint if it has one. */
+public record ServerProcess(String name, long pid, @Nullable URI metricsUrl) {}

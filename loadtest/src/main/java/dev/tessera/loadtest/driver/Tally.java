@@ -1,0 +1,57 @@
+package dev.tessera.loadtest.driver;
+
+import dev.tessera.loadtest.workload.Operation;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.HdrHistogram.Histogram;
+
+/** Counts and latencies of a period. Not thread-safe. */
+final class Tally {
+  private static final int SIGNIFICANT_DIGITS = 2;
+
+  static final class OperationTally {
+    final Histogram latencyMicros = new Histogram(SIGNIFICANT_DIGITS);
+    long failedCount;
+    long byteCount;
+    long objectCount;
+
+    void add(OperationTally other) {
+      latencyMicros.add(other.latencyMicros);
+      failedCount += other.failedCount;
+      byteCount += other.byteCount;
+      objectCount += other.objectCount;
+    }
+  }
+
+  final Map<Operation, OperationTally> operations = new EnumMap<>(Operation.class);
+  final Map<String, Long> failedAttempts = new TreeMap<>();
+  long longestRequestNanos;
+
+  /** Open-loop arrivals that still waited for a connection when the traffic stopped. */
+  long unsentCount;
+
+  OperationTally get(Operation operation) {
+    return operations.computeIfAbsent(operation, _ -> new OperationTally());
+  }
+
+  OperationTally sumOperations() {
+    OperationTally sum = new OperationTally();
+    operations.values().forEach(sum::add);
+    return sum;
+  }
+
+  long count503s() {
+    return failedAttempts.entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith("503"))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
+  }
+
+  void add(Tally other) {
+    other.operations.forEach((operation, tally) -> get(operation).add(tally));
+    other.failedAttempts.forEach((result, count) -> failedAttempts.merge(result, count, Long::sum));
+    longestRequestNanos = Math.max(longestRequestNanos, other.longestRequestNanos);
+    unsentCount += other.unsentCount;
+  }
+}

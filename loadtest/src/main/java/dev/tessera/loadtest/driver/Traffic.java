@@ -1,0 +1,97 @@
+package dev.tessera.loadtest.driver;
+
+import dev.tessera.loadtest.client.S3Client;
+import dev.tessera.loadtest.client.Target;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The running workers of a {@link TrafficSpec} and their accumulated statistics. */
+final class Traffic implements AutoCloseable {
+  private final TrafficSpec spec;
+  private final EventLoopGroup eventLoops;
+  private final List<Worker> workers = new ArrayList<>();
+  private final List<TrafficReport.Sample> timeline = new ArrayList<>();
+  private Tally total = new Tally();
+
+  Traffic(TrafficSpec spec, Target target, SplittableRandom random, @Nullable History history) {
+    this.spec = spec;
+    Pace pace = spec.pace();
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            pace.threads(),
+            new DefaultThreadFactory("load-" + spec.name(), true),
+            EpollIoHandler.newFactory());
+    for (int index = 0; index < pace.threads(); index++) {
+      EventLoop eventLoop = eventLoops.next();
+      RandomGenerator workloadRandom = random.split();
+      int connectionLimit = (pace.connections() + index) / pace.threads();
+      workers.add(
+          new Worker(
+              eventLoop,
+              new S3Client(eventLoop, target, spec.retryPolicy(), random.split()),
+              spec.sourceFactory().apply(workloadRandom),
+              random.split(),
+              connectionLimit,
+              pace.rate() * connectionLimit / pace.connections(),
+              history));
+    }
+  }
+
+  /** Starts the traffic, or restarts its schedule, and discards the statistics so far. */
+  void restart() {
+    drainWorkers();
+    total = new Tally();
+    timeline.clear();
+    workers.forEach(worker -> worker.eventLoop.execute(worker::resetSchedule));
+  }
+
+  void stop() {
+    workers.forEach(worker -> worker.eventLoop.execute(worker::stop));
+  }
+
+  CompletableFuture<Void> whenFinished() {
+    return CompletableFuture.allOf(
+        workers.stream().map(worker -> worker.finished).toArray(CompletableFuture[]::new));
+  }
+
+  /** Adds a timeline sample of the requests that ended since the previous one. */
+  TrafficReport.Sample takeSample(double startSeconds, double endSeconds) {
+    Tally tally = drainWorkers();
+    total.add(tally);
+    TrafficReport.Sample sample = TrafficReport.Sample.of(tally, startSeconds, endSeconds);
+    timeline.add(sample);
+    return sample;
+  }
+
+  String getName() {
+    return spec.name();
+  }
+
+  TrafficReport createReport(double seconds) {
+    return TrafficReport.of(spec, total, seconds, timeline);
+  }
+
+  private Tally drainWorkers() {
+    Tally sum = new Tally();
+    workers.stream()
+        .map(worker -> CompletableFuture.supplyAsync(worker::drainTally, worker.eventLoop))
+        .toList()
+        .forEach(tally -> sum.add(tally.join()));
+    return sum;
+  }
+
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+}

@@ -1,0 +1,114 @@
+package dev.tessera.loadtest.driver;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+
+/**
+ * The measurements of one class of traffic. Latencies run from the intended start time to the end
+ * of the last attempt.
+ *
+ * @param offeredRate 0 for a closed loop
+ * @param unsent open-loop arrivals that still waited for a connection at the end
+ * @param acceptedShare succeeded requests as a share of succeeded, failed and unsent ones
+ * @param longestOutageMillis the longest time that any request took, failed ones included
+ * @param failedAttempts counts by status and S3 error code, or by transport error
+ */
+public record TrafficReport(
+    String name,
+    double offeredRate,
+    int connections,
+    long succeeded,
+    long failed,
+    long unsent,
+    double acceptedShare,
+    double requestsPerSecond,
+    double longestOutageMillis,
+    long responses503,
+    Map<String, Long> failedAttempts,
+    Map<String, OperationReport> operations,
+    List<Sample> timeline) {
+
+  /** Percentiles cover the requests that succeeded. */
+  public record OperationReport(
+      long succeeded,
+      long failed,
+      double requestsPerSecond,
+      double objectsPerSecond,
+      double megabytesPerSecond,
+      double p50Millis,
+      double p90Millis,
+      double p99Millis,
+      double p999Millis,
+      double maxMillis) {
+    static OperationReport of(Tally.OperationTally tally, double seconds) {
+      Histogram latency = tally.latencyMicros;
+      return new OperationReport(
+          latency.getTotalCount(),
+          tally.failedCount,
+          latency.getTotalCount() / seconds,
+          tally.objectCount / seconds,
+          tally.byteCount / 1e6 / seconds,
+          getMillis(latency, 50),
+          getMillis(latency, 90),
+          getMillis(latency, 99),
+          getMillis(latency, 99.9),
+          getMillis(latency, 100));
+    }
+  }
+
+  /** The requests that ended in one interval. Times count from the start of the measurement. */
+  public record Sample(
+      double startSeconds,
+      double endSeconds,
+      long succeeded,
+      long failed,
+      long responses503,
+      double p50Millis,
+      double p99Millis,
+      double longestMillis) {
+    static Sample of(Tally tally, double startSeconds, double endSeconds) {
+      Tally.OperationTally sum = tally.sumOperations();
+      return new Sample(
+          startSeconds,
+          endSeconds,
+          sum.latencyMicros.getTotalCount(),
+          sum.failedCount,
+          tally.count503s(),
+          getMillis(sum.latencyMicros, 50),
+          getMillis(sum.latencyMicros, 99),
+          tally.longestRequestNanos / 1e6);
+    }
+
+    public double computeRate() {
+      return succeeded / (endSeconds - startSeconds);
+    }
+  }
+
+  static TrafficReport of(TrafficSpec spec, Tally tally, double seconds, List<Sample> timeline) {
+    Map<String, OperationReport> operations = new LinkedHashMap<>();
+    tally.operations.forEach((operation, counts) ->
+        operations.put(operation.getLabel(), OperationReport.of(counts, seconds)));
+    Tally.OperationTally sum = tally.sumOperations();
+    long succeeded = sum.latencyMicros.getTotalCount();
+    return new TrafficReport(
+        spec.name(),
+        spec.pace().rate(),
+        spec.pace().connections(),
+        succeeded,
+        sum.failedCount,
+        tally.unsentCount,
+        (double) succeeded / Math.max(1, succeeded + sum.failedCount + tally.unsentCount),
+        succeeded / seconds,
+        tally.longestRequestNanos / 1e6,
+        tally.count503s(),
+        tally.failedAttempts,
+        operations,
+        List.copyOf(timeline));
+  }
+
+  private static double getMillis(Histogram latencyMicros, double percentile) {
+    return latencyMicros.getValueAtPercentile(percentile) / 1e3;
+  }
+}

@@ -1,0 +1,111 @@
+package dev.tessera.loadtest.workload;
+
+import dev.tessera.loadtest.check.Anomaly;
+import dev.tessera.loadtest.check.Checker;
+import dev.tessera.loadtest.client.HttpRequest;
+import dev.tessera.loadtest.client.HttpResponse;
+import java.util.Arrays;
+
+/** One page of one prefix, checked as a read of every key that the page covers, listed or not. */
+final class ListRequest implements Request {
+  /** In a sparse prefix, a page can cover more keys; those get no freshness check. */
+  private static final int MAX_SNAPSHOT_KEY_COUNT = 4096;
+
+  private final DataSet dataSet;
+  private final int firstKey;
+  private final int prefixEndKey;
+  private final int pageSize;
+  private final long[] startStates;
+  private final int[] values;
+  private int coveredKeyCount;
+  private int entryCount;
+
+  /** Creates a LIST that starts at {@code firstKey}. */
+  ListRequest(DataSet dataSet, int firstKey, int pageSize) {
+    int keysPerPrefix = dataSet.catalog.getKeysPerPrefix();
+    this.dataSet = dataSet;
+    this.firstKey = firstKey;
+    this.prefixEndKey = firstKey - firstKey % keysPerPrefix + keysPerPrefix;
+    this.pageSize = pageSize;
+    this.startStates = new long[Math.min(prefixEndKey - firstKey, MAX_SNAPSHOT_KEY_COUNT)];
+    this.values = new int[startStates.length];
+  }
+
+  @Override
+  public HttpRequest createRequest() {
+    String query =
+        "delimiter=%2F&list-type=2&max-keys="
+            + pageSize
+            + "&prefix="
+            + getName().replace("/", "%2F");
+    if (firstKey % dataSet.catalog.getKeysPerPrefix() != 0) {
+      query += "&start-after=" + HttpRequest.encode(dataSet.catalog.formatName(firstKey - 1));
+    }
+    Arrays.setAll(startStates, index -> dataSet.table.getState(firstKey + index));
+    return HttpRequest.of("GET", "", query);
+  }
+
+  @Override
+  public boolean onResponse(HttpResponse response) {
+    if (response.getStatus() != 200) {
+      return false;
+    }
+    int nextKey = firstKey;
+    for (ListCursor cursor = new ListCursor(dataSet, response.getBody()); cursor.advance(); ) {
+      int key = cursor.parseKey();
+      if (key < nextKey || key >= prefixEndKey || ++entryCount > pageSize) {
+        dataSet.checker.report(
+            Anomaly.INVALID_RESPONSE,
+            firstKey,
+            "LIST entry "
+                + cursor.getName()
+                + " is out of order, outside the request, or was never written");
+        return true;
+      }
+      checkAbsentKeys(nextKey, key);
+      int index = key - firstKey;
+      if (index < startStates.length) {
+        values[index] = cursor.checkEntry(key, startStates[index]);
+      } else {
+        cursor.checkEntry(key, 0);
+      }
+      nextKey = key + 1;
+    }
+    if (!response.getElement("IsTruncated").equals("true")) {
+      checkAbsentKeys(nextKey, prefixEndKey);
+      nextKey = prefixEndKey;
+    }
+    coveredKeyCount = Math.min(nextKey - firstKey, startStates.length);
+    return true;
+  }
+
+  private void checkAbsentKeys(int fromKey, int toKey) {
+    for (int key = fromKey; key < Math.min(toKey, firstKey + startStates.length); key++) {
+      dataSet.checker.checkRead(key, startStates[key - firstKey], Checker.ABSENT, "LIST");
+    }
+  }
+
+  @Override
+  public Operation getOperation() {
+    return Operation.LIST;
+  }
+
+  @Override
+  public String getName() {
+    return dataSet.catalog.formatPrefix(firstKey);
+  }
+
+  @Override
+  public int getObjectCount() {
+    return entryCount;
+  }
+
+  @Override
+  public void appendVersions(StringBuilder json, boolean isSuccess) {
+    if (isSuccess) {
+      json.append(",\"first\":").append(firstKey % dataSet.catalog.getKeysPerPrefix());
+      json.append(",\"versions\":")
+          .append(Arrays.toString(Arrays.copyOf(values, coveredKeyCount)).replace(" ", ""));
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.tessera.loadtest.workload;
+
+import dev.tessera.loadtest.check.Anomaly;
+import dev.tessera.loadtest.check.Checker;
+import dev.tessera.loadtest.check.KeyState;
+import dev.tessera.loadtest.client.HttpRequest;
+import dev.tessera.loadtest.client.HttpResponse;
+import dev.tessera.loadtest.client.Payload;
+import dev.tessera.loadtest.data.Etag;
+import org.jspecify.annotations.Nullable;
+
+/** A PUT or DELETE. It is the key's only pending write from its creation to its end. */
+final class WriteRequest implements Request {
+  final int key;
+  private final DataSet dataSet;
+  private final Operation operation;
+  private final int value;
+  private final Payload payload;
+
+  private WriteRequest(DataSet dataSet, Operation operation, int key) {
+    this.dataSet = dataSet;
+    this.operation = operation;
+    this.key = key;
+    boolean isDelete = operation == Operation.DELETE;
+    value = isDelete ? Checker.ABSENT : KeyState.getNextPutVersion(dataSet.table.getState(key));
+    payload =
+        isDelete
+            ? Payload.EMPTY
+            : Payload.withChecksum(dataSet.catalog.getContent(key, value).generate());
+  }
+
+  /** Returns null if another write of the key is pending, or if a key to delete is absent. */
+  static @Nullable WriteRequest tryCreate(DataSet dataSet, Operation operation, int key) {
+    boolean hasBegun =
+        operation == Operation.DELETE
+            ? dataSet.table.tryBeginDelete(key)
+            : dataSet.table.tryBeginPut(key);
+    return hasBegun ? new WriteRequest(dataSet, operation, key) : null;
+  }
+
+  @Override
+  public HttpRequest createRequest() {
+    return new HttpRequest(
+        operation == Operation.DELETE ? "DELETE" : "PUT", getName(), "", "", payload);
+  }
+
+  @Override
+  public void onUnknownOutcome() {
+    dataSet.checker.addUnresolvedWrite(key);
+  }
+
+  @Override
+  public boolean onResponse(HttpResponse response) {
+    if (response.getStatus() / 100 != 2) {
+      return false;
+    }
+    if (operation == Operation.DELETE) {
+      dataSet.table.acknowledgeDelete(key);
+    } else {
+      Etag etag = Etag.compute(payload.bytes());
+      if (!etag.equals(Etag.parse(response.getEtag()))) {
+        dataSet.checker.report(
+            Anomaly.CORRUPT_CONTENT,
+            key,
+            "PUT returned ETag " + response.getEtag() + ", expected " + etag);
+      }
+      dataSet.table.acknowledgePut(key, etag);
+    }
+    return true;
+  }
+
+  @Override
+  public void onFailure() {
+    dataSet.table.abandonWrite(key);
+  }
+
+  @Override
+  public Operation getOperation() {
+    return operation;
+  }
+
+  @Override
+  public String getName() {
+    return dataSet.catalog.formatName(key);
+  }
+
+  @Override
+  public long getByteCount() {
+    return payload.bytes().length;
+  }
+
+  @Override
+  public void appendVersions(StringBuilder json, boolean isSuccess) {
+    json.append(",\"version\":").append(value);
+  }
+}

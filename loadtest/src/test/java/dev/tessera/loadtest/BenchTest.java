@@ -1,0 +1,240 @@
+package dev.tessera.loadtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tessera.loadtest.FakeS3.Defect;
+import dev.tessera.loadtest.bench.BenchReport;
+import dev.tessera.loadtest.bench.BenchSettings;
+import dev.tessera.loadtest.bench.BenchSettings.ScenarioSettings;
+import dev.tessera.loadtest.bench.Scenario;
+import dev.tessera.loadtest.bench.Scenarios;
+import dev.tessera.loadtest.bench.Session;
+import dev.tessera.loadtest.check.Anomaly;
+import dev.tessera.loadtest.client.RetryPolicy;
+import dev.tessera.loadtest.data.SizeDistribution;
+import dev.tessera.loadtest.driver.Pace;
+import dev.tessera.loadtest.driver.PhaseReport;
+import dev.tessera.loadtest.driver.TrafficReport;
+import dev.tessera.loadtest.driver.TrafficSpec;
+import dev.tessera.loadtest.workload.DataSetSpec;
+import dev.tessera.loadtest.workload.DataSetSpec.NameOrder;
+import dev.tessera.loadtest.workload.Mix;
+import dev.tessera.loadtest.workload.Workload;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Runs the whole generator over sockets against {@link FakeS3}. */
+class BenchTest {
+  private static final String WRITE_HEAVY_MIX =
+      "get=30,head=20,conditional-get=20,list=10,put=6,overwrite=10,delete=4";
+  private static final int OBJECT_COUNT = 60;
+
+  private FakeS3 store;
+
+  @BeforeEach
+  void startStore() throws IOException {
+    store = new FakeS3();
+  }
+
+  @AfterEach
+  void stopStore() {
+    store.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "STALE_GET, STALE_READ",
+    "STALE_HEAD, STALE_READ",
+    "STALE_NOT_MODIFIED, STALE_READ",
+    "STALE_LIST, STALE_READ",
+    "LOST_WRITE, LOST_WRITE",
+    "RESURRECTION, RESURRECTION",
+    "NON_MONOTONIC_READ, NON_MONOTONIC_READ",
+    "LIST_OMISSION, LIST_OMISSION",
+    "LIST_DUPLICATE, INVALID_RESPONSE",
+    "CORRUPT_BODY, CORRUPT_CONTENT",
+    "APPLIED_DESPITE_SLOW_DOWN, INVALID_RESPONSE"
+  })
+  void reportsPlantedDefect(Defect defect, Anomaly expected) {
+    BenchReport report =
+        runMain(createSession(), defect, defect == Defect.NON_MONOTONIC_READ ? 1000 : 3000);
+
+    assertThat(getLoad(report).findings().counts()).containsKey(expected);
+    assertThat(report.violations()).isPositive();
+  }
+
+  @Test
+  void passesCorrectStore() {
+    BenchReport report = runMain(createSession(), Defect.NONE, 10_000);
+
+    assertThat(report.error()).isNull();
+    assertThat(report.phases())
+        .allSatisfy(phase -> assertThat(phase.findings().counts()).isEmpty());
+    assertThat(getLoad(report).countFailed()).isZero();
+    assertThat(getLoad(report).traffic().getFirst().operations())
+        .containsOnlyKeys("get", "head", "conditional-get", "list", "put", "overwrite", "delete");
+  }
+
+  @Test
+  void acceptsWritesWithUnknownOutcomeThatTakeEffectLate() {
+    BenchReport report = runMain(createSession(), Defect.UNKNOWN_OUTCOMES, 20_000);
+
+    assertThat(getLoad(report).findings().counts()).containsOnlyKeys(Anomaly.LATE_WRITE);
+    assertThat(report.violations()).isZero();
+  }
+
+  @Test
+  void countsRefusedWritesAsFailed() {
+    BenchReport report = runMain(createSession(), Defect.SLOW_DOWN, 3000);
+
+    TrafficReport traffic = getLoad(report).traffic().getFirst();
+    assertThat(traffic.failed()).isPositive().isEqualTo(traffic.responses503());
+    assertThat(traffic.acceptedShare()).isLessThan(1);
+    assertThat(report.violations()).isZero();
+  }
+
+  @Test
+  void retriesOnAnotherEndpoint() {
+    store.stopEndpoint(0);
+
+    BenchReport report = runScenario(ScenarioSettings.MAIN);
+
+    assertThat(report.error()).isNull();
+    assertThat(getLoad(report).countFailed()).isZero();
+    assertThat(getLoad(report).traffic().getFirst().failedAttempts())
+        .containsOnlyKeys("connection failed");
+  }
+
+  @Test
+  void verifiesSavedStateInLaterRun(@TempDir Path directory) throws IOException {
+    Path stateFile = directory.resolve("state");
+    Session first = createSession();
+    runMain(first, Defect.UNKNOWN_OUTCOMES, 3000);
+    first.saveState(stateFile);
+
+    Session second = createSession();
+    second.loadState(stateFile);
+    assertThat(stateFile).doesNotExist();
+    BenchReport intact = second.run(second::verifyDataSets);
+    assertThat(intact.violations()).isZero();
+    assertThat(intact.findPhase("verify-get").orElseThrow().countSucceeded())
+        .isGreaterThan(OBJECT_COUNT);
+
+    store.getObjects().keySet().forEach(store::loseObject);
+    BenchReport damaged = second.run(second::verifyDataSets);
+    assertThat(
+            damaged.phases().stream().flatMap(phase -> phase.findings().counts().keySet().stream()))
+        .contains(Anomaly.LOST_WRITE, Anomaly.LIST_OMISSION);
+  }
+
+  @Test
+  void refusesPrefixWithForeignObjects() {
+    runScenario(ScenarioSettings.MAIN);
+
+    assertThat(runScenario(ScenarioSettings.MAIN).error()).contains("already has objects");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ASCENDING", "RANDOM"})
+  void writesViralTrafficIntoOnePrefix(NameOrder order) {
+    BenchReport report =
+        runScenario(new ScenarioSettings(Scenario.VIRAL, 0.0, 0.0, 4, order, 0, true));
+
+    assertThat(report.error()).isNull();
+    assertThat(report.violations()).isZero();
+    assertThat(getLoad(report).traffic())
+        .extracting(TrafficReport::name)
+        .containsExactly("main", "viral-writes", "viral-reads");
+    assertThat(store.getObjects().keySet().stream().filter(key -> key.startsWith("run.viral/")))
+        .hasSizeGreaterThan(900)
+        .allMatch(key -> key.startsWith("run.viral/00000000/"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HOT_OBJECT", "MULTIPART", "RECURSIVE_LIST", "DELETE_OBJECTS"})
+  void completesScenario(Scenario scenario) {
+    BenchReport report =
+        runScenario(
+            new ScenarioSettings(scenario, 0.0, 0.0, 4, NameOrder.ASCENDING, 20_000_003, false));
+
+    assertThat(report.error()).isNull();
+    assertThat(report.violations()).isZero();
+    assertThat(store.getObjects())
+        .hasSize(
+            switch (scenario) {
+              case HOT_OBJECT -> 1;
+              case RECURSIVE_LIST -> OBJECT_COUNT;
+              default -> 0;
+            });
+  }
+
+  private Session createSession() {
+    return new Session(
+        store.getTarget(), List.of(), 2, 1, null, new PrintWriter(Writer.nullWriter()));
+  }
+
+  /** Preloads without a defect, then sends {@code requestCount} requests without retries. */
+  private BenchReport runMain(Session session, Defect defect, int requestCount) {
+    return session.run(() -> {
+      int maxAttempts = defect == Defect.UNKNOWN_OUTCOMES ? 2 : 1;
+      TrafficSpec traffic =
+          new Scenarios(session, createSettings(ScenarioSettings.MAIN, maxAttempts))
+              .createMainTraffic();
+      store.defect = defect;
+      session.runLoad(
+          List.of(traffic),
+          Duration.ZERO,
+          () ->
+              CompletableFuture.runAsync(() ->
+                  await()
+                      .atMost(Duration.ofMinutes(2))
+                      .until(() -> store.getRequestCount() > requestCount)));
+      store.defect = Defect.NONE;
+      session.verifyDataSets();
+    });
+  }
+
+  private BenchReport runScenario(ScenarioSettings scenario) {
+    Session session = createSession();
+    return session.run(() -> {
+      new Scenarios(session, createSettings(scenario, 3)).run();
+      session.verifyDataSets();
+    });
+  }
+
+  private static BenchSettings createSettings(ScenarioSettings scenario, int maxAttempts) {
+    return new BenchSettings(
+        new DataSetSpec(
+            "run/",
+            1,
+            OBJECT_COUNT,
+            150,
+            7,
+            NameOrder.INTERLEAVED,
+            new SizeDistribution(100, 4096, 256 * 1024, 1)),
+        new Workload(Mix.parse(WRITE_HEAVY_MIX), 0.99, 0.3, 0.5, 5),
+        new Pace(2, 16, 0),
+        new RetryPolicy(maxAttempts, Duration.ofSeconds(30)),
+        Duration.ZERO,
+        Duration.ofMillis(500),
+        20_000_000,
+        scenario);
+  }
+
+  private static PhaseReport getLoad(BenchReport report) {
+    return report.findPhase(Session.LOAD_PHASE).orElseThrow();
+  }
+}
