@@ -42,6 +42,7 @@ final class NodeTracker {
   private final Map<Integer, Double> witnessLoads = new HashMap<>();
   private long observationStartMillis;
   private long lastArrivalMillis;
+  private long replacementResumeMillis = Long.MIN_VALUE;
   private boolean replacementSuspended;
 
   NodeTracker(long replaceAfterMillis, long nowMillis) {
@@ -110,6 +111,10 @@ final class NodeTracker {
     nodes.values().forEach(node -> observed.add(observeNode(node, lastMillisByAddress, nowMillis)));
     replacementSuspended = isMassOutage(observed);
     if (replacementSuspended) {
+      // Nodes return from such an outage one by one, so the last ones get a full timeout again.
+      replacementResumeMillis = nowMillis + replaceAfterMillis;
+    }
+    if (nowMillis < replacementResumeMillis) {
       observed.replaceAll(NodeTracker::suspendReplacement);
     }
     return new ClusterView(map, observed, coordinators, witnessLoads);

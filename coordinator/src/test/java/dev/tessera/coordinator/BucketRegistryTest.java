@@ -1,0 +1,125 @@
+package dev.tessera.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.BucketRegistry;
+import dev.tessera.protocol.cluster.CoordinatorMethods;
+import dev.tessera.protocol.object.Attribute;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BucketRegistryTest {
+  private SimulatedCluster cluster;
+  private SimulatedNetwork network;
+  private BucketRegistry first;
+  private BucketRegistry second;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) {
+    cluster = new SimulatedCluster(directory);
+    network = cluster.network;
+    cluster.startCluster(3);
+    first = cluster.getRegistry("gateway1");
+    second = cluster.getRegistry("gateway2");
+  }
+
+  @Test
+  void givesNameToExactlyOneCreator() {
+    var firstResult = first.createBucket("photos");
+    var secondResult = second.createBucket("photos");
+    Bucket bucket = network.await(firstResult).orElseThrow();
+    assertThat(network.await(secondResult)).isEmpty();
+    assertThat(first.getCachedBucket("photos")).isEqualTo(bucket);
+    assertThat(network.await(second.listBuckets())).containsExactly(bucket);
+  }
+
+  @Test
+  void retriedCreateDoesNotResurrectDeletedBucketOnNewLeader() {
+    network.responseLoss = CoordinatorMethods.EXECUTE::equals;
+    var created = first.createBucket("photos");
+    network.runFor(50);
+    network.responseLoss = _ -> false;
+    Bucket bucket = network.await(second.fetchBucket("photos")).orElseThrow();
+    Bucket deleting = network.await(second.startDeletion(bucket)).orElseThrow();
+    assertThat(network.await(second.finishDeletion(deleting, true))).isEmpty();
+    cluster.killNode(cluster.raft.getLeader().address());
+
+    assertThat(created).isNotDone();
+    assertThat(network.await(created)).contains(bucket);
+    assertThat(network.await(first.fetchBucket("photos"))).isEmpty();
+  }
+
+  @Test
+  void decidesEachDeletionAttemptOnce() {
+    Bucket bucket = network.await(first.createBucket("photos")).orElseThrow();
+    Bucket attempt = network.await(first.startDeletion(bucket)).orElseThrow();
+    assertThat(network.await(second.startDeletion(bucket))).contains(attempt);
+    assertThat(network.await(second.finishDeletion(attempt, false)).orElseThrow().deleting())
+        .isFalse();
+    Bucket nextAttempt = network.await(second.startDeletion(bucket)).orElseThrow();
+
+    assertThat(nextAttempt.deletionAttempt()).isEqualTo(2);
+    assertThat(network.await(first.finishDeletion(attempt, true))).contains(nextAttempt);
+  }
+
+  @Test
+  void ignoresCommandsForEarlierBucketOfSameName() {
+    Bucket old = network.await(first.createBucket("photos")).orElseThrow();
+    network.await(
+        first.finishDeletion(network.await(first.startDeletion(old)).orElseThrow(), true));
+    Bucket current = network.await(first.createBucket("photos")).orElseThrow();
+
+    assertThat(network.await(second.configureBucket(old, "cors", "rules"))).isEmpty();
+    assertThat(network.await(second.startDeletion(old))).isEmpty();
+    assertThat(network.await(second.fetchBucket("photos"))).contains(current);
+  }
+
+  @Test
+  void distributesConfigurationAndLimitsItsSize() {
+    Bucket bucket = network.await(first.createBucket("photos")).orElseThrow();
+    network.await(first.configureBucket(bucket, "cors", "rules"));
+    String oversized = "x".repeat(BucketCommands.MAX_TOTAL_CONFIGURATION_CHARS);
+    assertThatThrownBy(() -> network.await(first.configureBucket(bucket, "cors", oversized)))
+        .hasMessageContaining("the limit is");
+    network.runFor(1_100);
+    assertThat(second.getCachedBucket("photos").configuration())
+        .containsExactly(new Attribute("cors", "rules"));
+    assertThat(
+            network
+                .await(second.configureBucket(bucket, "cors", null))
+                .orElseThrow()
+                .configuration())
+        .isEmpty();
+  }
+
+  @Test
+  void catchesUpFromBeyondHistory() {
+    Bucket deleted = network.await(second.createBucket("deleted")).orElseThrow();
+    network.partition = (address, _) -> address.equals("gateway2");
+    network.await(
+        first.finishDeletion(network.await(first.startDeletion(deleted)).orElseThrow(), true));
+    for (int index = 0; index < CoordinatorStateMachine.MAX_HISTORY_LENGTH; index++) {
+      network.await(first.createBucket("bucket" + index));
+    }
+    network.partition = (_, _) -> false;
+    assertThat(network.await(second.listBuckets())).isEqualTo(network.await(first.listBuckets()));
+    assertThat(second.getCachedBucket("deleted")).isNull();
+  }
+
+  @Test
+  void keepsCachedBucketsButFetchesNothingWithoutMajority() {
+    Bucket bucket = network.await(first.createBucket("photos")).orElseThrow();
+    network.runFor(1_100);
+    SimulatedCluster.ADDRESSES.stream()
+        .filter(address -> !address.equals(cluster.raft.getLeader().address()))
+        .forEach(cluster::killNode);
+
+    assertThatThrownBy(() -> network.await(second.fetchBucket("other")))
+        .hasMessageContaining("No coordinator leader");
+    assertThat(second.getCachedBucket("photos")).isEqualTo(bucket);
+  }
+}

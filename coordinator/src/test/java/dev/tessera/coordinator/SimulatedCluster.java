@@ -1,0 +1,135 @@
+package dev.tessera.coordinator;
+
+import dev.tessera.coordinator.placement.StorageModel;
+import dev.tessera.protocol.cluster.BucketRegistry;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.ClusterStatus;
+import dev.tessera.protocol.cluster.Command;
+import dev.tessera.protocol.cluster.CoordinatorAdmin;
+import dev.tessera.protocol.cluster.CoordinatorClient;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.cluster.NodeInfo.Role;
+import dev.tessera.rpc.NodeRef;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Production coordinators and clients on a simulated network, with modelled storage. */
+final class SimulatedCluster {
+  static final List<String> ADDRESSES = List.of("coordinator1", "coordinator2", "coordinator3");
+  static final long REPLACE_AFTER_MILLIS = 60_000;
+
+  record Node(NodeRef ref, SimulatedNetwork.Host host, CoordinatorClient client) {}
+
+  final SimulatedNetwork network = new SimulatedNetwork();
+  final Map<String, Node> nodes = new TreeMap<>();
+  final CoordinatorAdmin admin;
+  SimulatedRaftGroup raft = new SimulatedRaftGroup(network);
+  private final StorageModel storage = new StorageModel();
+  private final Random random = new Random(1);
+  private final Path directory;
+  private int lastNodeId;
+
+  SimulatedCluster(Path directory) {
+    this.directory = directory;
+    SimulatedNetwork.Host host = network.startHost("admin");
+    admin = new CoordinatorAdmin(host, host, random, ADDRESSES);
+    host.scheduleRepeating(1_000, () -> storage.followMap(getNewestMap(), this::isRunning));
+  }
+
+  /** Starts three coordinators, storage nodes in three zones, and two gateways. */
+  void startCluster(int storageCount) {
+    ADDRESSES.forEach(this::startNode);
+    IntStream.rangeClosed(1, storageCount).forEach(index -> startNode("storage" + index));
+    startNode("gateway1");
+    startNode("gateway2");
+    network.waitUntil(
+        3_000, () -> nodes.values().stream().allMatch(node -> node.client.isFormed()));
+    network.runFor(3_000);
+  }
+
+  /** Starts a node with an empty disk. The address is its role and a digit. */
+  Node startNode(String address) {
+    return startNode(new NodeRef(++lastNodeId, address));
+  }
+
+  /** Starts a node on the disk of {@code ref}, in place of any process at its address. */
+  Node startNode(NodeRef ref) {
+    String address = ref.address();
+    if (nodes.containsKey(address)) {
+      killNode(address);
+    }
+    SimulatedNetwork.Host host = network.startHost(address);
+    Role role = Role.valueOf(address.substring(0, address.length() - 1).toUpperCase(Locale.ROOT));
+    String zone = "zone" + address.charAt(address.length() - 1) % 3;
+    CoordinatorClient client =
+        new CoordinatorClient(
+            host, host, random, ADDRESSES, new NodeInfo(ref, address, role, zone, "", true, false));
+    Path dataDirectory = directory.resolve("node" + ref.id());
+    dataDirectory.toFile().mkdirs();
+    if (role == Role.STORAGE) {
+      client.persistTo(dataDirectory.resolve("state"), host);
+      client.serveState(host);
+      client.reportGroups(() -> storage.getReport(ref.id()).groups());
+      client.reportBlobs(() -> storage.getReport(ref.id()).blobs());
+    } else if (role == Role.COORDINATOR) {
+      CoordinatorSettings settings = new CoordinatorSettings(3, REPLACE_AFTER_MILLIS);
+      CoordinatorService.start(
+          new CoordinatorContext(
+              host,
+              host,
+              host,
+              random,
+              InstantSource.system(),
+              raft.createHost(host, ref),
+              ADDRESSES,
+              settings),
+          host,
+          dataDirectory,
+          new SimpleMeterRegistry());
+    }
+    client.start();
+    Node node = new Node(ref, host, client);
+    nodes.put(address, node);
+    return node;
+  }
+
+  void killNode(String address) {
+    nodes.get(address).host.kill();
+  }
+
+  CoordinatorClient getClient(String address) {
+    return nodes.get(address).client;
+  }
+
+  BucketRegistry getRegistry(String address) {
+    return getClient(address).createBucketRegistry(nodes.get(address).host);
+  }
+
+  ClusterStatus getStatus() {
+    return network.await(admin.getStatus());
+  }
+
+  long execute(Command command) {
+    return network.await(admin.execute(command));
+  }
+
+  private ClusterMap getNewestMap() {
+    return nodes.values().stream()
+        .map(node -> node.client.getMap())
+        .max(Comparator.comparingLong(ClusterMap::version))
+        .orElse(ClusterMap.EMPTY);
+  }
+
+  private boolean isRunning(int nodeId) {
+    return nodes.values().stream()
+        .anyMatch(node -> node.ref.id() == nodeId && node.host.isRunning());
+  }
+}

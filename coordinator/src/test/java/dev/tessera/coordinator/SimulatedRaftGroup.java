@@ -1,0 +1,194 @@
+package dev.tessera.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.raft.InMemoryKeyValueStore;
+import dev.tessera.raft.RaftHost;
+import dev.tessera.raft.RaftReplica;
+import dev.tessera.raft.StateMachine;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Consensus by construction: one shared log, which a leader extends while it reaches a majority.
+ */
+final class SimulatedRaftGroup {
+  private static final long ELECTION_MILLIS = 300;
+
+  private final SimulatedNetwork network;
+  private final List<byte[]> entries = new ArrayList<>();
+  private final List<Replica<?>> replicas = new ArrayList<>();
+  private final List<NodeRef> voters = new ArrayList<>();
+  private List<NodeRef> founders;
+  private Replica<?> leader;
+  private long term;
+
+  SimulatedRaftGroup(SimulatedNetwork network) {
+    this.network = network;
+    network.startHost("raft").scheduleRepeating(ELECTION_MILLIS, this::runElection);
+  }
+
+  List<NodeRef> getFounders() {
+    return founders;
+  }
+
+  List<NodeRef> getVoters() {
+    return List.copyOf(voters);
+  }
+
+  NodeRef getLeader() {
+    return leader == null ? null : leader.self;
+  }
+
+  RaftHost createHost(SimulatedNetwork.Host host, NodeRef self) {
+    return new RaftHost() {
+      @Override
+      public NodeRef getSelf() {
+        return self;
+      }
+
+      @Override
+      public List<String> listGroups() {
+        return List.of();
+      }
+
+      @Override
+      public <R> RaftReplica<R> openReplica(
+          String name, List<NodeRef> nodes, StateMachine<R> machine) {
+        if (founders == null) {
+          founders = nodes;
+          voters.addAll(nodes);
+        }
+        assertThat(nodes).as("every replica has the same founders").isEqualTo(founders);
+        Replica<R> replica = new Replica<>(host, self, machine);
+        replicas.add(replica);
+        return replica;
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  private void runElection() {
+    if (leader == null || !leader.hasMajority()) {
+      setLeader(replicas.stream().filter(Replica::hasMajority).findFirst().orElse(null));
+    }
+  }
+
+  private void setLeader(Replica<?> replica) {
+    if (leader != null) {
+      leader.machine.onLeaderStop();
+    }
+    leader = replica;
+    if (replica != null) {
+      replica.recoverState();
+      replica.machine.onLeaderStart(++term);
+    }
+  }
+
+  private final class Replica<R> implements RaftReplica<R> {
+    private final SimulatedNetwork.Host host;
+    private final NodeRef self;
+    private final StateMachine<R> machine;
+    private final InMemoryKeyValueStore store = new InMemoryKeyValueStore();
+    private int appliedCount;
+
+    Replica(SimulatedNetwork.Host host, NodeRef self, StateMachine<R> machine) {
+      this.host = host;
+      this.self = self;
+      this.machine = machine;
+      machine.restore(store);
+    }
+
+    /** Catches up, then reloads from the store, so that every election also tests the rows. */
+    void recoverState() {
+      applyEntries();
+      machine.restore(store);
+    }
+
+    boolean hasMajority() {
+      long reachableCount =
+          replicas.stream()
+              .filter(other -> voters.contains(other.self) && network.isConnected(host, other.host))
+              .count();
+      return voters.contains(self) && 2 * reachableCount > voters.size();
+    }
+
+    private R applyEntries() {
+      R result = null;
+      while (appliedCount < entries.size()) {
+        result = machine.apply(appliedCount + 1, term, entries.get(appliedCount));
+        appliedCount++;
+      }
+      return result;
+    }
+
+    private <T> CompletableFuture<T> commit(Supplier<T> action) {
+      return CompletableFuture.supplyAsync(
+          () -> {
+            if (!equals(leader) || !hasMajority()) {
+              throw new RpcException(RpcException.Code.UNAVAILABLE, "No majority");
+            }
+            return action.get();
+          },
+          task -> host.schedule(2, task));
+    }
+
+    @Override
+    public CompletableFuture<R> propose(byte[] entry, long proposalTerm) {
+      return commit(() -> {
+        entries.add(entry);
+        return applyEntries();
+      });
+    }
+
+    @Override
+    public CompletableFuture<Empty> awaitReadIndex() {
+      return commit(() -> Empty.INSTANCE);
+    }
+
+    @Override
+    public NodeRef getLeader() {
+      return SimulatedRaftGroup.this.getLeader();
+    }
+
+    @Override
+    public List<NodeRef> getVoters() {
+      return List.copyOf(voters);
+    }
+
+    @Override
+    public CompletableFuture<Empty> addVoter(NodeRef node) {
+      return commit(() -> voters.add(node)).thenApply(_ -> Empty.INSTANCE);
+    }
+
+    @Override
+    public CompletableFuture<Empty> removeReplica(NodeRef node) {
+      return commit(() -> voters.remove(node)).thenApply(_ -> Empty.INSTANCE);
+    }
+
+    @Override
+    public void transferLeadership(NodeRef node) {
+      replicas.stream()
+          .filter(replica -> replica.self.equals(node) && replica.hasMajority())
+          .forEach(SimulatedRaftGroup.this::setLeader);
+    }
+
+    @Override
+    public CompletableFuture<Throwable> getFailure() {
+      return new CompletableFuture<>();
+    }
+
+    @Override
+    public void close() {}
+
+    @Override
+    public void destroy() {}
+  }
+}

@@ -1,0 +1,291 @@
+package dev.tessera.coordinator.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.cluster.ClusterStatus;
+import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.NodeHealth;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.cluster.NodeInfo.Role;
+import dev.tessera.protocol.cluster.StateChange;
+import dev.tessera.protocol.cluster.Volume;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class PlacementPlannerTest {
+  private static final long GIGABYTE = 1_000_000_000;
+
+  private final PlannedCluster cluster = new PlannedCluster(1);
+
+  @Test
+  void formsOnlyWithThreeZones() {
+    cluster.addStorageNodes(4, 2);
+    cluster.runUntilSteady();
+    assertThat(cluster.getMap().groups()).isEmpty();
+    assertThat(cluster.getMap().volumes()).isEmpty();
+
+    cluster.addNode(Role.STORAGE, "zone2");
+    cluster.runStep();
+    assertThat(cluster.getMap().groups()).extracting(GroupPlacement::id).containsExactly(1, 2, 3);
+    assertThat(cluster.getMap().volumes()).hasSize(VolumePlanner.WRITABLE_VOLUMES_PER_TRIO);
+  }
+
+  @Test
+  void tilesKeySpaceAndSpreadsLeadersAndWitnesses() {
+    cluster.addStorageNodes(3, 3);
+    IntStream.range(0, 3).forEach(_ -> cluster.addNode(Role.WITNESS, ""));
+    cluster.runStep();
+
+    List<GroupPlacement> groups = cluster.getMap().groups();
+    ObjectKey position = ObjectKey.MIN;
+    for (GroupPlacement group : groups) {
+      KeyRange range = group.initialRanges().getFirst();
+      assertThat(range.start()).isEqualTo(position);
+      assertThat(range.isEmpty()).isFalse();
+      position = range.end();
+    }
+    assertThat(position).isEqualTo(ObjectKey.MAX);
+    assertThat(groups).extracting(group -> group.replicas().getFirst()).doesNotHaveDuplicates();
+    assertThat(groups)
+        .extracting(GroupPlacement::preferredWitness)
+        .containsExactlyInAnyOrder(4, 5, 6);
+    assertThat(cluster.runUntilSteady()).isZero();
+  }
+
+  @Test
+  void growsFromThreeToNineAndShrinksToFour() {
+    formCluster(3, 3);
+    for (int count = 0; count < 6; count++) {
+      cluster.addStorageNodes(1, 3);
+      cluster.runUntilSteady();
+    }
+    assertThat(cluster.getMap().groups()).hasSize(9);
+    assertThat(cluster.getMap().groups().subList(3, 9))
+        .allMatch(group -> group.initialRanges().isEmpty());
+    assertThat(cluster.getAvailableNodes(Role.STORAGE))
+        .allSatisfy(node -> {
+          assertThat(node.groupCount()).isEqualTo(3);
+          assertThat(node.liveBytes()).isBetween(3 * GIGABYTE, 5 * GIGABYTE);
+        });
+
+    for (int nodeId = 1; nodeId <= 5; nodeId++) {
+      assertThat(cluster.findObjection(nodeId)).isEmpty();
+      cluster.startDraining(nodeId);
+      cluster.runUntilSteady();
+    }
+    assertThat(cluster.getStatus().nodes().subList(0, 5)).allMatch(NodeStatus::isDrained);
+    assertThat(cluster.getAvailableNodes(Role.STORAGE))
+        .extracting(NodeStatus::liveBytes)
+        .containsExactly(6 * GIGABYTE, 12 * GIGABYTE, 12 * GIGABYTE, 6 * GIGABYTE);
+    assertThat(cluster.findObjection(7)).get().asString().contains("fewer than 3 zones");
+  }
+
+  @Test
+  void refusesDecommissionWithoutSpace() {
+    formCluster(3, 3);
+    cluster.storage.capacities.put(cluster.addNode(Role.STORAGE, "zone0"), 5 * GIGABYTE);
+    cluster.runUntilSteady();
+    assertThat(cluster.findObjection(1)).get().asString().contains("has space");
+  }
+
+  @Test
+  void balancesInProportionToCapacity() {
+    formCluster(3, 3);
+    cluster.storage.capacities.put(
+        cluster.addNode(Role.STORAGE, "zone0"), 3 * StorageModel.CAPACITY_BYTES);
+    cluster.runUntilSteady();
+    assertThat(cluster.getStatus().nodes().getLast().liveBytes())
+        .isBetween(8 * GIGABYTE, 9 * GIGABYTE);
+  }
+
+  @Test
+  void keepsReplicasOfNodeThatIsOnlyDown() {
+    formCluster(6, 3);
+    cluster.setHealth(1, NodeHealth.DOWN);
+    assertThat(cluster.runUntilSteady()).isZero();
+    assertThat(cluster.getStatus().volumes().degradedCount()).isEqualTo(12);
+  }
+
+  @Test
+  void repairsWipedNodeWithBoundedCopiesAndKeepsVolumesWritable() {
+    formCluster(3, 3);
+    cluster.setHealth(1, NodeHealth.SUPERSEDED);
+    cluster.addNode(Role.STORAGE, "zone0");
+    for (int step = 0; step < 20; step++) {
+      cluster.runStep();
+      assertThat(cluster.getMap().volumes().stream().filter(volume -> !volume.writable()))
+          .hasSizeLessThanOrEqualTo(VolumePlanner.MAX_COPIES_PER_NODE);
+    }
+    assertThat(cluster.getMap().nodes())
+        .extracting(node -> node.ref().id())
+        .containsExactly(2, 3, 4);
+    assertRedundant(cluster);
+  }
+
+  @Test
+  void keepsTwoFailedReplicasUntilOperatorGivesOneUp() {
+    formCluster(3, 3);
+    cluster.setHealth(1, NodeHealth.SUPERSEDED);
+    cluster.setHealth(2, NodeHealth.SUPERSEDED);
+    cluster.addStorageNodes(2, 3);
+    cluster.runUntilSteady();
+
+    assertThat(cluster.getStatus().volumes())
+        .isEqualTo(new ClusterStatus.VolumeSummary(0, 0, 12, 0));
+    assertThat(cluster.getMap().volumes().stream().filter(Volume::writable)).hasSize(12);
+    assertThat(cluster.getMap().groups())
+        .allMatch(group -> group.replicas().equals(group.founders()));
+
+    cluster.startDraining(1);
+    cluster.runUntilSteady();
+    assertThat(cluster.getMap().volumes()).allMatch(volume -> volume.replicas().size() == 3);
+  }
+
+  @Test
+  void returnsMoveToSourceWhenDestinationFails() {
+    formCluster(3, 3);
+    int destinationId = cluster.addNode(Role.STORAGE, "zone0");
+    assertThat(cluster.runStep()).hasAtLeastOneElementOfType(StateChange.PutVolume.class);
+    cluster.setHealth(destinationId, NodeHealth.FAILED);
+    cluster.runUntilSteady();
+    assertThat(cluster.getMap().nodes()).hasSize(3);
+    assertRedundant(cluster);
+  }
+
+  @Test
+  void replacesFullVolumes() {
+    formCluster(3, 3);
+    cluster.storage.volumeBytes.put(1, VolumePlanner.MAX_VOLUME_BYTES);
+    cluster.runUntilSteady();
+    assertThat(cluster.getMap().volumes()).hasSize(13);
+    assertThat(cluster.getMap().volumes().getFirst().writable()).isFalse();
+  }
+
+  @Test
+  void isolatesBusyShardAndIgnoresNoise() {
+    cluster.addStorageNodes(6, 3);
+    cluster.addNode(Role.WITNESS, "");
+    cluster.addNode(Role.WITNESS, "");
+    cluster.runUntilSteady();
+    cluster.witnessLoads.put(1, 60_000.0);
+    cluster.runUntilSteady();
+    int busyWitness = cluster.getMap().groups().getFirst().preferredWitness();
+    assertThat(cluster.getMap().groups().subList(1, 6))
+        .noneMatch(group -> group.preferredWitness() == busyWitness);
+
+    for (int groupId = 1; groupId <= 6; groupId++) {
+      cluster.witnessLoads.put(groupId, 50_000.0);
+    }
+    cluster.runUntilSteady();
+    assertThat(cluster.getAvailableNodes(Role.WITNESS))
+        .extracting(NodeStatus::groupCount)
+        .containsExactly(3, 3);
+    for (int step = 0; step < 1_000; step++) {
+      cluster.witnessLoads.replaceAll((_, _) -> cluster.random.nextDouble(40_000, 60_000));
+      assertThat(cluster.runStep()).isEmpty();
+    }
+  }
+
+  @Test
+  void reassignsShardsOfDeadWitnessAndForgetsIt() {
+    formCluster(3, 3);
+    int witnessId = cluster.addNode(Role.WITNESS, "");
+    cluster.runUntilSteady();
+    assertThat(cluster.getMap().groups()).allMatch(group -> group.preferredWitness() == witnessId);
+    cluster.setHealth(witnessId, NodeHealth.FAILED);
+    cluster.runUntilSteady();
+    assertThat(cluster.getMap().groups()).allMatch(group -> group.preferredWitness() == 0);
+    assertThat(cluster.getMap().nodes()).hasSize(3);
+  }
+
+  static IntStream generateSeeds() {
+    return IntStream.range(0, 40);
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void restoresRedundancyAfterRandomChanges(int seed) {
+    PlannedCluster cluster = new PlannedCluster(seed);
+    Random random = cluster.random;
+    int zoneCount = random.nextInt(3, 6);
+    cluster.addStorageNodes(zoneCount, zoneCount);
+    cluster.runUntilSteady();
+    for (int round = 0; round < 30; round++) {
+      cluster.fillVolumes(() -> random.nextLong(GIGABYTE));
+      List<NodeStatus> nodes = cluster.getAvailableNodes(Role.STORAGE);
+      NodeInfo node = nodes.get(random.nextInt(nodes.size())).info();
+      int nodeId = node.ref().id();
+      switch (random.nextInt(4)) {
+        case 0 -> cluster.addStorageNodes(1, zoneCount);
+        case 1 -> {
+          if (cluster.findObjection(nodeId).isEmpty()) {
+            cluster.startDraining(nodeId);
+          }
+        }
+        case 2 -> {
+          cluster.setHealth(nodeId, NodeHealth.DOWN);
+          IntStream.range(0, random.nextInt(5)).forEach(_ -> cluster.runStep());
+          cluster.setHealth(nodeId, NodeHealth.LIVE);
+        }
+        default -> {
+          cluster.setHealth(nodeId, NodeHealth.SUPERSEDED);
+          cluster.addNode(Role.STORAGE, node.zone());
+          cluster.runUntilSteady();
+        }
+      }
+      IntStream.range(0, random.nextInt(4)).forEach(_ -> cluster.runStep());
+    }
+    cluster.runUntilSteady();
+    assertRedundant(cluster);
+    assertThat(cluster.getStatus().nodes()).allMatch(node -> node.health() == NodeHealth.LIVE);
+    assertThat(cluster.getStatus().nodes())
+        .allMatch(node -> node.isDrained() == node.info().draining());
+  }
+
+  @Test
+  void repairsFromManySourcesWithThousandNodesAndThirtyThousandVolumes() {
+    cluster.addStorageNodes(1_000, 10);
+    while (cluster.getMap().volumes().size() < 30_000) {
+      cluster.fillVolumes(() -> VolumePlanner.MAX_VOLUME_BYTES);
+      cluster.runStep();
+    }
+    cluster.runUntilSteady();
+    assertThat(cluster.getMap().groups()).hasSize(GroupPlanner.MAX_GROUP_COUNT);
+    assertThat(cluster.getStatus().nodes())
+        .allMatch(node -> node.volumeCount() >= 85 && node.volumeCount() <= 120);
+
+    int volumeCount = cluster.getStatus().nodes().getFirst().volumeCount();
+    cluster.setHealth(1, NodeHealth.FAILED);
+    cluster.runStep();
+    List<Volume> repairs =
+        cluster.getMap().volumes().stream().filter(volume -> volume.replicas().size() > 3).toList();
+    assertThat(repairs).hasSizeGreaterThan(volumeCount * 9 / 10);
+    assertThat(repairs.stream().flatMap(volume -> volume.replicas().stream()).distinct())
+        .hasSizeGreaterThan(2 * volumeCount);
+
+    cluster.runUntilSteady();
+    assertThat(cluster.getMap().nodes()).hasSize(999);
+    assertRedundant(cluster);
+  }
+
+  private void formCluster(int nodeCount, int zoneCount) {
+    cluster.addStorageNodes(nodeCount, zoneCount);
+    cluster.runUntilSteady();
+    cluster.fillVolumes(() -> GIGABYTE);
+    cluster.runUntilSteady();
+  }
+
+  private static void assertRedundant(PlannedCluster cluster) {
+    ClusterStatus status = cluster.getStatus();
+    assertThat(status.degradedGroupCount()).isZero();
+    assertThat(status.volumes()).isEqualTo(new ClusterStatus.VolumeSummary(0, 0, 0, 0));
+    assertThat(status.map().volumes()).allMatch(volume -> volume.replicas().size() == 3);
+  }
+}

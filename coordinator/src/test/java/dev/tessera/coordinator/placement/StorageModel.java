@@ -1,0 +1,104 @@
+package dev.tessera.coordinator.placement;
+
+import dev.tessera.protocol.blob.BlobReport;
+import dev.tessera.protocol.blob.BlobReport.VolumeReport;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.NodeReport;
+import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.rpc.NodeRef;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Storage nodes that follow a map, one step at a time: a group changes one voter, and a new volume
+ * replica copies its data if a live member has it.
+ */
+public final class StorageModel {
+  static final long CAPACITY_BYTES = 100_000_000_000_000L;
+
+  final Map<Integer, Long> volumeBytes = new HashMap<>();
+  final Map<Integer, Set<Integer>> holders = new HashMap<>();
+  final Map<Integer, List<NodeRef>> voters = new HashMap<>();
+  final Map<Integer, Long> capacities = new HashMap<>();
+  private final Map<Integer, List<GroupStatus>> groupReports = new HashMap<>();
+  private final Map<Integer, List<VolumeReport>> volumeReports = new HashMap<>();
+
+  /** Reports the current state under {@code map}, then makes one step toward it. */
+  public void followMap(ClusterMap map, Predicate<Integer> isLive) {
+    groupReports.clear();
+    volumeReports.clear();
+    map.groups().forEach(group -> followGroup(group, isLive));
+    map.volumes().forEach(volume -> followVolume(volume, isLive));
+  }
+
+  public NodeReport getReport(int nodeId) {
+    List<VolumeReport> volumes = volumeReports.getOrDefault(nodeId, List.of());
+    long usedBytes = volumes.stream().mapToLong(VolumeReport::liveBytes).sum();
+    long capacityBytes = capacities.getOrDefault(nodeId, CAPACITY_BYTES);
+    return new NodeReport(
+        groupReports.getOrDefault(nodeId, List.of()),
+        new BlobReport(
+            capacityBytes, Math.max(0, capacityBytes - usedBytes), usedBytes, 0, 0, volumes));
+  }
+
+  private void followGroup(GroupPlacement group, Predicate<Integer> isLive) {
+    List<NodeRef> current =
+        voters.computeIfAbsent(group.id(), _ -> new ArrayList<>(group.founders()));
+    List<NodeRef> live = current.stream().filter(voter -> isLive.test(voter.id())).toList();
+    if (2 * live.size() <= current.size()) {
+      return;
+    }
+    groupReports
+        .computeIfAbsent(live.getFirst().id(), _ -> new ArrayList<>())
+        .add(
+            new GroupStatus(
+                group.id(),
+                EpochRecord.INITIAL,
+                0,
+                0,
+                true,
+                true,
+                List.copyOf(current),
+                false,
+                0,
+                0,
+                0));
+    if (current.containsAll(group.replicas())) {
+      current.retainAll(group.replicas());
+    } else {
+      group.replicas().stream()
+          .filter(replica -> !current.contains(replica) && isLive.test(replica.id()))
+          .findFirst()
+          .ifPresent(current::add);
+    }
+  }
+
+  private void followVolume(Volume volume, Predicate<Integer> isLive) {
+    List<Integer> memberIds = volume.replicas().stream().map(NodeRef::id).toList();
+    Set<Integer> complete = holders.computeIfAbsent(volume.id(), _ -> new HashSet<>(memberIds));
+    complete.retainAll(memberIds);
+    boolean hasSource = complete.stream().anyMatch(isLive);
+    for (int nodeId : memberIds.stream().filter(isLive).toList()) {
+      boolean holder = complete.contains(nodeId);
+      List<Integer> unsyncedPeers =
+          memberIds.stream()
+              .filter(peer -> peer != nodeId && (!holder || !isLive.test(peer)))
+              .toList();
+      long bytes = holder ? volumeBytes.getOrDefault(volume.id(), 0L) : 0;
+      volumeReports
+          .computeIfAbsent(nodeId, _ -> new ArrayList<>())
+          .add(new VolumeReport(volume.id(), volume.membershipVersion(), bytes, unsyncedPeers));
+      if (hasSource) {
+        complete.add(nodeId);
+      }
+    }
+  }
+}
