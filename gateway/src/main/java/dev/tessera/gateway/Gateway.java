@@ -1,0 +1,109 @@
+package dev.tessera.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.gateway.operation.Backends;
+import dev.tessera.gateway.operation.Dispatcher;
+import dev.tessera.gateway.operation.RequestRecorder;
+import dev.tessera.gateway.transfer.MemoryBudget;
+import dev.tessera.gateway.transfer.TransferResources;
+import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.rpc.netty.EventLoops;
+import dev.tessera.s3.server.RequestHandler;
+import dev.tessera.s3.server.S3Server;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The S3 endpoint of a gateway process. */
+public final class Gateway implements AutoCloseable {
+  private final GatewaySettings settings;
+  private final EventLoopGroup loops;
+  private final Function<EventLoop, Backends> backendFactory;
+  private final Function<String, @Nullable AccessKey> accessKeys;
+  private final MeterRegistry metrics;
+
+  // Transfer buffers are direct memory, whose default limit is the maximum heap size.
+  private final MemoryBudget smallBudget = new MemoryBudget(Runtime.getRuntime().maxMemory() / 16);
+  private final MemoryBudget largeBudget = new MemoryBudget(Runtime.getRuntime().maxMemory() / 4);
+  private final ExecutorService workers =
+      Executors.newFixedThreadPool(
+          Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
+          Thread.ofPlatform().name("digest-", 0).daemon().factory());
+  private volatile @Nullable S3Server server;
+
+  /**
+   * Creates a gateway that does not listen yet.
+   *
+   * @param loops created by {@link EventLoops}, which the caller shuts down
+   * @param backendFactory called once on each loop
+   * @param accessKeys returns the key with an ID, or null; it may throw {@link RpcException}
+   */
+  public Gateway(
+      GatewaySettings settings,
+      EventLoopGroup loops,
+      Function<EventLoop, Backends> backendFactory,
+      Function<String, @Nullable AccessKey> accessKeys,
+      MeterRegistry metrics) {
+    this.settings = settings;
+    this.loops = loops;
+    this.backendFactory = backendFactory;
+    this.accessKeys = accessKeys;
+    this.metrics = metrics;
+  }
+
+  /** Starts listening and returns the bound address. It blocks, so do not call it on a loop. */
+  public InetSocketAddress start() {
+    S3Server started =
+        new S3Server(
+            settings.server(), loops, EventLoops.getServerChannelType(), this::createDispatcher);
+    server = started;
+    Gauge.builder("tessera.s3.connections", started::getConnectionCount).register(metrics);
+    Gauge.builder(
+            "tessera.s3.transfer.buffer.bytes",
+            () -> smallBudget.getReservedBytes() + largeBudget.getReservedBytes())
+        .register(metrics);
+    return started.getAddress();
+  }
+
+  /**
+   * Closes every client connection and discards the accept backlog, so that a request that waited
+   * in a socket buffer during a pause is never committed. Callable from any thread.
+   */
+  public CompletableFuture<?> closeAllConnections() {
+    S3Server current = server;
+    return current == null ? completedFuture(true) : current.closeAllConnections();
+  }
+
+  /** Stops accepting connections, and completes when the requests in progress have finished. */
+  public CompletableFuture<?> drain() {
+    S3Server current = server;
+    return current == null ? completedFuture(true) : current.drain();
+  }
+
+  @Override
+  public void close() {
+    S3Server current = server;
+    if (current != null) {
+      current.close();
+    }
+    workers.shutdown();
+  }
+
+  private RequestHandler createDispatcher(EventLoop loop) {
+    Backends backends = backendFactory.apply(loop);
+    return new Dispatcher(
+        settings.operations(),
+        backends,
+        new TransferResources(loop, backends.blobs(), smallBudget, largeBudget, workers),
+        accessKeys,
+        new RequestRecorder(metrics, settings.accessLog()));
+  }
+}

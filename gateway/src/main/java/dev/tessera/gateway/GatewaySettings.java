@@ -1,0 +1,68 @@
+package dev.tessera.gateway;
+
+import dev.tessera.gateway.operation.Dispatcher;
+import dev.tessera.s3.server.ServerSettings;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+
+/** The settings of a {@link Gateway}. Start with {@link #of}. */
+public record GatewaySettings(
+    ServerSettings server, Dispatcher.Settings operations, boolean accessLog) {
+  private static final int DEFAULT_INLINE_THRESHOLD_BYTES = 1024;
+  private static final long DEFAULT_IDLE_TIMEOUT_MILLIS = 60_000;
+
+  /** Outside the transfer budgets a connection buffers at most about this much. */
+  private static final int CONNECTION_BYTES = 128 << 10;
+
+  /** Returns the defaults: plain HTTP, path-style addressing, and as many connections as fit. */
+  public static GatewaySettings of(InetSocketAddress listenAddress, String region) {
+    int maxConnections =
+        Math.clamp(Runtime.getRuntime().maxMemory() / 2 / CONNECTION_BYTES, 1, Integer.MAX_VALUE);
+    return new GatewaySettings(
+        new ServerSettings(listenAddress, null, maxConnections, DEFAULT_IDLE_TIMEOUT_MILLIS),
+        new Dispatcher.Settings(region, null, DEFAULT_INLINE_THRESHOLD_BYTES),
+        false);
+  }
+
+  /** Stores objects of at most {@code byteCount} bytes in their metadata instead of in blobs. */
+  public GatewaySettings withInlineThreshold(int byteCount) {
+    return new GatewaySettings(
+        server,
+        new Dispatcher.Settings(operations.region(), operations.domain(), byteCount),
+        accessLog);
+  }
+
+  /** Also accepts {@code <bucket>.<domain>} as the host. */
+  public GatewaySettings withDomain(String domain) {
+    return new GatewaySettings(
+        server,
+        new Dispatcher.Settings(operations.region(), domain, operations.inlineThresholdBytes()),
+        accessLog);
+  }
+
+  /** Serves HTTPS from PEM files, which are reloaded when they change. */
+  public GatewaySettings withTls(Path certificate, Path privateKey) {
+    return new GatewaySettings(
+        new ServerSettings(
+            server.listenAddress(),
+            new ServerSettings.TlsFiles(certificate, privateKey),
+            server.maxConnections(),
+            server.idleTimeoutMillis()),
+        operations,
+        accessLog);
+  }
+
+  public GatewaySettings withConnectionLimits(int maxConnections, long idleTimeoutMillis) {
+    return new GatewaySettings(
+        new ServerSettings(server.listenAddress(), server.tls(), maxConnections, idleTimeoutMillis),
+        operations,
+        accessLog);
+  }
+
+  /**
+   * Logs one line per request. It is off by default, because a line costs about as much as a read.
+   */
+  public GatewaySettings withAccessLog(boolean enabled) {
+    return new GatewaySettings(server, operations, enabled);
+  }
+}

@@ -1,0 +1,26 @@
+package dev.tessera.gateway.operation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.gateway.blob.BlobClient;
+import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.protocol.cluster.BucketRegistry;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The cluster clients of one event loop.
+ *
+ * @param refreshAccessKeys completes on the loop once the access key lookup is up to date; it is
+ *     called when the lookup finds no key or is unavailable
+ */
+public record Backends(
+    MetadataClient metadata,
+    BlobClient blobs,
+    BucketRegistry buckets,
+    Supplier<CompletableFuture<?>> refreshAccessKeys) {
+  /** For an access key lookup that is always up to date. */
+  public Backends(MetadataClient metadata, BlobClient blobs, BucketRegistry buckets) {
+    this(metadata, blobs, buckets, () -> completedFuture(true));
+  }
+}

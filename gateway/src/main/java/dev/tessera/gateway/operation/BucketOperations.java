@@ -1,0 +1,151 @@
+package dev.tessera.gateway.operation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.protocol.cluster.AccessKey.Permission;
+import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.BucketRegistry;
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Request;
+import dev.tessera.s3.server.S3Response;
+import dev.tessera.s3.xml.XmlElement;
+import dev.tessera.s3.xml.XmlWriter;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The operations on buckets themselves. */
+record BucketOperations(Store store, BucketRegistry registry, String region) {
+  private static final int MAX_CONFIGURATION_BYTES = 16 << 10;
+  private static final int MAX_LISTED_BUCKETS = 10_000;
+
+  /** The region for which S3 reports no location. */
+  private static final String DEFAULT_REGION = "us-east-1";
+
+  /** Lists the buckets on which the access key has a grant. */
+  CompletableFuture<S3Response> list(Request request) {
+    S3Request head = request.head;
+    String prefix = head.getParameter("prefix", "");
+    String token = head.getParameter("continuation-token", "");
+    int maxBuckets = head.getIntParameter("max-buckets", Integer.MAX_VALUE);
+    if (head.getParameter("max-buckets") != null
+        && (maxBuckets < 1 || maxBuckets > MAX_LISTED_BUCKETS)) {
+      throw S3Error.INVALID_ARGUMENT.withMessage(
+          "max-buckets must be from 1 to " + MAX_LISTED_BUCKETS + ".");
+    }
+    boolean inRegion = head.getParameter("bucket-region", region).equals(region);
+    return registry
+        .listBuckets()
+        .thenApply(all -> {
+          List<Bucket> buckets =
+              all.stream()
+                  .filter(bucket ->
+                      inRegion
+                          && bucket.name().startsWith(prefix)
+                          && bucket.name().compareTo(token) > 0)
+                  .filter(bucket ->
+                      Authorizer.hasAnyGrant(
+                          request.getAccessKey(), bucket.name(), Permission.READ))
+                  .toList();
+          XmlWriter xml =
+              new XmlWriter("ListAllMyBucketsResult")
+                  .open("Owner")
+                  .writeMarkup(ListingQuery.OWNER_DETAILS)
+                  .close("Owner")
+                  .open("Buckets");
+          for (Bucket bucket : buckets.subList(0, Math.min(maxBuckets, buckets.size()))) {
+            xml.open("Bucket")
+                .writeElement("Name", bucket.name())
+                .writeTimestamp("CreationDate", bucket.createdMillis())
+                .writeElement("BucketRegion", region)
+                .close("Bucket");
+          }
+          return S3Response.ofXml(
+              xml.close("Buckets")
+                  .writeElement(
+                      "ContinuationToken",
+                      buckets.size() > maxBuckets ? buckets.get(maxBuckets - 1).name() : null)
+                  .writeElement("Prefix", head.getParameter("prefix")));
+        });
+  }
+
+  CompletableFuture<S3Response> create(Request request) {
+    String name = request.head.bucket();
+    return store
+        .readBody(request, MAX_CONFIGURATION_BYTES, Function.identity())
+        .thenAccept(this::checkConfiguration)
+        .thenCompose(_ -> registry.createBucket(name))
+        .thenCompose(created ->
+            created.isPresent()
+                ? completedFuture(created)
+                : store
+                    .buckets()
+                    .existsAfterDeletion(name)
+                    .thenCompose(
+                        exists -> exists ? completedFuture(created) : registry.createBucket(name)))
+        .thenApply(created -> {
+          // In its default region, Amazon S3 lets an owner create a bucket again.
+          if (created.isEmpty() && !region.equals(DEFAULT_REGION)) {
+            throw S3Error.BUCKET_ALREADY_OWNED_BY_YOU.withMessage(
+                "bucket=" + name + " already exists.");
+          }
+          return new S3Response(200).setHeader(HttpHeaderNames.LOCATION, "/" + name);
+        });
+  }
+
+  CompletableFuture<S3Response> head(Request request) {
+    return requireBucket(request)
+        .thenApply(_ -> new S3Response(200).setHeader("x-amz-bucket-region", region));
+  }
+
+  CompletableFuture<S3Response> getLocation(Request request) {
+    return requireBucket(request)
+        .thenApply(_ ->
+            S3Response.ofXml(
+                new XmlWriter("LocationConstraint")
+                    .writeText((region.equals(DEFAULT_REGION) ? "" : region).getBytes(UTF_8))));
+  }
+
+  CompletableFuture<S3Response> getVersioning(Request request) {
+    return requireBucket(request)
+        .thenApply(_ -> S3Response.ofXml(new XmlWriter("VersioningConfiguration")));
+  }
+
+  /** Lists one key first, so that an attempt on a bucket in use closes nothing. */
+  CompletableFuture<S3Response> delete(Request request) {
+    BucketResolver buckets = store.buckets();
+    return store
+        .readEmptyBody(request)
+        .thenCompose(_ ->
+            buckets.withBucket(
+                request.head.bucket(),
+                bucket ->
+                    buckets
+                        .isEmpty(bucket)
+                        .thenCompose(empty -> {
+                          Failures.checkStatus(
+                              empty ? MutationStatus.OK : MutationStatus.BUCKET_NOT_EMPTY);
+                          return buckets.delete(bucket).thenApply(_ -> new S3Response(204));
+                        })));
+  }
+
+  /** Proves that the bucket exists, without a coordinator if it is cached. */
+  private CompletableFuture<?> requireBucket(Request request) {
+    return store.buckets().withBucket(request.head.bucket(), store.buckets()::isEmpty);
+  }
+
+  private void checkConfiguration(byte[] document) {
+    if (document.length == 0) {
+      return;
+    }
+    for (XmlElement setting : XmlElement.parse(document, "CreateBucketConfiguration").children()) {
+      if (!setting.name().equals("LocationConstraint")) {
+        throw S3Error.NOT_IMPLEMENTED.withMessage(
+            "The bucket setting " + setting.name() + " is not supported.");
+      }
+    }
+  }
+}

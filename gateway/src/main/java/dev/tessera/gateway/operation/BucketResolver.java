@@ -1,0 +1,123 @@
+package dev.tessera.gateway.operation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.gateway.metadata.BucketClosedException;
+import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.BucketRegistry;
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.rpc.Futures;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Turns bucket names into IDs, and drives deletions. A cached ID is safe to use, because a bucket
+ * is closed in its groups before its name is freed. Whoever meets a closed bucket finishes the
+ * deletion attempt, so a gateway that dies during one blocks nobody.
+ */
+final class BucketResolver {
+  private static final int MAX_ATTEMPTS = 5;
+  private static final byte[] NO_DELIMITER = new byte[0];
+
+  private final BucketRegistry registry;
+  private final MetadataClient metadata;
+
+  BucketResolver(BucketRegistry registry, MetadataClient metadata) {
+    this.registry = registry;
+    this.metadata = metadata;
+  }
+
+  /** Returns the cached bucket, which may be deleted, or else the current one. */
+  CompletableFuture<Bucket> resolve(String name) {
+    Bucket cached = registry.getCachedBucket(name);
+    return cached != null ? completedFuture(cached) : fetch(name);
+  }
+
+  CompletableFuture<Bucket> fetch(String name) {
+    return registry
+        .fetchBucket(name)
+        .thenApply(bucket -> bucket.orElseThrow(Failures::createNoSuchBucket));
+  }
+
+  /** Runs {@code action}, and again with the current bucket each time that it finds one closed. */
+  <T> CompletableFuture<T> withBucket(String name, Function<Bucket, CompletableFuture<T>> action) {
+    return attempt(name, resolve(name), action, 1);
+  }
+
+  /** Lists one entry, which also proves that the ID is open. */
+  CompletableFuture<Boolean> isEmpty(Bucket bucket) {
+    ObjectKey prefix = ObjectKey.of(bucket.id(), "");
+    return metadata
+        .listObjects(prefix, prefix, NO_DELIMITER, 1)
+        .thenApply(page -> page.entries().isEmpty());
+  }
+
+  /** Deletes a bucket, or fails with the reason why it remains. */
+  CompletableFuture<?> delete(Bucket bucket) {
+    return registry
+        .startDeletion(bucket)
+        .thenCompose(started -> decideDeletion(started.orElseThrow(Failures::createNoSuchBucket)))
+        .thenAccept(Failures::checkStatus);
+  }
+
+  /** Returns whether {@code name} is taken, after deciding any deletion in progress. */
+  CompletableFuture<Boolean> existsAfterDeletion(String name) {
+    return registry
+        .fetchBucket(name)
+        .thenCompose(bucket ->
+            bucket.isPresent() && bucket.get().deleting()
+                ? decideDeletion(bucket.get()).thenApply(status -> status != MutationStatus.OK)
+                : completedFuture(bucket.isPresent()));
+  }
+
+  private <T> CompletableFuture<T> attempt(
+      String name,
+      CompletableFuture<Bucket> bucket,
+      Function<Bucket, CompletableFuture<T>> action,
+      int attemptNumber) {
+    return bucket
+        .thenCompose(action)
+        .exceptionallyCompose(failure ->
+            Futures.unwrap(failure) instanceof BucketClosedException && attemptNumber < MAX_ATTEMPTS
+                ? attempt(name, fetch(name).thenCompose(this::settle), action, attemptNumber + 1)
+                : failedFuture(failure));
+  }
+
+  /**
+   * Brings the groups in line with the registry. If that deletes the bucket, the next attempt sees
+   * it.
+   */
+  private CompletableFuture<Bucket> settle(Bucket bucket) {
+    if (bucket.deleting()) {
+      return decideDeletion(bucket).thenApply(status -> bucket);
+    } else if (bucket.deletionAttempt() > 0) {
+      return metadata
+          .reopenBucket(bucket.id(), bucket.deletionAttempt())
+          .thenApply(status -> bucket);
+    }
+    return completedFuture(bucket);
+  }
+
+  /**
+   * Decides the bucket's current attempt. The result is {@code OK} exactly if the bucket is gone.
+   */
+  private CompletableFuture<MutationStatus> decideDeletion(Bucket bucket) {
+    return metadata
+        .closeBucket(bucket.id(), bucket.deletionAttempt())
+        .thenCompose(status ->
+            registry
+                .finishDeletion(bucket, status == MutationStatus.OK)
+                .thenCompose(survivor ->
+                    survivor.isEmpty()
+                        ? completedFuture(MutationStatus.OK)
+                        : metadata
+                            .reopenBucket(bucket.id(), bucket.deletionAttempt())
+                            .thenApply(_ ->
+                                status == MutationStatus.OK
+                                    ? MutationStatus.ATTEMPT_ABORTED
+                                    : status)));
+  }
+}

@@ -1,0 +1,197 @@
+package dev.tessera.gateway.operation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.gateway.operation.ObjectWrites.NewObject;
+import dev.tessera.gateway.transfer.ContentReader;
+import dev.tessera.gateway.transfer.ContentWriter.Limits;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.cluster.AccessKey.Permission;
+import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.protocol.object.ObjectSummary;
+import dev.tessera.s3.AmzHeaders;
+import dev.tessera.s3.ByteRange;
+import dev.tessera.s3.Names;
+import dev.tessera.s3.PercentEncoding;
+import dev.tessera.s3.Preconditions;
+import dev.tessera.s3.Router;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Request;
+import dev.tessera.s3.payload.ByteSource;
+import dev.tessera.s3.payload.ChecksumAlgorithm;
+import dev.tessera.s3.payload.DeclaredChecksum;
+import dev.tessera.s3.payload.PayloadDigests;
+import dev.tessera.s3.server.S3Response;
+import dev.tessera.s3.xml.XmlWriter;
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** CopyObject and UploadPartCopy. A copy has its own blobs, so no blob ever has two owners. */
+record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) {
+  private record Source(String bucket, String name) {}
+
+  CompletableFuture<S3Response> copyObject(Request request) {
+    S3Request head = request.head;
+    Source source = parseSource(request);
+    boolean replacesHeaders = isReplaced(head, "x-amz-metadata-directive");
+    boolean replacesTags = isReplaced(head, "x-amz-tagging-directive");
+    ChecksumAlgorithm requestedAlgorithm = DeclaredChecksum.findRequestedAlgorithm(head);
+    if (source.equals(new Source(head.bucket(), head.key()))
+        && !replacesHeaders
+        && !replacesTags
+        && requestedAlgorithm == null) {
+      throw S3Error.INVALID_REQUEST.withMessage(
+          "A copy of an object to itself must replace its metadata, tags or checksum.");
+    }
+    return copy(
+            request,
+            source,
+            object -> {
+              NewObject target =
+                  new NewObject(
+                      head.key(),
+                      replacesHeaders ? StoredHeaders.extract(head) : object.headers(),
+                      replacesTags ? Tagging.parseHeader(head) : object.tags(),
+                      WriteConditions.parse(head));
+              ChecksumAlgorithm algorithm =
+                  requestedAlgorithm == null && object.checksum() != null
+                      ? Checksums.getAlgorithm(object.checksum())
+                      : requestedAlgorithm;
+              return read(
+                  request,
+                  object,
+                  new ByteRange(0, object.summary().size()),
+                  bytes ->
+                      objectWrites.writeObject(
+                          request,
+                          target,
+                          bytes,
+                          PayloadDigests.createUnchecked(algorithm),
+                          Limits.ofInlineThreshold(store.inlineThresholdBytes())));
+            })
+        .thenApply(copy ->
+            S3Response.ofXml(
+                Checksums.writeValueAndType(
+                    createResult("CopyObjectResult", copy.summary()), copy.checksum())));
+  }
+
+  CompletableFuture<S3Response> copyPart(Request request) {
+    Source source = parseSource(request);
+    String rangeHeader = request.head.getHeader("x-amz-copy-source-range");
+    return copy(
+            request,
+            source,
+            object -> {
+              long size = object.summary().size();
+              ByteRange range =
+                  rangeHeader == null
+                      ? new ByteRange(0, size)
+                      : ByteRange.parseCopyRange(rangeHeader, size);
+              return read(
+                  request,
+                  object,
+                  range,
+                  bytes -> uploads.writePart(request, bytes, PayloadDigests::createUnchecked));
+            })
+        .thenApply(part ->
+            S3Response.ofXml(
+                Checksums.writeValue(
+                    createResult("CopyPartResult", part.summary()), part.checksum())));
+  }
+
+  private <T> CompletableFuture<T> copy(
+      Request request, Source source, Function<ObjectRecord, CompletableFuture<T>> write) {
+    return store
+        .readEmptyBody(request)
+        .thenCompose(_ ->
+            ObjectReads.retryOnMissingBlob(() ->
+                store
+                    .getObject(source.bucket, source.name)
+                    .thenCompose(object -> {
+                      ObjectSummary summary = object.summary();
+                      if (!Preconditions.ofCopySource(request.head)
+                          .evaluate(summary.etag(), summary.lastModifiedMillis())) {
+                        throw Preconditions.createFailure();
+                      }
+                      return write.apply(object);
+                    })));
+  }
+
+  private <T> CompletableFuture<T> read(
+      Request request,
+      ObjectRecord object,
+      ByteRange range,
+      Function<ByteSource, CompletableFuture<T>> write) {
+    ContentReader reader = new ContentReader(store.transfers().blobs(), object.content(), range);
+    Runnable releaseBlobs = reader.retainBlobs();
+    ByteSource bytes =
+        range.length() > BlobRef.MAX_LENGTH ? new LongCopySource(store, request, reader) : reader;
+    return completedFuture(bytes)
+        .thenCompose(write)
+        .whenComplete((result, failure) -> releaseBlobs.run());
+  }
+
+  /**
+   * A long copy can outlast the deadline of its arrival. Its source takes the role of the request
+   * body: the copy stops if the client disconnects, and the deadline starts at the last byte.
+   */
+  private record LongCopySource(Store store, Request request, ContentReader reader)
+      implements ByteSource {
+    @Override
+    public long getLength() {
+      return reader.getLength();
+    }
+
+    @Override
+    public boolean isFinished() {
+      return reader.isFinished();
+    }
+
+    @Override
+    public CompletableFuture<ByteBuf> read(int maxBytes) {
+      if (!request.exchange.isConnected()) {
+        return failedFuture(
+            S3Error.REQUEST_TIMEOUT.withMessage("The connection closed during the copy."));
+      }
+      CompletableFuture<ByteBuf> block = reader.read(maxBytes);
+      if (reader.isFinished()) {
+        request.deadline = store.metadata().createDeadline();
+      }
+      return block;
+    }
+  }
+
+  private static XmlWriter createResult(String root, ObjectSummary summary) {
+    return new XmlWriter(root)
+        .writeTimestamp("LastModified", summary.lastModifiedMillis())
+        .writeEtag(summary.etag());
+  }
+
+  private static Source parseSource(Request request) {
+    String header = request.head.headers().get(AmzHeaders.COPY_SOURCE, "");
+    int query = header.lastIndexOf("?versionId=");
+    if (query >= 0) {
+      Router.checkVersionId(header.substring(header.indexOf('=', query) + 1));
+    }
+    String path = PercentEncoding.decodePath(query < 0 ? header : header.substring(0, query));
+    String[] parts = path.substring(path.startsWith("/") ? 1 : 0).split("/", 2);
+    if (parts.length < 2 || !Names.isValidBucket(parts[0]) || parts[1].isEmpty()) {
+      throw S3Error.INVALID_ARGUMENT.withMessage(
+          "x-amz-copy-source must have the form bucket/key.");
+    }
+    Authorizer.require(
+        request.getAccessKey(), parts[0], Names.checkKeyLength(parts[1]), Permission.READ);
+    return new Source(parts[0], parts[1]);
+  }
+
+  private static boolean isReplaced(S3Request head, String directive) {
+    return switch (head.headers().get(directive, "COPY")) {
+      case "COPY" -> false;
+      case "REPLACE" -> true;
+      default ->
+          throw S3Error.INVALID_ARGUMENT.withMessage(directive + " must be COPY or REPLACE.");
+    };
+  }
+}

@@ -1,0 +1,119 @@
+package dev.tessera.gateway.operation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.BucketRegistry;
+import dev.tessera.protocol.object.Attribute;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Request;
+import dev.tessera.s3.browser.CorsConfiguration;
+import dev.tessera.s3.server.S3Response;
+import dev.tessera.s3.xml.XmlElement;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A bucket's CORS configuration, preflight requests, and the CORS headers of other responses. */
+final class Cors {
+  private static final String CONFIGURATION_NAME = "cors";
+  private static final int MAX_CACHED_CONFIGURATIONS = 64;
+
+  private final Store store;
+  private final BucketRegistry registry;
+  private final LoadingCache<String, CorsConfiguration> parsedDocuments =
+      Caffeine.newBuilder()
+          .maximumSize(MAX_CACHED_CONFIGURATIONS)
+          .executor(Runnable::run)
+          .build(document ->
+              CorsConfiguration.parse(
+                  XmlElement.parse(document.getBytes(UTF_8), CorsConfiguration.ROOT)));
+
+  Cors(Store store, BucketRegistry registry) {
+    this.store = store;
+    this.registry = registry;
+  }
+
+  CompletableFuture<S3Response> getConfiguration(Request request) {
+    return store
+        .buckets()
+        .fetch(request.head.bucket())
+        .thenApply(bucket -> {
+          CorsConfiguration configuration = findConfiguration(bucket);
+          if (configuration == null) {
+            throw S3Error.NO_SUCH_CORS_CONFIGURATION.withMessage(
+                "The bucket has no CORS configuration.");
+          }
+          return S3Response.ofXml(configuration.toXml());
+        });
+  }
+
+  CompletableFuture<S3Response> putConfiguration(Request request) {
+    return store
+        .readXml(request, CorsConfiguration.MAX_DOCUMENT_BYTES, CorsConfiguration.ROOT)
+        .thenCompose(document ->
+            configure(
+                request, CorsConfiguration.parse(document).toXml().finish().toString(UTF_8), 200));
+  }
+
+  CompletableFuture<S3Response> deleteConfiguration(Request request) {
+    return store.readEmptyBody(request).thenCompose(_ -> configure(request, null, 204));
+  }
+
+  /** Answers without authentication. {@link #addHeaders} then adds the rule's headers. */
+  CompletableFuture<S3Response> answerPreflight(Request request) {
+    S3Request head = request.head;
+    if (!head.headers().contains(HttpHeaderNames.ORIGIN)
+        || !head.headers().contains(HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD)) {
+      throw S3Error.BAD_REQUEST.withMessage(
+          "A preflight requires Origin and Access-Control-Request-Method.");
+    }
+    // Only the local copy is used, so that anonymous requests put no load on the coordinators.
+    CorsConfiguration configuration = findConfiguration(registry.getCachedBucket(head.bucket()));
+    if (configuration == null || configuration.match(head).isEmpty()) {
+      throw S3Error.ACCESS_FORBIDDEN.withMessage(
+          "No CORS rule allows this origin, method and headers.");
+    }
+    return completedFuture(new S3Response(200));
+  }
+
+  /**
+   * Adds the headers of the matching rule, also to an error, which a script must be able to read.
+   */
+  void addHeaders(S3Request head, S3Response response) {
+    CorsConfiguration configuration = findConfiguration(registry.getCachedBucket(head.bucket()));
+    if (configuration != null) {
+      // Also without Origin, or a browser would reuse this response for a cross-origin request.
+      response.setHeader(
+          HttpHeaderNames.VARY,
+          "Origin, Access-Control-Request-Headers, Access-Control-Request-Method");
+      if (head.headers().contains(HttpHeaderNames.ORIGIN)) {
+        configuration.match(head).forEach(response::setHeader);
+      }
+    }
+  }
+
+  private CompletableFuture<S3Response> configure(
+      Request request, @Nullable String document, int status) {
+    return store
+        .buckets()
+        .fetch(request.head.bucket())
+        .thenCompose(bucket -> registry.configureBucket(bucket, CONFIGURATION_NAME, document))
+        .thenApply(bucket ->
+            bucket.map(_ -> new S3Response(status)).orElseThrow(Failures::createNoSuchBucket));
+  }
+
+  private @Nullable CorsConfiguration findConfiguration(@Nullable Bucket bucket) {
+    if (bucket != null) {
+      for (Attribute document : bucket.configuration()) {
+        if (document.name().equals(CONFIGURATION_NAME)) {
+          return parsedDocuments.get(document.value());
+        }
+      }
+    }
+    return null;
+  }
+}

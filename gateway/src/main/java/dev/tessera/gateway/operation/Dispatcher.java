@@ -1,0 +1,167 @@
+package dev.tessera.gateway.operation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.gateway.transfer.TransferResources;
+import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.rpc.Futures;
+import dev.tessera.s3.Operation;
+import dev.tessera.s3.Router;
+import dev.tessera.s3.S3Exception;
+import dev.tessera.s3.S3Request;
+import dev.tessera.s3.UnsupportedHeaders;
+import dev.tessera.s3.server.Exchange;
+import dev.tessera.s3.server.RequestHandler;
+import dev.tessera.s3.server.S3Response;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes each request of one event loop through authentication and authorization to its operation.
+ */
+public final class Dispatcher implements RequestHandler {
+  private final @Nullable String domain;
+  private final RequestRecorder recorder;
+  private final Store store;
+  private final Authenticator authenticator;
+  private final BucketOperations buckets;
+  private final ObjectReads reads;
+  private final ObjectWrites writes;
+  private final ObjectListing objectListing;
+  private final UploadListing uploadListing;
+  private final MultipartUploads uploads;
+  private final Copies copies;
+  private final Tagging tagging;
+  private final Cors cors;
+  private final FormUploads forms;
+
+  /**
+   * What operations need to know of the gateway's settings.
+   *
+   * @param domain the host name whose subdomains name buckets, or null
+   */
+  public record Settings(String region, @Nullable String domain, int inlineThresholdBytes) {}
+
+  public Dispatcher(
+      Settings settings,
+      Backends backends,
+      TransferResources transfers,
+      Function<String, @Nullable AccessKey> accessKeys,
+      RequestRecorder recorder) {
+    this.domain = settings.domain;
+    this.recorder = recorder;
+    store =
+        new Store(
+            backends.metadata(),
+            new BucketResolver(backends.buckets(), backends.metadata()),
+            transfers,
+            settings.inlineThresholdBytes);
+    authenticator = new Authenticator(accessKeys, backends.refreshAccessKeys());
+    buckets = new BucketOperations(store, backends.buckets(), settings.region);
+    reads = new ObjectReads(store);
+    writes = new ObjectWrites(store);
+    objectListing = new ObjectListing(store);
+    uploadListing = new UploadListing(store);
+    uploads = new MultipartUploads(store);
+    copies = new Copies(store, writes, uploads);
+    tagging = new Tagging(store);
+    cors = new Cors(store, backends.buckets());
+    forms = new FormUploads(store, authenticator, writes);
+  }
+
+  @Override
+  public void handle(Exchange exchange) {
+    long startNanos = System.nanoTime();
+    Request request;
+    try {
+      request = new Request(exchange, S3Request.parse(exchange.getRequest(), domain));
+    } catch (S3Exception e) {
+      respond(exchange, null, S3Response.ofError(e, exchange.getRequestId()), startNanos);
+      return;
+    }
+    Futures.onComplete(
+        completedFuture(request).thenCompose(this::process),
+        response -> respond(exchange, request, response, startNanos),
+        failure -> {
+          S3Exception error = Failures.toS3Exception(failure, exchange.getRequestId());
+          respond(
+              exchange, request, S3Response.ofError(error, exchange.getRequestId()), startNanos);
+        });
+  }
+
+  private CompletableFuture<S3Response> process(Request request) {
+    S3Request head = request.head;
+    HttpMethod method = head.method();
+    if (!method.equals(HttpMethod.GET) && !method.equals(HttpMethod.HEAD)) {
+      request
+          .exchange
+          .getBody()
+          .onLastByte(() -> request.deadline = store.metadata().createDeadline());
+    }
+    // A preflight has no signature, and a form has its own. Neither can name another operation.
+    if (method.equals(HttpMethod.OPTIONS)
+        || (method.equals(HttpMethod.POST) && head.key().isEmpty() && head.query().isEmpty())) {
+      return execute(request, route(request));
+    }
+    return authenticator
+        .authenticate(request)
+        .thenCompose(_ -> {
+          Operation operation = route(request);
+          Authorizer.authorize(request.getAccessKey(), operation, head);
+          return execute(request, operation);
+        });
+  }
+
+  private static Operation route(Request request) {
+    Operation operation = Router.route(request.head);
+    request.operation = operation;
+    UnsupportedHeaders.check(request.head, operation);
+    return operation;
+  }
+
+  private CompletableFuture<S3Response> execute(Request request, Operation operation) {
+    return switch (operation) {
+      case GET_OBJECT, HEAD_OBJECT -> reads.getObject(request);
+      case GET_OBJECT_ATTRIBUTES -> reads.getAttributes(request);
+      case PUT_OBJECT -> writes.putObject(request);
+      case DELETE_OBJECT -> writes.deleteObject(request);
+      case DELETE_OBJECTS -> writes.deleteObjects(request);
+      case POST_OBJECT -> forms.postObject(request);
+      case COPY_OBJECT -> copies.copyObject(request);
+      case UPLOAD_PART_COPY -> copies.copyPart(request);
+      case LIST_OBJECTS -> objectListing.listV1(request);
+      case LIST_OBJECTS_V2 -> objectListing.listV2(request);
+      case LIST_OBJECT_VERSIONS -> objectListing.listVersions(request);
+      case LIST_MULTIPART_UPLOADS -> uploadListing.list(request);
+      case CREATE_MULTIPART_UPLOAD -> uploads.create(request);
+      case UPLOAD_PART -> uploads.uploadPart(request);
+      case LIST_PARTS -> uploads.listParts(request);
+      case COMPLETE_MULTIPART_UPLOAD -> uploads.complete(request);
+      case ABORT_MULTIPART_UPLOAD -> uploads.abort(request);
+      case GET_OBJECT_TAGGING -> tagging.getTags(request);
+      case PUT_OBJECT_TAGGING -> tagging.putTags(request);
+      case DELETE_OBJECT_TAGGING -> tagging.deleteTags(request);
+      case LIST_BUCKETS -> buckets.list(request);
+      case CREATE_BUCKET -> buckets.create(request);
+      case HEAD_BUCKET -> buckets.head(request);
+      case DELETE_BUCKET -> buckets.delete(request);
+      case GET_BUCKET_LOCATION -> buckets.getLocation(request);
+      case GET_BUCKET_VERSIONING -> buckets.getVersioning(request);
+      case GET_BUCKET_CORS -> cors.getConfiguration(request);
+      case PUT_BUCKET_CORS -> cors.putConfiguration(request);
+      case DELETE_BUCKET_CORS -> cors.deleteConfiguration(request);
+      case PREFLIGHT -> cors.answerPreflight(request);
+    };
+  }
+
+  private void respond(
+      Exchange exchange, @Nullable Request request, S3Response response, long startNanos) {
+    if (request != null) {
+      cors.addHeaders(request.head, response);
+    }
+    recorder.record(exchange, request, response, System.nanoTime() - startNanos);
+    exchange.respond(response);
+  }
+}

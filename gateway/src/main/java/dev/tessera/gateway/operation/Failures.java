@@ -1,0 +1,82 @@
+package dev.tessera.gateway.operation;
+
+import dev.tessera.gateway.blob.BlobMissingException;
+import dev.tessera.gateway.blob.StorageFullException;
+import dev.tessera.gateway.metadata.BucketClosedException;
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.s3.Preconditions;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Exception;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Maps every failure and verdict to an S3 error. An unknown outcome is 503, never 404. */
+final class Failures {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Failures.class);
+
+  private Failures() {}
+
+  static S3Exception toS3Exception(Throwable failure, String requestId) {
+    return switch (Futures.unwrap(failure)) {
+      case S3Exception exception -> exception;
+      case RpcException exception when exception.getCode() == RpcException.Code.OVERLOADED ->
+          createSlowDown();
+      case RpcException exception -> {
+        LOGGER.debug("requestId={} failed: {}", requestId, exception.toString());
+        yield createUnavailable(
+            "The cluster did not complete the request (" + exception.getCode() + ").");
+      }
+      case BucketClosedException _ -> createUnavailable("The bucket is being deleted.");
+      case BlobMissingException exception -> {
+        LOGGER.warn("requestId={} failed: {}", requestId, exception.getMessage());
+        yield createUnavailable("No replica of the object's bytes is readable.");
+      }
+      case StorageFullException _ ->
+          S3Error.INSUFFICIENT_STORAGE.withMessage("No volume has free space.");
+      case Throwable defect -> {
+        LOGGER.error("requestId={} failed unexpectedly", requestId, defect);
+        yield S3Error.INTERNAL_ERROR.withMessage(
+            "See the gateway's log for requestId=" + requestId + ".");
+      }
+    };
+  }
+
+  /** Throws unless {@code status} is {@code OK}. */
+  static void checkStatus(MutationStatus status) {
+    switch (status) {
+      case OK -> {}
+      case PRECONDITION_FAILED -> throw Preconditions.createFailure();
+      case NO_SUCH_KEY -> throw createNoSuchKey();
+      case NO_SUCH_UPLOAD -> throw createNoSuchUpload();
+      case INVALID_PART ->
+          throw S3Error.INVALID_PART.withMessage("A part was replaced during the completion.");
+      case BUCKET_NOT_EMPTY ->
+          throw S3Error.BUCKET_NOT_EMPTY.withMessage("The bucket is not empty.");
+      case ATTEMPT_ABORTED, BUCKET_CLOSED, WRONG_RANGE, GENERATION_FENCED ->
+          throw createUnavailable("The write was not committed (" + status + ").");
+    }
+  }
+
+  static S3Exception createNoSuchBucket() {
+    return S3Error.NO_SUCH_BUCKET.withMessage("The specified bucket does not exist.");
+  }
+
+  static S3Exception createNoSuchKey() {
+    return S3Error.NO_SUCH_KEY.withMessage("The specified key does not exist.");
+  }
+
+  static S3Exception createNoSuchUpload() {
+    return S3Error.NO_SUCH_UPLOAD.withMessage(
+        "The upload does not exist. It may be aborted, expired or completed.");
+  }
+
+  static S3Exception createSlowDown() {
+    return S3Error.SLOW_DOWN.withMessage("Reduce the request rate.");
+  }
+
+  static S3Exception createUnavailable(String reason) {
+    return S3Error.SERVICE_UNAVAILABLE.withMessage(reason + " Retry the request.");
+  }
+}

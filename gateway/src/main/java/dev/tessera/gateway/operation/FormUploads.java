@@ -1,0 +1,144 @@
+package dev.tessera.gateway.operation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tessera.gateway.operation.ObjectWrites.NewObject;
+import dev.tessera.gateway.transfer.ContentWriter;
+import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.object.Attribute;
+import dev.tessera.s3.AmzHeaders;
+import dev.tessera.s3.Names;
+import dev.tessera.s3.Operation;
+import dev.tessera.s3.PercentEncoding;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Request;
+import dev.tessera.s3.UnsupportedHeaders;
+import dev.tessera.s3.browser.MultipartForm;
+import dev.tessera.s3.browser.PostPolicy;
+import dev.tessera.s3.payload.DeclaredChecksum;
+import dev.tessera.s3.payload.PayloadDigests;
+import dev.tessera.s3.server.S3Response;
+import dev.tessera.s3.xml.XmlElement;
+import dev.tessera.s3.xml.XmlWriter;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** PostObject: an upload from an HTML form, which carries its signature in its fields. */
+record FormUploads(Store store, Authenticator authenticator, ObjectWrites objectWrites) {
+  CompletableFuture<S3Response> postObject(Request request) {
+    String contentType = request.head.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
+    return MultipartForm.open(contentType, request.exchange.getBody())
+        .thenCompose(form ->
+            authenticator
+                .findKey(PostPolicy.getCredential(form.getFields()).accessKeyId())
+                .thenCompose(key -> upload(request, form, key)));
+  }
+
+  private CompletableFuture<S3Response> upload(Request request, MultipartForm form, AccessKey key) {
+    Map<String, String> fields = new HashMap<>(form.getFields());
+    String name =
+        Names.checkKeyLength(
+            PostPolicy.getField(fields, "key").replace("${filename}", form.getFileName()));
+    if (name.isEmpty()) {
+      throw S3Error.INVALID_ARGUMENT.withMessage("The key must not be empty.");
+    }
+    fields.put("key", name);
+    fields.put("bucket", request.head.bucket());
+    PostPolicy policy = PostPolicy.verify(fields, key.secret(), Instant.now());
+    request.accessKey = key;
+    S3Request put = toPutRequest(request.head, name, fields);
+    Authorizer.authorize(key, Operation.POST_OBJECT, put);
+    UnsupportedHeaders.check(put, Operation.POST_OBJECT);
+    String tagging = fields.get("tagging");
+    List<Attribute> tags =
+        tagging == null
+            ? Tagging.parseHeader(put)
+            : Tagging.parseDocument(XmlElement.parse(tagging.getBytes(UTF_8), Tagging.ROOT));
+    String redirect =
+        AmzHeaders.toHeaderValue(
+            "success_action_redirect", fields.getOrDefault("success_action_redirect", ""));
+    return objectWrites
+        .writeObject(
+            request,
+            new NewObject(name, StoredHeaders.extract(put), tags, Condition.NONE),
+            form,
+            PayloadDigests.create(
+                put,
+                null,
+                DeclaredChecksum.find(put),
+                DeclaredChecksum.findRequestedAlgorithm(put)),
+            new ContentWriter.Limits(
+                policy.minFileBytes(),
+                Math.min(policy.maxFileBytes(), ContentWriter.MAX_LENGTH),
+                store.inlineThresholdBytes()))
+        .thenApply(object -> {
+          String etag = object.summary().etag();
+          S3Response response =
+              redirect.isEmpty()
+                  ? createResponse(put, etag, fields.getOrDefault("success_action_status", ""))
+                  : createRedirect(put, etag, redirect);
+          return Checksums.setHeaders(response.setEtag(etag), object.checksum());
+        });
+  }
+
+  /** Returns the PUT request whose headers say what the form's fields say. */
+  private static S3Request toPutRequest(S3Request post, String name, Map<String, String> fields) {
+    S3Request put =
+        new S3Request(
+            post.method(),
+            post.rawPath(),
+            post.bucket(),
+            name,
+            List.of(),
+            new DefaultHttpHeaders());
+    fields.forEach((field, value) -> {
+      if (field.equals("acl")) {
+        AmzHeaders.addAsHeader(put, "x-amz-acl", value);
+      } else if (field.startsWith(AmzHeaders.PREFIX)
+          || field.startsWith("if-")
+          || field.equals("content-md5")
+          || StoredHeaders.CONTENT_HEADERS.stream()
+              .anyMatch(header -> header.contentEquals(field))) {
+        AmzHeaders.addAsHeader(put, field, value);
+      }
+    });
+    return put;
+  }
+
+  private static S3Response createResponse(S3Request put, String etag, String status) {
+    String location = "/" + put.bucket() + "/" + PercentEncoding.encodePath(put.key());
+    if (!status.equals("201")) {
+      return new S3Response(status.equals("200") ? 200 : 204)
+          .setHeader(HttpHeaderNames.LOCATION, location);
+    }
+    return new S3Response(201)
+        .setHeader(HttpHeaderNames.LOCATION, location)
+        .setXml(
+            XmlWriter.createUnqualified("PostResponse")
+                .writeElement("Location", location)
+                .writeElement("Bucket", put.bucket())
+                .writeElement("Key", put.key())
+                .writeEtag(etag));
+  }
+
+  private static S3Response createRedirect(S3Request put, String etag, String url) {
+    return new S3Response(303)
+        .setHeader(
+            HttpHeaderNames.LOCATION,
+            url
+                + (url.contains("?") ? "&" : "?")
+                + "bucket="
+                + put.bucket()
+                + "&key="
+                + PercentEncoding.encodeQueryComponent(put.key())
+                + "&etag=%22"
+                + etag
+                + "%22");
+  }
+}

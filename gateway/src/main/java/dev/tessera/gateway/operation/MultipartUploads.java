@@ -1,0 +1,266 @@
+package dev.tessera.gateway.operation;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.gateway.transfer.ContentWriter.Limits;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.Upload;
+import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.protocol.object.PartRecord;
+import dev.tessera.protocol.object.UploadRecord;
+import dev.tessera.rpc.Futures;
+import dev.tessera.s3.AmzHeaders;
+import dev.tessera.s3.PercentEncoding;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Exception;
+import dev.tessera.s3.S3Request;
+import dev.tessera.s3.payload.ByteSource;
+import dev.tessera.s3.payload.ChecksumAlgorithm;
+import dev.tessera.s3.payload.DeclaredChecksum;
+import dev.tessera.s3.payload.PayloadDigests;
+import dev.tessera.s3.server.S3Response;
+import dev.tessera.s3.xml.XmlElement;
+import dev.tessera.s3.xml.XmlWriter;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The operations on one multipart upload. An upload ID is valid only with its bucket and key. */
+record MultipartUploads(Store store) {
+  static final int MAX_PART_NUMBER = 10_000;
+  private static final int UPLOAD_ID_LENGTH = 48;
+
+  static int getPartNumber(S3Request head) {
+    int number = head.getIntParameter("partNumber", 0);
+    if (number < 1 || number > MAX_PART_NUMBER) {
+      throw S3Error.INVALID_ARGUMENT.withMessage(
+          "partNumber must be from 1 to " + MAX_PART_NUMBER + ".");
+    }
+    return number;
+  }
+
+  CompletableFuture<S3Response> create(Request request) {
+    S3Request head = request.head;
+    ChecksumAlgorithm algorithm = DeclaredChecksum.findRequestedAlgorithm(head);
+    String type = selectChecksumType(algorithm, head.getHeader(AmzHeaders.CHECKSUM_TYPE));
+    long nowMillis = System.currentTimeMillis();
+    // The time comes first, so that a key's uploads are listed in the order of their creation.
+    String uploadId =
+        HexFormat.of().toHexDigits(nowMillis)
+            + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong())
+            + request.exchange.getRequestId().toLowerCase(Locale.ROOT);
+    UploadRecord upload =
+        new UploadRecord(
+            uploadId,
+            nowMillis,
+            StoredHeaders.extract(head),
+            Tagging.parseHeader(head),
+            algorithm == null ? null : algorithm.name(),
+            type);
+    return store
+        .readEmptyBody(request)
+        .thenCompose(_ ->
+            store.admitAndCommit(
+                request, head.key(), key -> new Mutation.CreateUpload(key, upload)))
+        .thenApply(_ -> {
+          S3Response response =
+              S3Response.ofXml(
+                  createResult("InitiateMultipartUploadResult", head)
+                      .writeElement("UploadId", uploadId));
+          return algorithm == null || type == null
+              ? response
+              : response
+                  .setHeader("x-amz-checksum-algorithm", algorithm.name())
+                  .setHeader(AmzHeaders.CHECKSUM_TYPE, type);
+        });
+  }
+
+  CompletableFuture<S3Response> uploadPart(Request request) {
+    return writePart(
+            request,
+            request.exchange.getBody(),
+            algorithm -> ObjectWrites.createBodyDigests(request, algorithm))
+        .thenApply(part ->
+            Checksums.setValueHeader(
+                new S3Response(200).setEtag(part.summary().etag()), part.checksum()));
+  }
+
+  /** Stores {@code source} as a part. {@code digests} receives the upload's checksum algorithm. */
+  CompletableFuture<PartRecord> writePart(
+      Request request,
+      ByteSource source,
+      Function<@Nullable ChecksumAlgorithm, PayloadDigests> digests) {
+    S3Request head = request.head;
+    int number = getPartNumber(head);
+    return getUpload(head, false)
+        .thenCompose(upload -> {
+          String algorithm = upload.record().checksumAlgorithm();
+          return store.upload(
+              request,
+              head.key(),
+              source,
+              digests.apply(algorithm == null ? null : ChecksumAlgorithm.valueOf(algorithm)),
+              Limits.ofInlineThreshold(0),
+              stored -> {
+                PartRecord part =
+                    new PartRecord(
+                        number,
+                        stored.createSummary(),
+                        stored.content().blobs(),
+                        stored.checksum());
+                return store
+                    .commit(
+                        request,
+                        head.key(),
+                        key -> new Mutation.PutPart(key, getUploadId(head), part))
+                    .thenApply(_ -> part);
+              });
+        });
+  }
+
+  CompletableFuture<S3Response> abort(Request request) {
+    String uploadId = getUploadId(request.head);
+    return store
+        .readEmptyBody(request)
+        .thenCompose(_ ->
+            store.admitAndCommit(
+                request, request.head.key(), key -> new Mutation.AbortUpload(key, uploadId)))
+        .thenApply(_ -> new S3Response(204));
+  }
+
+  CompletableFuture<S3Response> complete(Request request) {
+    S3Request head = request.head;
+    return store
+        .readBody(request, XmlElement.MAX_DOCUMENT_BYTES, Completion::parse)
+        .thenCompose(completion ->
+            commitCompletion(request, completion)
+                .exceptionallyCompose(failure ->
+                    Futures.unwrap(failure) instanceof S3Exception exception
+                            && exception.getError() == S3Error.NO_SUCH_UPLOAD
+                        ? findCompletedObject(head, completion)
+                        : failedFuture(failure)))
+        .thenApply(object -> {
+          XmlWriter xml =
+              createResult("CompleteMultipartUploadResult", head)
+                  .writeElement(
+                      "Location",
+                      "/" + head.bucket() + "/" + PercentEncoding.encodePath(head.key()))
+                  .writeEtag(object.summary().etag());
+          return S3Response.ofXml(Checksums.writeValueAndType(xml, object.checksum()));
+        });
+  }
+
+  CompletableFuture<S3Response> listParts(Request request) {
+    S3Request head = request.head;
+    int marker = head.getIntParameter("part-number-marker", 0);
+    int maxParts =
+        Math.min(
+            ListingQuery.MAX_ENTRIES, head.getIntParameter("max-parts", ListingQuery.MAX_ENTRIES));
+    return getUpload(head, true)
+        .thenApply(upload -> {
+          List<PartRecord> remaining =
+              upload.parts().stream().filter(part -> part.number() > marker).toList();
+          List<PartRecord> page = remaining.subList(0, Math.min(maxParts, remaining.size()));
+          XmlWriter xml = createResult("ListPartsResult", head);
+          UploadListing.writeUploadDetails(xml, upload.record());
+          xml.writeElement("PartNumberMarker", marker)
+              .writeElement(
+                  "NextPartNumberMarker", page.isEmpty() ? marker : page.getLast().number())
+              .writeElement("MaxParts", maxParts)
+              .writeElement("IsTruncated", maxParts > 0 && page.size() < remaining.size());
+          for (PartRecord part : page) {
+            xml.open("Part")
+                .writeElement("PartNumber", part.number())
+                .writeTimestamp("LastModified", part.summary().lastModifiedMillis())
+                .writeEtag(part.summary().etag())
+                .writeElement("Size", part.summary().size());
+            Checksums.writeValue(xml, part.checksum()).close("Part");
+          }
+          return S3Response.ofXml(xml);
+        });
+  }
+
+  private CompletableFuture<ObjectRecord> commitCompletion(Request request, Completion completion) {
+    S3Request head = request.head;
+    Condition condition = WriteConditions.parse(head);
+    return getUpload(head, true)
+        .thenCompose(upload -> {
+          ObjectRecord object = completion.assemble(upload, head);
+          return store
+              .admitAndCommit(
+                  request, head.key(), key -> new Mutation.CompleteUpload(key, object, condition))
+              .thenApply(_ -> object);
+        });
+  }
+
+  /** A completion that is repeated after a lost response succeeds, and writes nothing. */
+  private CompletableFuture<ObjectRecord> findCompletedObject(
+      S3Request head, Completion completion) {
+    return store
+        .buckets()
+        .withBucket(
+            head.bucket(),
+            bucket -> store.metadata().getObject(ObjectKey.of(bucket.id(), head.key())))
+        .thenApply(current ->
+            current
+                .filter(object ->
+                    object.multipart() != null
+                        && object.multipart().uploadId().equals(getUploadId(head)))
+                .filter(object -> object.summary().etag().equals(completion.computeEtag()))
+                .orElseThrow(Failures::createNoSuchUpload));
+  }
+
+  private CompletableFuture<Upload> getUpload(S3Request head, boolean includeParts) {
+    return store
+        .buckets()
+        .withBucket(
+            head.bucket(),
+            bucket ->
+                store
+                    .metadata()
+                    .getUpload(
+                        ObjectKey.of(bucket.id(), head.key()), getUploadId(head), includeParts))
+        .thenApply(upload -> upload.orElseThrow(Failures::createNoSuchUpload));
+  }
+
+  private static String getUploadId(S3Request head) {
+    String uploadId = head.getParameter("uploadId", "");
+    if (uploadId.length() != UPLOAD_ID_LENGTH
+        || !uploadId.chars().allMatch(HexFormat::isHexDigit)) {
+      throw Failures.createNoSuchUpload();
+    }
+    return uploadId;
+  }
+
+  private static @Nullable String selectChecksumType(
+      @Nullable ChecksumAlgorithm algorithm, @Nullable String requestedType) {
+    if (requestedType == null) {
+      return algorithm == null
+          ? null
+          : algorithm.supportsMultipartType(ChecksumAlgorithm.COMPOSITE)
+              ? ChecksumAlgorithm.COMPOSITE
+              : ChecksumAlgorithm.FULL_OBJECT;
+    }
+    if (algorithm == null || !algorithm.supportsMultipartType(requestedType)) {
+      throw S3Error.INVALID_REQUEST.withMessage(
+          "x-amz-checksum-type="
+              + requestedType
+              + " cannot be used with algorithm="
+              + algorithm
+              + ".");
+    }
+    return requestedType;
+  }
+
+  private static XmlWriter createResult(String root, S3Request head) {
+    return new XmlWriter(root)
+        .writeElement("Bucket", head.bucket())
+        .writeElement("Key", head.key());
+  }
+}

@@ -1,0 +1,188 @@
+package dev.tessera.gateway.operation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.gateway.transfer.ContentWriter.Limits;
+import dev.tessera.gateway.transfer.StoredContent;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.cluster.AccessKey.Permission;
+import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.object.Attribute;
+import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.s3.Names;
+import dev.tessera.s3.Router;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Exception;
+import dev.tessera.s3.S3Request;
+import dev.tessera.s3.payload.ByteSource;
+import dev.tessera.s3.payload.ChecksumAlgorithm;
+import dev.tessera.s3.payload.DeclaredChecksum;
+import dev.tessera.s3.payload.PayloadDigests;
+import dev.tessera.s3.server.S3Response;
+import dev.tessera.s3.xml.XmlElement;
+import dev.tessera.s3.xml.XmlWriter;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** PutObject, DeleteObject and DeleteObjects. */
+record ObjectWrites(Store store) {
+  private static final int MAX_DELETED_KEYS = 1000;
+
+  /** Creates the digests of an uploaded body, with the checksum {@code algorithm} if not null. */
+  static PayloadDigests createBodyDigests(Request request, @Nullable ChecksumAlgorithm algorithm) {
+    S3Request head = request.head;
+    // Without either header HTTP defines the body as empty, which would erase the object.
+    if (!head.headers().contains(HttpHeaderNames.CONTENT_LENGTH)
+        && !head.headers().contains(HttpHeaderNames.TRANSFER_ENCODING)) {
+      throw S3Error.MISSING_CONTENT_LENGTH.withMessage("An upload requires Content-Length.");
+    }
+    DeclaredChecksum declared = DeclaredChecksum.find(head);
+    return PayloadDigests.create(
+        head,
+        request.signing.sha256(),
+        declared,
+        algorithm == null && declared == null
+            ? DeclaredChecksum.findRequestedAlgorithm(head)
+            : algorithm);
+  }
+
+  CompletableFuture<S3Response> putObject(Request request) {
+    S3Request head = request.head;
+    return writeObject(
+            request,
+            new NewObject(
+                head.key(),
+                StoredHeaders.extract(head),
+                Tagging.parseHeader(head),
+                WriteConditions.parse(head)),
+            request.exchange.getBody(),
+            createBodyDigests(request, null),
+            Limits.ofInlineThreshold(store.inlineThresholdBytes()))
+        .thenApply(object ->
+            Checksums.setHeaders(
+                new S3Response(200).setEtag(object.summary().etag()), object.checksum()));
+  }
+
+  /** Everything about an object to create except its bytes. */
+  record NewObject(
+      String name, List<Attribute> headers, List<Attribute> tags, Condition condition) {}
+
+  /** Stores {@code source} and commits it as an object. */
+  CompletableFuture<ObjectRecord> writeObject(
+      Request request, NewObject target, ByteSource source, PayloadDigests digests, Limits limits) {
+    return store.upload(
+        request,
+        target.name,
+        source,
+        digests,
+        limits,
+        stored -> commitObject(request, target, stored));
+  }
+
+  CompletableFuture<S3Response> deleteObject(Request request) {
+    Condition condition = WriteConditions.parse(request.head);
+    return store
+        .readEmptyBody(request)
+        .thenCompose(_ ->
+            store.admitAndCommit(
+                request, request.head.key(), key -> new Mutation.DeleteObject(key, condition)))
+        .thenApply(_ -> new S3Response(204));
+  }
+
+  CompletableFuture<S3Response> deleteObjects(Request request) {
+    return store
+        .readXml(request, XmlElement.MAX_DOCUMENT_BYTES, "Delete")
+        .thenCompose(document -> {
+          List<XmlElement> objects = document.getChildren("Object");
+          if (objects.isEmpty()
+              || objects.size() > MAX_DELETED_KEYS
+              || objects.stream().anyMatch(object -> object.getText("Key").isEmpty())) {
+            throw S3Error.MALFORMED_XML.withMessage(
+                "Delete must name 1 to " + MAX_DELETED_KEYS + " non-empty keys.");
+          }
+          // One admission covers the batch, because SDKs do not retry the errors of single keys.
+          return store
+              .buckets()
+              .resolve(request.head.bucket())
+              .thenCompose(bucket -> {
+                store.admitWrite(ObjectKey.of(bucket.id(), objects.getFirst().getText("Key")));
+                List<CompletableFuture<Optional<S3Exception>>> errors =
+                    objects.stream().map(object -> deleteListedObject(request, object)).toList();
+                return CompletableFuture.allOf(errors.toArray(CompletableFuture<?>[]::new))
+                    .thenApply(_ ->
+                        createDeleteResult(
+                            objects, errors, "true".equalsIgnoreCase(document.findText("Quiet"))));
+              });
+        });
+  }
+
+  private CompletableFuture<ObjectRecord> commitObject(
+      Request request, NewObject target, StoredContent stored) {
+    ObjectRecord object =
+        new ObjectRecord(
+            stored.createSummary(),
+            stored.content(),
+            target.headers,
+            target.tags,
+            stored.checksum(),
+            null);
+    return store
+        .commit(request, target.name, key -> new Mutation.PutObject(key, object, target.condition))
+        .thenApply(_ -> object);
+  }
+
+  private CompletableFuture<Optional<S3Exception>> deleteListedObject(
+      Request request, XmlElement object) {
+    return completedFuture(object.getText("Key"))
+        .thenCompose(name -> {
+          Authorizer.require(
+              request.getAccessKey(),
+              request.head.bucket(),
+              Names.checkKeyLength(name),
+              Permission.WRITE);
+          Router.checkVersionId(object.findText("VersionId"));
+          if (object.findText("Size") != null || object.findText("LastModifiedTime") != null) {
+            throw S3Error.NOT_IMPLEMENTED.withMessage("The only supported condition is ETag.");
+          }
+          Condition condition = WriteConditions.create(object.findText("ETag"), false);
+          return store.commit(request, name, key -> new Mutation.DeleteObject(key, condition));
+        })
+        .handle((_, failure) ->
+            failure == null
+                ? Optional.empty()
+                : Optional.of(Failures.toS3Exception(failure, request.exchange.getRequestId())));
+  }
+
+  private static S3Response createDeleteResult(
+      List<XmlElement> objects,
+      List<CompletableFuture<Optional<S3Exception>>> errors,
+      boolean quiet) {
+    XmlWriter xml = new XmlWriter("DeleteResult");
+    for (int index = 0; index < objects.size(); index++) {
+      XmlElement object = objects.get(index);
+      S3Exception error = errors.get(index).resultNow().orElse(null);
+      // A transient failure fails the whole request, which makes the client retry it.
+      if (error != null && error.getError().getStatus() == 503) {
+        throw Failures.createUnavailable("Some keys may not be deleted.");
+      } else if (error != null && error.getError() == S3Error.NO_SUCH_BUCKET) {
+        throw error;
+      }
+      if (error != null || !quiet) {
+        String element = error == null ? "Deleted" : "Error";
+        xml.open(element)
+            .writeElement("Key", object.getText("Key"))
+            .writeElement("VersionId", object.findText("VersionId"));
+        if (error != null) {
+          xml.writeElement("Code", error.getError().getCode())
+              .writeElement("Message", error.getDetail());
+        }
+        xml.close(element);
+      }
+    }
+    return S3Response.ofXml(xml);
+  }
+}

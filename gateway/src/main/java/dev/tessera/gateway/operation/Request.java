@@ -1,0 +1,38 @@
+package dev.tessera.gateway.operation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.gateway.metadata.WriteDeadline;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.s3.Operation;
+import dev.tessera.s3.S3Request;
+import dev.tessera.s3.auth.PayloadSigning;
+import dev.tessera.s3.server.Exchange;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one request, filled in as it is parsed and authenticated. */
+final class Request {
+  final Exchange exchange;
+  final S3Request head;
+  @Nullable Operation operation;
+  @Nullable AccessKey accessKey;
+  PayloadSigning signing = PayloadSigning.UNSIGNED;
+
+  /** Set when the last byte of a request that may write has been read. */
+  @Nullable WriteDeadline deadline;
+
+  Request(Exchange exchange, S3Request head) {
+    this.exchange = exchange;
+    this.head = head;
+  }
+
+  AccessKey getAccessKey() {
+    return requireNonNull(accessKey);
+  }
+
+  ObjectKey getObjectKey(Bucket bucket) {
+    return ObjectKey.of(bucket.id(), head.key());
+  }
+}

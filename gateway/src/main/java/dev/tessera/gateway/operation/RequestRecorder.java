@@ -1,0 +1,76 @@
+package dev.tessera.gateway.operation;
+
+import dev.tessera.s3.Operation;
+import dev.tessera.s3.PercentEncoding;
+import dev.tessera.s3.server.Exchange;
+import dev.tessera.s3.server.S3Response;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Records the requests of one event loop in the metrics and in the optional access log. */
+public final class RequestRecorder {
+  private static final Logger ACCESS_LOG = LoggerFactory.getLogger("dev.tessera.access");
+  private static final Duration[] LATENCY_BUCKETS =
+      IntStream.of(1, 2, 5, 10, 25, 50, 100, 250, 1000, 5000)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+
+  private final MeterRegistry metrics;
+  private final boolean accessLog;
+  private final Map<TimerKey, Timer> timers = new HashMap<>();
+
+  private record TimerKey(@Nullable Operation operation, int status) {}
+
+  public RequestRecorder(MeterRegistry metrics, boolean accessLog) {
+    this.metrics = metrics;
+    this.accessLog = accessLog;
+  }
+
+  /** Records a response at its first byte. {@code request} is null if it could not be parsed. */
+  void record(
+      Exchange exchange, @Nullable Request request, S3Response response, long elapsedNanos) {
+    TimerKey key = new TimerKey(request == null ? null : request.operation, response.getStatus());
+    Timer timer = timers.get(key);
+    if (timer == null) {
+      timer = createTimer(key);
+      timers.put(key, timer);
+    }
+    timer.record(elapsedNanos, TimeUnit.NANOSECONDS);
+    if (accessLog) {
+      // The query is omitted, because a presigned URL is a credential.
+      ACCESS_LOG.info(
+          "requestId={} client={} accessKeyId={} operation={} path={} status={} responseBytes={} micros={}",
+          exchange.getRequestId(),
+          exchange.getRemoteAddress(),
+          request == null || request.accessKey == null ? "-" : request.accessKey.id(),
+          getOperationName(key),
+          request == null
+              ? "-"
+              : PercentEncoding.encodePath("/" + request.head.bucket() + "/" + request.head.key()),
+          response.getStatus(),
+          response.getContentLength(),
+          elapsedNanos / 1000);
+    }
+  }
+
+  private Timer createTimer(TimerKey key) {
+    return Timer.builder("tessera.s3.requests")
+        .description("Time from the head of a request to the first byte of its response")
+        .tag("operation", getOperationName(key))
+        .tag("status", Integer.toString(key.status))
+        .serviceLevelObjectives(LATENCY_BUCKETS)
+        .register(metrics);
+  }
+
+  private static String getOperationName(TimerKey key) {
+    return key.operation == null ? "Unknown" : key.operation.getApiName();
+  }
+}

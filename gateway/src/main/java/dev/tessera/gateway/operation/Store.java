@@ -1,0 +1,146 @@
+package dev.tessera.gateway.operation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.gateway.transfer.ContentWriter;
+import dev.tessera.gateway.transfer.StoredContent;
+import dev.tessera.gateway.transfer.TransferResources;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.s3.Operation;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Exception;
+import dev.tessera.s3.payload.ByteSource;
+import dev.tessera.s3.payload.DeclaredChecksum;
+import dev.tessera.s3.payload.PayloadDigests;
+import dev.tessera.s3.server.RequestBody;
+import dev.tessera.s3.xml.XmlElement;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The steps that operations share: reading a body, storing bytes and committing a mutation. */
+record Store(
+    MetadataClient metadata,
+    BucketResolver buckets,
+    TransferResources transfers,
+    int inlineThresholdBytes) {
+
+  /** Returns the current version of an object, or fails with {@code NoSuchKey}. */
+  CompletableFuture<ObjectRecord> getObject(String bucketName, String name) {
+    return buckets
+        .withBucket(bucketName, bucket -> metadata.getObject(ObjectKey.of(bucket.id(), name)))
+        .thenApply(object -> object.orElseThrow(Failures::createNoSuchKey));
+  }
+
+  /** Throws if writes to {@code key} are being shed. */
+  void admitWrite(ObjectKey key) {
+    if (!metadata.admitWrite(key)) {
+      throw Failures.createSlowDown();
+    }
+  }
+
+  /** Commits under the request's deadline, unless its client has already given up. */
+  CompletableFuture<MutationStatus> write(Request request, Mutation mutation) {
+    if (!request.exchange.isConnected()) {
+      throw S3Error.REQUEST_TIMEOUT.withMessage("The connection closed before the commit.");
+    }
+    return metadata.write(mutation, requireNonNull(request.deadline));
+  }
+
+  /** Commits a mutation of the request's key, and fails unless the verdict is {@code OK}. */
+  CompletableFuture<?> commit(
+      Request request, String name, Function<ObjectKey, Mutation> mutation) {
+    return buckets
+        .withBucket(
+            request.head.bucket(),
+            bucket -> write(request, mutation.apply(ObjectKey.of(bucket.id(), name))))
+        .thenAccept(Failures::checkStatus);
+  }
+
+  /** Like {@link #commit}, for a write that has stored no bytes and so was not admitted yet. */
+  CompletableFuture<?> admitAndCommit(
+      Request request, String name, Function<ObjectKey, Mutation> mutation) {
+    return commit(
+        request,
+        name,
+        key -> {
+          admitWrite(key);
+          return mutation.apply(key);
+        });
+  }
+
+  /** Stores {@code source} for the object {@code name}, then runs {@code commit}. */
+  <T> CompletableFuture<T> upload(
+      Request request,
+      String name,
+      ByteSource source,
+      PayloadDigests digests,
+      ContentWriter.Limits limits,
+      Function<StoredContent, CompletableFuture<T>> commit) {
+    return buckets
+        .resolve(request.head.bucket())
+        .thenCompose(bucket -> {
+          admitWrite(ObjectKey.of(bucket.id(), name));
+          Runnable endUpload = transfers.blobs().beginUpload();
+          return ContentWriter.write(
+                  transfers, source, digests, request.exchange.getBody()::getTrailers, limits)
+              .thenCompose(commit)
+              .whenComplete((result, failure) -> endUpload.run());
+        });
+  }
+
+  /** Reads and verifies a body of at most {@code maxBytes}, and passes it to {@code parser}. */
+  <T> CompletableFuture<T> readBody(Request request, int maxBytes, Function<byte[], T> parser) {
+    RequestBody body = request.exchange.getBody();
+    if (body.getLength() > maxBytes) {
+      throw createBodyTooLarge(maxBytes);
+    }
+    // The checksum header of a completion describes the object, not the request body.
+    DeclaredChecksum checksum =
+        request.operation == Operation.COMPLETE_MULTIPART_UPLOAD
+            ? null
+            : DeclaredChecksum.find(request.head);
+    PayloadDigests digests =
+        PayloadDigests.create(request.head, request.signing.sha256(), checksum, null);
+    int bufferBytes = (body.getLength() < 0 ? maxBytes : (int) body.getLength()) + 1;
+    return transfers
+        .selectBudget(bufferBytes)
+        .reserve(bufferBytes, transfers.loop())
+        .thenCompose(reservation ->
+            body.read(bufferBytes)
+                .thenCompose(buffer -> {
+                  byte[] bytes = ByteBufUtil.getBytes(buffer);
+                  buffer.release();
+                  if (bytes.length > maxBytes) {
+                    throw createBodyTooLarge(maxBytes);
+                  }
+                  return transfers.compute(
+                      bytes.length,
+                      () -> {
+                        digests.update(Unpooled.wrappedBuffer(bytes));
+                        digests.finish(body.getTrailers());
+                        return parser.apply(bytes);
+                      });
+                })
+                .whenComplete((result, failure) -> reservation.release()));
+  }
+
+  CompletableFuture<XmlElement> readXml(Request request, int maxBytes, String rootName) {
+    return readBody(request, maxBytes, bytes -> XmlElement.parse(bytes, rootName));
+  }
+
+  /** Waits for the end of a request that must have no body, which fixes its deadline. */
+  CompletableFuture<?> readEmptyBody(Request request) {
+    return readBody(request, 0, Function.identity());
+  }
+
+  private static S3Exception createBodyTooLarge(int maxBytes) {
+    return S3Error.MAX_MESSAGE_LENGTH_EXCEEDED.withMessage(
+        "The body of this request has at most " + maxBytes + " bytes.");
+  }
+}

@@ -1,0 +1,97 @@
+package dev.tessera.gateway.operation;
+
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.object.Attribute;
+import dev.tessera.s3.AmzHeaders;
+import dev.tessera.s3.QueryParameter;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Request;
+import dev.tessera.s3.server.S3Response;
+import dev.tessera.s3.xml.XmlElement;
+import dev.tessera.s3.xml.XmlWriter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Object tags: their three operations, and their forms in a header and in XML. */
+record Tagging(Store store) {
+  static final String ROOT = "Tagging";
+  private static final int MAX_TAG_COUNT = 10;
+  private static final int MAX_KEY_LENGTH = 128;
+  private static final int MAX_VALUE_LENGTH = 256;
+  private static final int MAX_DOCUMENT_BYTES = 64 << 10;
+
+  static List<Attribute> parseHeader(S3Request request) {
+    String header = request.getHeader(AmzHeaders.TAGGING);
+    return header == null
+        ? List.of()
+        : validate(
+            QueryParameter.parseAll(header).stream()
+                .map(tag -> new Attribute(tag.name(), tag.value()))
+                .toList());
+  }
+
+  static List<Attribute> parseDocument(XmlElement document) {
+    List<XmlElement> tagSets = document.getChildren("TagSet");
+    if (tagSets.size() != 1) {
+      throw S3Error.MALFORMED_XML.withMessage("Tagging requires one TagSet element.");
+    }
+    return validate(
+        tagSets.getFirst().getChildren("Tag").stream()
+            .map(tag -> new Attribute(tag.getText("Key"), tag.getText("Value")))
+            .toList());
+  }
+
+  CompletableFuture<S3Response> getTags(Request request) {
+    return store
+        .getObject(request.head.bucket(), request.head.key())
+        .thenApply(object -> {
+          XmlWriter xml = new XmlWriter(ROOT).open("TagSet");
+          for (Attribute tag : object.tags()) {
+            xml.open("Tag")
+                .writeElement("Key", tag.name())
+                .writeElement("Value", tag.value())
+                .close("Tag");
+          }
+          return S3Response.ofXml(xml.close("TagSet"));
+        });
+  }
+
+  CompletableFuture<S3Response> putTags(Request request) {
+    return store
+        .readXml(request, MAX_DOCUMENT_BYTES, ROOT)
+        .thenCompose(document -> setTags(request, parseDocument(document), 200));
+  }
+
+  CompletableFuture<S3Response> deleteTags(Request request) {
+    return store.readEmptyBody(request).thenCompose(_ -> setTags(request, List.of(), 204));
+  }
+
+  private CompletableFuture<S3Response> setTags(Request request, List<Attribute> tags, int status) {
+    return store
+        .admitAndCommit(request, request.head.key(), key -> new Mutation.SetTags(key, tags))
+        .thenApply(_ -> new S3Response(status));
+  }
+
+  private static List<Attribute> validate(List<Attribute> tags) {
+    if (tags.size() > MAX_TAG_COUNT
+        || tags.stream().map(Attribute::name).distinct().count() < tags.size()) {
+      throw S3Error.INVALID_TAG.withMessage(
+          "An object has at most " + MAX_TAG_COUNT + " tags, with distinct keys.");
+    }
+    for (Attribute tag : tags) {
+      if (tag.name().isEmpty()
+          || tag.name().length() > MAX_KEY_LENGTH
+          || tag.value().length() > MAX_VALUE_LENGTH
+          || (tag.name() + tag.value()).chars().anyMatch(Character::isISOControl)) {
+        throw S3Error.INVALID_TAG.withMessage(
+            "A tag key has 1 to "
+                + MAX_KEY_LENGTH
+                + " printable characters, and a value at most "
+                + MAX_VALUE_LENGTH
+                + ".");
+      }
+    }
+    return tags.stream().sorted(Comparator.comparing(Attribute::name)).toList();
+  }
+}

@@ -1,0 +1,32 @@
+package dev.tessera.gateway.operation;
+
+import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.s3.Preconditions;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Request;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import org.jspecify.annotations.Nullable;
+
+/** Turns conditional headers into a condition that is evaluated atomically with the commit. */
+final class WriteConditions {
+  private WriteConditions() {}
+
+  static Condition parse(S3Request request) {
+    String ifMatch = request.getHeader(HttpHeaderNames.IF_MATCH);
+    String ifNoneMatch = request.getHeader(HttpHeaderNames.IF_NONE_MATCH);
+    if (ifNoneMatch != null && !ifNoneMatch.equals("*")) {
+      throw S3Error.NOT_IMPLEMENTED.withMessage("A write supports only If-None-Match: *.");
+    }
+    return create(ifMatch, ifNoneMatch != null);
+  }
+
+  static Condition create(@Nullable String ifMatch, boolean ifAbsent) {
+    if (ifMatch != null && ifMatch.contains(",")) {
+      throw S3Error.NOT_IMPLEMENTED.withMessage(
+          "A write supports only one entity tag in If-Match.");
+    }
+    return ifMatch == null && !ifAbsent
+        ? Condition.NONE
+        : new Condition(ifMatch == null ? null : Preconditions.unquote(ifMatch), ifAbsent);
+  }
+}

@@ -1,0 +1,203 @@
+package dev.tessera.gateway.transfer;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.gateway.transfer.MemoryBudget.Reservation;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.object.Content;
+import dev.tessera.protocol.object.ObjectChecksum;
+import dev.tessera.rpc.Futures;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.payload.ByteSource;
+import dev.tessera.s3.payload.PayloadDigests;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a source into blocks and stores each as a blob. Reading, hashing and writing overlap for
+ * successive blocks. The last block is stored only after every digest has been verified.
+ */
+public final class ContentWriter {
+  /** The limit of one PUT, copy or part. */
+  public static final long MAX_LENGTH = 5L << 30;
+
+  private static final int MAX_BLOCKS_IN_FLIGHT = 4;
+  private static final int MIN_BLOCK_BYTES = TransferResources.MAX_SMALL_TRANSFER_BYTES;
+
+  /**
+   * While memory is scarce, blocks shrink to this fraction of the source, which bounds the blobs.
+   */
+  private static final int SCARCE_BLOCK_COUNT = 16;
+
+  private static final byte[] NO_BYTES = new byte[0];
+
+  private final TransferResources resources;
+  private final ByteSource source;
+  private final PayloadDigests digests;
+  private final Supplier<Map<String, String>> trailers;
+  private final Limits limits;
+  private final MemoryBudget budget;
+  private final NavigableMap<Long, BlobRef> blobsByOffset = new TreeMap<>();
+  private final CompletableFuture<StoredContent> result = new CompletableFuture<>();
+
+  /** Completes when all blocks so far are hashed; with the verified result after the last one. */
+  private CompletableFuture<Optional<PayloadDigests.Result>> hashing =
+      completedFuture(Optional.empty());
+
+  private byte[] inlineBytes = NO_BYTES;
+  private long size;
+  private int blocksInFlight;
+  private boolean reading;
+  private boolean lastBlockRead;
+
+  /** The accepted sizes, and the size up to which the content is kept inline. */
+  public record Limits(long minBytes, long maxBytes, int inlineBytes) {
+    public static Limits ofInlineThreshold(int inlineBytes) {
+      return new Limits(0, MAX_LENGTH, inlineBytes);
+    }
+  }
+
+  private ContentWriter(
+      TransferResources resources,
+      ByteSource source,
+      PayloadDigests digests,
+      Supplier<Map<String, String>> trailers,
+      Limits limits) {
+    this.resources = resources;
+    this.source = source;
+    this.digests = digests;
+    this.trailers = trailers;
+    this.limits = limits;
+    this.budget = resources.selectBudget(source.getLength());
+  }
+
+  /** Stores {@code source}. {@code trailers} is called once the source is finished. */
+  public static CompletableFuture<StoredContent> write(
+      TransferResources resources,
+      ByteSource source,
+      PayloadDigests digests,
+      Supplier<Map<String, String>> trailers,
+      Limits limits) {
+    ContentWriter writer = new ContentWriter(resources, source, digests, trailers, limits);
+    writer.checkMaxSize(source.getLength());
+    writer.advance();
+    return writer.result;
+  }
+
+  private void advance() {
+    if (result.isDone() || reading) {
+      return;
+    }
+    if (lastBlockRead) {
+      if (blocksInFlight == 0) {
+        result.complete(createResult());
+      }
+    } else if (blocksInFlight < (budget.isScarce() ? 1 : MAX_BLOCKS_IN_FLIGHT)) {
+      reading = true;
+      Futures.onComplete(
+          budget.reserve(getBlockBytes(), resources.loop()),
+          this::readBlock,
+          result::completeExceptionally);
+    }
+  }
+
+  private int getBlockBytes() {
+    long length = source.getLength();
+    boolean known = length != ByteSource.UNKNOWN_LENGTH;
+    int blockBytes =
+        budget.isScarce()
+            ? Math.clamp(
+                (known ? length : size) / SCARCE_BLOCK_COUNT, MIN_BLOCK_BYTES, BlobRef.MAX_LENGTH)
+            : BlobRef.MAX_LENGTH;
+    return known ? Math.clamp(length - size, 1, blockBytes) : blockBytes;
+  }
+
+  private void readBlock(Reservation reservation) {
+    Futures.onComplete(
+        source.read(reservation.byteCount()),
+        block -> hashBlock(block, reservation),
+        failure -> {
+          reservation.release();
+          result.completeExceptionally(failure);
+        });
+  }
+
+  private void hashBlock(ByteBuf block, Reservation reservation) {
+    long offset = size;
+    size += block.readableBytes();
+    checkMaxSize(size);
+    reading = false;
+    lastBlockRead = source.isFinished();
+    if (lastBlockRead && size < limits.minBytes) {
+      result.completeExceptionally(
+          S3Error.ENTITY_TOO_SMALL.withMessage(
+              "size=" + size + " is below the minimum of " + limits.minBytes + " bytes."));
+    }
+    blocksInFlight++;
+    Optional<Map<String, String>> finalTrailers =
+        lastBlockRead ? Optional.of(trailers.get()) : Optional.empty();
+    hashing =
+        hashing.thenCompose(_ ->
+            resources.compute(
+                block.readableBytes(),
+                () -> {
+                  digests.update(block);
+                  return finalTrailers.map(digests::finish);
+                }));
+    hashing.whenComplete((_, failure) -> {
+      if (failure != null) {
+        result.completeExceptionally(failure);
+      }
+      storeBlock(block, offset, finalTrailers.isPresent())
+          .whenComplete((_, storeFailure) -> finishBlock(reservation, storeFailure));
+    });
+    advance();
+  }
+
+  private CompletableFuture<?> storeBlock(ByteBuf block, long offset, boolean last) {
+    if (last && offset == 0 && size <= limits.inlineBytes) {
+      inlineBytes = ByteBufUtil.getBytes(block);
+    } else if (block.isReadable() && !result.isDone()) {
+      return resources.blobs().write(block).thenAccept(blob -> blobsByOffset.put(offset, blob));
+    }
+    block.release();
+    return completedFuture(true);
+  }
+
+  private void finishBlock(Reservation reservation, @Nullable Throwable failure) {
+    reservation.release();
+    blocksInFlight--;
+    if (failure != null) {
+      result.completeExceptionally(failure);
+    }
+    advance();
+  }
+
+  private void checkMaxSize(long byteCount) {
+    if (byteCount > limits.maxBytes) {
+      result.completeExceptionally(
+          S3Error.ENTITY_TOO_LARGE.withMessage(
+              "The content exceeds the maximum of " + limits.maxBytes + " bytes."));
+    }
+  }
+
+  private StoredContent createResult() {
+    PayloadDigests.Result verified = hashing.resultNow().orElseThrow();
+    return new StoredContent(
+        new Content(inlineBytes, List.copyOf(blobsByOffset.values())),
+        size,
+        verified.etag(),
+        verified.algorithm() == null
+            ? null
+            : new ObjectChecksum(verified.algorithm().name(), requireNonNull(verified.checksum())));
+  }
+}

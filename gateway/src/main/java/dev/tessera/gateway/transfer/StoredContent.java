@@ -1,0 +1,14 @@
+package dev.tessera.gateway.transfer;
+
+import dev.tessera.protocol.object.Content;
+import dev.tessera.protocol.object.ObjectChecksum;
+import dev.tessera.protocol.object.ObjectSummary;
+import org.jspecify.annotations.Nullable;
+
+/** Durable bytes that no metadata refers to yet. */
+public record StoredContent(
+    Content content, long size, String etag, @Nullable ObjectChecksum checksum) {
+  public ObjectSummary createSummary() {
+    return new ObjectSummary(size, System.currentTimeMillis(), etag);
+  }
+}

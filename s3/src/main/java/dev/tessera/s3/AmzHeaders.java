@@ -1,0 +1,62 @@
+package dev.tessera.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.util.AsciiString;
+import java.nio.charset.StandardCharsets;
+
+/** Names of frequent S3 headers. An {@link AsciiString} caches the hash that a lookup needs. */
+public final class AmzHeaders {
+  public static final String PREFIX = "x-amz-";
+  public static final String METADATA_PREFIX = "x-amz-meta-";
+  public static final String CHECKSUM_PREFIX = "x-amz-checksum-";
+  public static final AsciiString CHECKSUM_MODE = AsciiString.cached("x-amz-checksum-mode");
+  public static final AsciiString CHECKSUM_TYPE = AsciiString.cached("x-amz-checksum-type");
+  public static final AsciiString CONTENT_SHA256 = AsciiString.cached("x-amz-content-sha256");
+  public static final AsciiString COPY_SOURCE = AsciiString.cached("x-amz-copy-source");
+  public static final AsciiString DATE = AsciiString.cached("x-amz-date");
+  public static final AsciiString DECODED_CONTENT_LENGTH =
+      AsciiString.cached("x-amz-decoded-content-length");
+  public static final AsciiString REQUEST_ID = AsciiString.cached("x-amz-request-id");
+  public static final AsciiString TAGGING = AsciiString.cached("x-amz-tagging");
+  public static final AsciiString TRAILER = AsciiString.cached("x-amz-trailer");
+
+  private AmzHeaders() {}
+
+  /** Returns whether {@code name} starts with {@code prefix}, ignoring case. */
+  public static boolean hasPrefix(CharSequence name, String prefix) {
+    if (name.length() < prefix.length()) {
+      return false;
+    }
+    for (int index = 0; index < prefix.length(); index++) {
+      if (AsciiString.toLowerCase(name.charAt(index)) != prefix.charAt(index)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Converts text that did not arrive in a header to a header value: one character per UTF-8 byte.
+   * Rejects control characters, which could end the header.
+   */
+  public static String toHeaderValue(String name, String text) {
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if ((character < ' ' && character != '\t') || character == 0x7f) {
+        throw S3Error.INVALID_ARGUMENT.withMessage(name + " must not contain control characters.");
+      }
+    }
+    return new String(text.trim().getBytes(UTF_8), StandardCharsets.ISO_8859_1);
+  }
+
+  /** Adds a query parameter or form field to {@code request} as if it were a header. */
+  public static void addAsHeader(S3Request request, String name, String text) {
+    if (name.isEmpty()
+        || !io.netty.util.CharsetUtil.US_ASCII.newEncoder().canEncode(name)
+        || io.netty.handler.codec.http.HttpHeaderValidationUtil.validateToken(name) >= 0) {
+      throw S3Error.INVALID_ARGUMENT.withMessage("name=" + name + " is not a valid header name.");
+    }
+    request.headers().add(name, toHeaderValue(name, text));
+  }
+}

@@ -1,0 +1,92 @@
+package dev.tessera.s3;
+
+import java.util.Locale;
+import java.util.Set;
+
+/** The supported S3 operations, each with the request shape that selects it. */
+public enum Operation {
+  LIST_BUCKETS("GET", Target.SERVICE, "", "prefix max-buckets continuation-token bucket-region"),
+  CREATE_BUCKET("PUT", Target.BUCKET, "", ""),
+  HEAD_BUCKET("HEAD", Target.BUCKET, "", ""),
+  DELETE_BUCKET("DELETE", Target.BUCKET, "", ""),
+  GET_BUCKET_LOCATION("GET", Target.BUCKET, "location", ""),
+  GET_BUCKET_VERSIONING("GET", Target.BUCKET, "versioning", ""),
+  GET_BUCKET_CORS("GET", Target.BUCKET, "cors", ""),
+  PUT_BUCKET_CORS("PUT", Target.BUCKET, "cors", ""),
+  DELETE_BUCKET_CORS("DELETE", Target.BUCKET, "cors", ""),
+  LIST_OBJECTS("GET", Target.BUCKET, "", "prefix delimiter encoding-type marker max-keys"),
+  LIST_OBJECTS_V2(
+      "GET",
+      Target.BUCKET,
+      "list-type",
+      "prefix delimiter encoding-type continuation-token start-after fetch-owner max-keys"),
+  LIST_OBJECT_VERSIONS(
+      "GET",
+      Target.BUCKET,
+      "versions",
+      "prefix delimiter encoding-type key-marker version-id-marker max-keys"),
+  LIST_MULTIPART_UPLOADS(
+      "GET",
+      Target.BUCKET,
+      "uploads",
+      "prefix delimiter encoding-type key-marker upload-id-marker max-uploads"),
+  DELETE_OBJECTS("POST", Target.BUCKET, "delete", ""),
+  POST_OBJECT("POST", Target.BUCKET, "", ""),
+  GET_OBJECT("GET", Target.OBJECT, "", "partNumber versionId"),
+  HEAD_OBJECT("HEAD", Target.OBJECT, "", "partNumber versionId"),
+  GET_OBJECT_ATTRIBUTES("GET", Target.OBJECT, "attributes", "versionId"),
+  PUT_OBJECT("PUT", Target.OBJECT, "", ""),
+  COPY_OBJECT("COPY", Target.OBJECT, "", ""),
+  DELETE_OBJECT("DELETE", Target.OBJECT, "", "versionId"),
+  GET_OBJECT_TAGGING("GET", Target.OBJECT, "tagging", "versionId"),
+  PUT_OBJECT_TAGGING("PUT", Target.OBJECT, "tagging", "versionId"),
+  DELETE_OBJECT_TAGGING("DELETE", Target.OBJECT, "tagging", "versionId"),
+  CREATE_MULTIPART_UPLOAD("POST", Target.OBJECT, "uploads", ""),
+  UPLOAD_PART("PUT", Target.OBJECT, "uploadId", "partNumber"),
+  UPLOAD_PART_COPY("COPY", Target.OBJECT, "uploadId", "partNumber"),
+  LIST_PARTS("GET", Target.OBJECT, "uploadId", "max-parts part-number-marker encoding-type"),
+  COMPLETE_MULTIPART_UPLOAD("POST", Target.OBJECT, "uploadId", ""),
+  ABORT_MULTIPART_UPLOAD("DELETE", Target.OBJECT, "uploadId", ""),
+  PREFLIGHT("OPTIONS", Target.BUCKET, "", "");
+
+  /** What a request path names. */
+  enum Target {
+    SERVICE,
+    BUCKET,
+    OBJECT
+  }
+
+  /** The HTTP method, or {@code COPY} for a PUT with {@code x-amz-copy-source}. */
+  final String method;
+
+  final Target target;
+
+  /** The query parameter that selects this operation, or empty for the default operation. */
+  final String subresource;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Set.of returns an unmodifiable set.
+  final Set<String> parameters;
+
+  private final boolean readOnly;
+
+  Operation(String method, Target target, String subresource, String parameters) {
+    this.method = method;
+    this.target = target;
+    this.subresource = subresource;
+    this.parameters = Set.of((subresource + " " + parameters + " x-id").trim().split(" +", -1));
+    this.readOnly = method.equals("GET") || method.equals("HEAD") || method.equals("OPTIONS");
+  }
+
+  public boolean isReadOnly() {
+    return readOnly;
+  }
+
+  /** Returns the name in the S3 API reference, such as {@code GetObject}. */
+  public String getApiName() {
+    StringBuilder apiName = new StringBuilder();
+    for (String word : name().split("_", -1)) {
+      apiName.append(word.charAt(0)).append(word.substring(1).toLowerCase(Locale.ROOT));
+    }
+    return apiName.toString();
+  }
+}

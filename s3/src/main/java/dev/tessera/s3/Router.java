@@ -1,0 +1,119 @@
+package dev.tessera.s3;
+
+import dev.tessera.s3.Operation.Target;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects an operation by allowlist. An unknown sub-resource never reaches a default operation:
+ * {@code PUT ?acl} would overwrite the object, and {@code DELETE ?policy} would delete the bucket.
+ */
+public final class Router {
+  private static final Map<String, List<Operation>> OPERATIONS_BY_METHOD =
+      Stream.of(Operation.values()).collect(Collectors.groupingBy(operation -> operation.method));
+
+  /** Sub-resources that are refused even with a value. Other reads may carry arbitrary values. */
+  private static final Set<String> UNSUPPORTED_SUBRESOURCES =
+      Set.of(
+          "acl",
+          "policy",
+          "lifecycle",
+          "retention",
+          "legal-hold",
+          "object-lock",
+          "encryption",
+          "tagging",
+          "torrent",
+          "website",
+          "uploadId",
+          "annotation");
+
+  private Router() {}
+
+  /** Returns the operation, or throws if it or one of its parameters is not supported. */
+  public static Operation route(S3Request request) {
+    Target target =
+        !request.key().isEmpty()
+            ? Target.OBJECT
+            : request.bucket().isEmpty() ? Target.SERVICE : Target.BUCKET;
+    if (target != Target.SERVICE && !Names.isValidBucket(request.bucket())) {
+      throw S3Error.INVALID_BUCKET_NAME.withMessage(
+          "bucket="
+              + request.bucket()
+              + " must be 3 to 63 lowercase letters, digits, dots or hyphens, and no IP address.");
+    }
+    Names.checkKeyLength(request.key());
+    if (request.method().equals(HttpMethod.OPTIONS) && target != Target.SERVICE) {
+      return Operation.PREFLIGHT;
+    }
+    Operation operation = findOperation(request, target);
+    for (int index = 0; index < request.query().size(); index++) {
+      checkParameter(operation, request.query().get(index));
+    }
+    return operation;
+  }
+
+  /** Rejects every version but the only one that an unversioned object has. */
+  public static void checkVersionId(@Nullable String versionId) {
+    if (versionId != null && !versionId.equals("null")) {
+      throw S3Error.INVALID_ARGUMENT.withMessage(
+          "versionId=" + versionId + " is invalid, because versioning is not supported.");
+    }
+  }
+
+  private static Operation findOperation(S3Request request, Target target) {
+    String method = request.method().name();
+    List<Operation> candidates =
+        switch (method) {
+          case "PUT" ->
+              OPERATIONS_BY_METHOD.get(
+                  request.headers().contains(AmzHeaders.COPY_SOURCE) ? "COPY" : "PUT");
+          case "COPY" -> null;
+          default -> OPERATIONS_BY_METHOD.get(method);
+        };
+    Operation defaultOperation = null;
+    for (Operation operation : candidates == null ? List.<Operation>of() : candidates) {
+      if (operation.target == target) {
+        if (operation.subresource.isEmpty()) {
+          defaultOperation = operation;
+        } else if (request.getParameter(operation.subresource) != null) {
+          return operation;
+        }
+      }
+    }
+    if (defaultOperation != null) {
+      return defaultOperation;
+    }
+    throw request.query().isEmpty()
+        ? S3Error.METHOD_NOT_ALLOWED.withMessage("method=" + method + " is not allowed here.")
+        : createUnsupported(request.query().getFirst());
+  }
+
+  private static void checkParameter(Operation operation, QueryParameter parameter) {
+    String name = parameter.name();
+    if (name.equals("versionId")) {
+      Router.checkVersionId(parameter.value());
+    }
+    if (operation.parameters.contains(name) || AmzHeaders.hasPrefix(name, AmzHeaders.PREFIX)) {
+      return;
+    }
+    // A read ignores a parameter with a value, such as a browser's cache key.
+    boolean ignored =
+        operation.isReadOnly()
+            && (!parameter.value().isEmpty() || name.startsWith("response-"))
+            && !UNSUPPORTED_SUBRESOURCES.contains(name);
+    if (!ignored) {
+      throw createUnsupported(parameter);
+    }
+  }
+
+  private static S3Exception createUnsupported(QueryParameter parameter) {
+    return S3Error.NOT_IMPLEMENTED.withMessage(
+        "The query parameter '" + parameter.name() + "' is not supported for this request.");
+  }
+}

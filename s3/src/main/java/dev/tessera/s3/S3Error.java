@@ -1,0 +1,76 @@
+package dev.tessera.s3;
+
+/** The S3 error codes that this server returns. */
+public enum S3Error {
+  ACCESS_DENIED("AccessDenied", 403),
+  ACCESS_FORBIDDEN("AccessForbidden", 403),
+  AUTHORIZATION_HEADER_MALFORMED("AuthorizationHeaderMalformed", 400),
+  AUTHORIZATION_QUERY_PARAMETERS_ERROR("AuthorizationQueryParametersError", 400),
+  BAD_DIGEST("BadDigest", 400),
+  BAD_REQUEST("BadRequest", 400),
+  BUCKET_ALREADY_OWNED_BY_YOU("BucketAlreadyOwnedByYou", 409),
+  BUCKET_NOT_EMPTY("BucketNotEmpty", 409),
+  CONTENT_SHA256_MISMATCH("XAmzContentSHA256Mismatch", 400),
+  ENTITY_TOO_LARGE("EntityTooLarge", 400),
+  ENTITY_TOO_SMALL("EntityTooSmall", 400),
+  ILLEGAL_LOCATION_CONSTRAINT("IllegalLocationConstraintException", 400),
+  INCOMPLETE_BODY("IncompleteBody", 400),
+  INSUFFICIENT_STORAGE("InsufficientStorage", 507),
+  INTERNAL_ERROR("InternalError", 500),
+  INVALID_ACCESS_KEY_ID("InvalidAccessKeyId", 403),
+  INVALID_ARGUMENT("InvalidArgument", 400),
+  INVALID_BUCKET_NAME("InvalidBucketName", 400),
+  INVALID_DIGEST("InvalidDigest", 400),
+  INVALID_PART("InvalidPart", 400),
+  INVALID_PART_NUMBER("InvalidPartNumber", 416),
+  INVALID_PART_ORDER("InvalidPartOrder", 400),
+  INVALID_POLICY_DOCUMENT("InvalidPolicyDocument", 400),
+  INVALID_RANGE("InvalidRange", 416),
+  INVALID_REQUEST("InvalidRequest", 400),
+  INVALID_STORAGE_CLASS("InvalidStorageClass", 400),
+  INVALID_TAG("InvalidTag", 400),
+  INVALID_URI("InvalidURI", 400),
+  KEY_TOO_LONG("KeyTooLongError", 400),
+  MALFORMED_POST_REQUEST("MalformedPOSTRequest", 400),
+  MALFORMED_TRAILER("MalformedTrailerError", 400),
+  MALFORMED_XML("MalformedXML", 400),
+  MAX_MESSAGE_LENGTH_EXCEEDED("MaxMessageLengthExceeded", 400),
+  MAX_POST_PRE_DATA_LENGTH_EXCEEDED("MaxPostPreDataLengthExceededError", 400),
+  METADATA_TOO_LARGE("MetadataTooLarge", 400),
+  METHOD_NOT_ALLOWED("MethodNotAllowed", 405),
+  MISSING_CONTENT_LENGTH("MissingContentLength", 411),
+  NO_SUCH_BUCKET("NoSuchBucket", 404),
+  NO_SUCH_CORS_CONFIGURATION("NoSuchCORSConfiguration", 404),
+  NO_SUCH_KEY("NoSuchKey", 404),
+  NO_SUCH_UPLOAD("NoSuchUpload", 404),
+  NOT_IMPLEMENTED("NotImplemented", 501),
+  OPERATION_ABORTED("OperationAborted", 409),
+  PRECONDITION_FAILED("PreconditionFailed", 412),
+  REQUEST_HEADER_SECTION_TOO_LARGE("RequestHeaderSectionTooLarge", 400),
+  REQUEST_TIME_TOO_SKEWED("RequestTimeTooSkewed", 403),
+  REQUEST_TIMEOUT("RequestTimeout", 400),
+  SERVICE_UNAVAILABLE("ServiceUnavailable", 503),
+  SIGNATURE_DOES_NOT_MATCH("SignatureDoesNotMatch", 403),
+  SLOW_DOWN("SlowDown", 503);
+
+  private final String code;
+  private final int status;
+
+  S3Error(String code, int status) {
+    this.code = code;
+    this.status = status;
+  }
+
+  public String getCode() {
+    return code;
+  }
+
+  public int getStatus() {
+    return status;
+  }
+
+  /** Returns an exception whose {@code message} is sent to the client. */
+  public S3Exception withMessage(String message) {
+    return new S3Exception(this, message);
+  }
+}

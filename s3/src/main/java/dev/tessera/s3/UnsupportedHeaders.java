@@ -1,0 +1,91 @@
+package dev.tessera.s3;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** Refuses headers that ask for a guarantee which this server does not provide. */
+public final class UnsupportedHeaders {
+  private static final List<String> REFUSED_PREFIXES =
+      List.of(
+          "x-amz-server-side-encryption",
+          "x-amz-copy-source-server-side-encryption",
+          "x-amz-object-lock-",
+          "x-amz-grant-",
+          "x-amz-if-match-",
+          "x-amz-write-offset-bytes",
+          "x-amz-rename-source",
+          "x-amz-mfa",
+          "x-amz-expected-bucket-owner",
+          "x-amz-source-expected-bucket-owner",
+          "x-amz-website-redirect-location");
+
+  /** Headers that are accepted only with a value that describes what the server does anyway. */
+  private static final Map<String, Set<String>> ACCEPTED_VALUES =
+      Map.of(
+          "x-amz-acl", Set.of("private", "bucket-owner-full-control", "bucket-owner-read"),
+          "x-amz-bucket-object-lock-enabled", Set.of("false", "False"),
+          "x-amz-object-ownership", Set.of("BucketOwnerEnforced"));
+
+  private UnsupportedHeaders() {}
+
+  /** Throws if {@code request} has a header that {@code operation} would have to ignore. */
+  public static void check(S3Request request, Operation operation) {
+    for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
+      var header = headers.next();
+      CharSequence name = header.getKey();
+      if (AmzHeaders.hasPrefix(name, AmzHeaders.PREFIX)
+          && !AmzHeaders.DATE.contentEqualsIgnoreCase(name)
+          && !AmzHeaders.CONTENT_SHA256.contentEqualsIgnoreCase(name)) {
+        checkAmzHeader(name.toString().toLowerCase(Locale.ROOT), header.getValue().toString());
+      }
+    }
+    if (!operation.isReadOnly()) {
+      checkWriteConditions(request, operation);
+    }
+  }
+
+  private static void checkAmzHeader(String name, String value) {
+    for (String prefix : REFUSED_PREFIXES) {
+      if (name.startsWith(prefix)) {
+        throw createUnsupported(name);
+      }
+    }
+    Set<String> acceptedValues = ACCEPTED_VALUES.get(name);
+    if (acceptedValues != null && !value.isEmpty() && !acceptedValues.contains(value)) {
+      throw createUnsupported(name + ": " + value);
+    }
+    if (name.equals("x-amz-storage-class") && !value.isEmpty() && !value.equals("STANDARD")) {
+      throw S3Error.INVALID_STORAGE_CLASS.withMessage(
+          "x-amz-storage-class=" + value + " is not available; the only class is STANDARD.");
+    }
+  }
+
+  private static void checkWriteConditions(S3Request request, Operation operation) {
+    boolean createsObject =
+        operation == Operation.PUT_OBJECT
+            || operation == Operation.COPY_OBJECT
+            || operation == Operation.COMPLETE_MULTIPART_UPLOAD;
+    refuse(request, HttpHeaderNames.IF_UNMODIFIED_SINCE);
+    refuse(request, HttpHeaderNames.CONTENT_RANGE);
+    if (!createsObject) {
+      refuse(request, HttpHeaderNames.IF_NONE_MATCH);
+      if (operation != Operation.DELETE_OBJECT) {
+        refuse(request, HttpHeaderNames.IF_MATCH);
+      }
+    }
+  }
+
+  private static void refuse(S3Request request, CharSequence name) {
+    if (request.headers().contains(name)) {
+      throw createUnsupported(name.toString());
+    }
+  }
+
+  private static S3Exception createUnsupported(String header) {
+    return S3Error.NOT_IMPLEMENTED.withMessage(
+        "The header '" + header + "' is not supported for this request.");
+  }
+}

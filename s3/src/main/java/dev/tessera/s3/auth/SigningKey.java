@@ -1,0 +1,62 @@
+package dev.tessera.s3.auth;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tessera.s3.S3Error;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/** The key derived from a secret for one credential scope. It is confined to one thread. */
+public final class SigningKey {
+  private static final String HMAC = "HmacSHA256";
+
+  private final String secret;
+  private final String scope;
+  private final Mac mac;
+
+  public SigningKey(Credential credential, String secret) {
+    this.secret = secret;
+    this.scope = credential.date() + "/" + credential.region() + "/s3/aws4_request";
+    byte[] key = ("AWS4" + secret).getBytes(UTF_8);
+    for (String part : scope.split("/", -1)) {
+      key = createMac(key).doFinal(part.getBytes(ISO_8859_1));
+    }
+    this.mac = createMac(key);
+  }
+
+  /** Returns, in constant time, whether {@code signature} is that of {@code stringToSign}. */
+  public boolean matches(String stringToSign, String signature) {
+    String expected = HexFormat.of().formatHex(mac.doFinal(stringToSign.getBytes(ISO_8859_1)));
+    return MessageDigest.isEqual(expected.getBytes(ISO_8859_1), signature.getBytes(ISO_8859_1));
+  }
+
+  /** Throws unless {@link #matches}; {@code subject} names what was signed. */
+  public void verify(String stringToSign, String signature, String subject) {
+    if (!matches(stringToSign, signature)) {
+      throw S3Error.SIGNATURE_DOES_NOT_MATCH.withMessage(
+          "The signature of the " + subject + " does not match. Check the secret key.");
+    }
+  }
+
+  String getScope() {
+    return scope;
+  }
+
+  boolean isDerivedFrom(String currentSecret) {
+    return secret.equals(currentSecret);
+  }
+
+  private static Mac createMac(byte[] key) {
+    try {
+      Mac mac = Mac.getInstance(HMAC);
+      mac.init(new SecretKeySpec(key, HMAC));
+      return mac;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Signature Version 4 for headers, presigned URLs, chunks and POST forms. */
+@NullMarked
+package dev.tessera.s3.auth;
+
+import org.jspecify.annotations.NullMarked;

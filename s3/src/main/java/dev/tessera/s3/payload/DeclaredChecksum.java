@@ -1,0 +1,58 @@
+package dev.tessera.s3.payload;
+
+import dev.tessera.s3.AmzHeaders;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Request;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code x-amz-checksum-*} value of a request.
+ *
+ * @param value null if it follows in a trailer
+ */
+public record DeclaredChecksum(ChecksumAlgorithm algorithm, @Nullable String value) {
+  private static final Set<String> OTHER_HEADER_SUFFIXES = Set.of("algorithm", "mode", "type");
+
+  /** Returns the request's only checksum, or null. */
+  public static @Nullable DeclaredChecksum find(S3Request request) {
+    DeclaredChecksum checksum = null;
+    String trailer = request.getHeader(AmzHeaders.TRAILER);
+    if (trailer != null) {
+      if (!AmzHeaders.hasPrefix(trailer, AmzHeaders.CHECKSUM_PREFIX)) {
+        throw S3Error.INVALID_REQUEST.withMessage(
+            "x-amz-trailer=" + trailer + " is not a checksum.");
+      }
+      checksum = new DeclaredChecksum(ChecksumAlgorithm.parse(getSuffix(trailer)), null);
+    }
+    for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
+      var header = headers.next();
+      if (AmzHeaders.hasPrefix(header.getKey(), AmzHeaders.CHECKSUM_PREFIX)) {
+        String suffix = getSuffix(header.getKey().toString());
+        if (!OTHER_HEADER_SUFFIXES.contains(suffix)) {
+          if (checksum != null) {
+            throw S3Error.INVALID_REQUEST.withMessage(
+                "A request has at most one x-amz-checksum value.");
+          }
+          checksum =
+              new DeclaredChecksum(ChecksumAlgorithm.parse(suffix), header.getValue().toString());
+        }
+      }
+    }
+    return checksum;
+  }
+
+  /** Returns the algorithm that the request asks the server to compute, or null. */
+  public static @Nullable ChecksumAlgorithm findRequestedAlgorithm(S3Request request) {
+    String name = request.getHeader("x-amz-checksum-algorithm");
+    if (name == null) {
+      name = request.getHeader("x-amz-sdk-checksum-algorithm");
+    }
+    return name == null ? null : ChecksumAlgorithm.parse(name);
+  }
+
+  private static String getSuffix(String headerName) {
+    return headerName.substring(AmzHeaders.CHECKSUM_PREFIX.length()).toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,79 @@
+package dev.tessera.s3.server;
+
+import dev.tessera.s3.server.ServerSettings.TlsFiles;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a TLS context in step with its PEM files. New connections use the latest valid pair. */
+final class CertificateLoader implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CertificateLoader.class);
+  private static final long POLL_PERIOD_MILLIS = 1000;
+
+  private final TlsFiles files;
+  private final ScheduledExecutorService poller =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("tls-reload").daemon().factory());
+  private byte[] certificate = new byte[0];
+  private byte[] privateKey = new byte[0];
+  private volatile SslContext context;
+
+  CertificateLoader(TlsFiles files) {
+    this.files = files;
+    try {
+      readFiles();
+      context = createContext();
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      throw new IllegalArgumentException("Cannot load " + files + ": " + e, e);
+    }
+    poller.scheduleWithFixedDelay(
+        this::reload, POLL_PERIOD_MILLIS, POLL_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  SslContext getContext() {
+    return context;
+  }
+
+  @Override
+  public void close() {
+    poller.shutdownNow();
+  }
+
+  private void reload() {
+    try {
+      if (readFiles()) {
+        context = createContext();
+        LOGGER.info("Reloaded the TLS certificate {}", files.certificate());
+      }
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      LOGGER.warn("Keeping the previous TLS certificate; cannot load {}: {}", files, e.toString());
+    }
+  }
+
+  /** Returns whether either file has changed. */
+  private boolean readFiles() throws IOException {
+    byte[] newCertificate = Files.readAllBytes(files.certificate());
+    byte[] newPrivateKey = Files.readAllBytes(files.privateKey());
+    boolean changed =
+        !Arrays.equals(certificate, newCertificate) || !Arrays.equals(privateKey, newPrivateKey);
+    certificate = newCertificate;
+    privateKey = newPrivateKey;
+    return changed;
+  }
+
+  private SslContext createContext() throws IOException, GeneralSecurityException {
+    return SslContextBuilder.forServer(
+            new ByteArrayInputStream(certificate), new ByteArrayInputStream(privateKey))
+        .protocols("TLSv1.3", "TLSv1.2")
+        .build();
+  }
+}

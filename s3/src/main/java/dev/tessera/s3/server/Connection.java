@@ -1,0 +1,367 @@
+package dev.tessera.s3.server;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.s3.AmzHeaders;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Exception;
+import dev.tessera.s3.payload.ByteSource;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.io.IOException;
+import java.net.SocketAddress;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the requests of one HTTP connection in order. It reads only as fast as the handler
+ * consumes the body, and pulls a response only as fast as the client receives it.
+ */
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+
+  /** After an early response, a body up to this size is discarded to keep the connection. */
+  private static final long MAX_DISCARDED_BYTES = 1 << 20;
+
+  /**
+   * How long a closing connection discards input, so that a reset does not destroy the response.
+   */
+  private static final long LINGER_MILLIS = 5000;
+
+  private static final int TIMEOUT_CHECKS_PER_PERIOD = 4;
+
+  @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace or other state.
+  private static final S3Exception DISCONNECTED =
+      S3Error.INCOMPLETE_BODY.withMessage("The connection closed before the end of the body.");
+
+  private final Channel channel;
+  private final LoopState loop;
+  private final ListenerState listener;
+  private final long idleTimeoutMillis;
+  private final boolean admitted;
+  private final Queue<HttpObject> pipelinedMessages = new ArrayDeque<>(0);
+  private @Nullable Exchange exchange;
+  private @Nullable ScheduledFuture<?> timeoutCheck;
+  private long wireLength;
+  private boolean reading = true;
+  private boolean processing;
+  private boolean writing;
+  private boolean malformed;
+  private int idleCheckCount;
+
+  /** A connection that is not {@code admitted} answers its first request with 503. */
+  Connection(
+      Channel channel,
+      LoopState loop,
+      ListenerState listener,
+      long idleTimeoutMillis,
+      boolean admitted) {
+    this.channel = channel;
+    this.loop = loop;
+    this.listener = listener;
+    this.idleTimeoutMillis = idleTimeoutMillis;
+    this.admitted = admitted;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    long periodMillis = (admitted ? idleTimeoutMillis : LINGER_MILLIS) / TIMEOUT_CHECKS_PER_PERIOD;
+    timeoutCheck =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                this::checkTimeout, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (!isConnected()) {
+      ReferenceCountUtil.release(message);
+      channel.close();
+      return;
+    }
+    pipelinedMessages.add((HttpObject) message);
+    processMessages();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    requireNonNull(timeoutCheck).cancel(false);
+    pipelinedMessages.forEach(ReferenceCountUtil::release);
+    pipelinedMessages.clear();
+    if (exchange != null) {
+      exchange.getBody().abort(DISCONNECTED);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof IOException || cause instanceof DecoderException) {
+      LOGGER.debug("Closing the connection from {}", channel.remoteAddress(), cause);
+    } else {
+      LOGGER.error("Closing the connection from {}", channel.remoteAddress(), cause);
+    }
+    channel.close();
+  }
+
+  boolean isConnected() {
+    return channel.isActive() && !listener.revoked;
+  }
+
+  @Nullable SocketAddress getRemoteAddress() {
+    return channel.remoteAddress();
+  }
+
+  void closeIfIdle() {
+    if (exchange == null) {
+      channel.close();
+    }
+  }
+
+  void sendContinue() {
+    channel.writeAndFlush(
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE, Unpooled.EMPTY_BUFFER));
+  }
+
+  /** Suspends reading while input is queued. Small requests never reach that state. */
+  void updateReading() {
+    boolean shouldRead =
+        (processing || pipelinedMessages.isEmpty())
+            && (exchange == null || !exchange.getBody().isQueueFull());
+    if (shouldRead != reading) {
+      reading = shouldRead;
+      channel.config().setAutoRead(shouldRead);
+    }
+  }
+
+  void sendResponse(Exchange current, S3Response response) {
+    RequestBody body = current.getBody();
+    boolean bodyCanBeDiscarded =
+        body.isReceived()
+            || wireLength == 0
+            || (!body.isContinueExpected() && wireLength > 0 && wireLength <= MAX_DISCARDED_BYTES);
+    current.responseStarted = true;
+    current.keepAlive =
+        bodyCanBeDiscarded
+            && admitted
+            && !malformed
+            && !listener.draining
+            && HttpUtil.isKeepAlive(current.getRequest());
+    body.abort(DISCONNECTED);
+    HttpHeaders headers = response.headers;
+    headers
+        .add(HttpHeaderNames.DATE, loop.getDate())
+        .add(AmzHeaders.REQUEST_ID, current.getRequestId());
+    if (response.status != 204 && response.status != 304) {
+      headers.add(HttpHeaderNames.CONTENT_LENGTH, Long.toString(response.contentLength));
+    }
+    if (!current.keepAlive) {
+      headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    } else if (!current.getRequest().protocolVersion().isKeepAliveDefault()) {
+      headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    }
+    HttpResponseStatus status = HttpResponseStatus.valueOf(response.status);
+    ByteBuf content = response.content;
+    if (response.stream != null) {
+      channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers));
+      writeStream(current, response.stream, content, response.contentLength);
+    } else {
+      if (current.getRequest().method().equals(HttpMethod.HEAD)) {
+        content.release();
+        content = Unpooled.EMPTY_BUFFER;
+      }
+      write(
+              new DefaultFullHttpResponse(
+                  HttpVersion.HTTP_1_1, status, content, headers, EmptyHttpHeaders.INSTANCE))
+          .addListener(written -> finishResponse(current, written.isSuccess()));
+    }
+    updateReading();
+  }
+
+  private void writeStream(
+      Exchange current, ResponseStream stream, ByteBuf buffer, long unsentBytes) {
+    long remainingBytes = unsentBytes - buffer.readableBytes();
+    write(remainingBytes == 0 ? new DefaultLastHttpContent(buffer) : new DefaultHttpContent(buffer))
+        .addListener(written -> {
+          writing = false;
+          if (remainingBytes == 0 || !written.isSuccess()) {
+            stream.close();
+            finishResponse(current, written.isSuccess());
+            return;
+          }
+          // A new task for each buffer lets other connections run in between.
+          stream
+              .readNext()
+              .whenCompleteAsync(
+                  (next, failure) -> {
+                    if (failure == null) {
+                      writeStream(current, stream, next, remainingBytes);
+                    } else {
+                      LOGGER.warn(
+                          "Aborting the response to requestId={}: {}",
+                          current.getRequestId(),
+                          failure.toString());
+                      stream.close();
+                      channel.close();
+                    }
+                  },
+                  channel.eventLoop());
+        });
+  }
+
+  private ChannelFuture write(HttpObject message) {
+    writing = true;
+    idleCheckCount = 0;
+    return channel.writeAndFlush(message);
+  }
+
+  private void finishResponse(Exchange current, boolean success) {
+    writing = false;
+    current.responseWritten = true;
+    if (!success) {
+      channel.close();
+    } else if (current.getBody().isReceived()) {
+      finishExchange(current);
+      processMessages();
+    } else if (!current.keepAlive) {
+      channel.eventLoop().schedule(() -> channel.close(), LINGER_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void finishExchange(Exchange current) {
+    if (current.keepAlive) {
+      exchange = null;
+    } else {
+      channel.close();
+    }
+  }
+
+  /** Processes queued messages, up to the first that belongs to a pipelined request. */
+  private void processMessages() {
+    if (processing) {
+      return;
+    }
+    processing = true;
+    try {
+      while (!pipelinedMessages.isEmpty()
+          && isConnected()
+          && (exchange == null || !exchange.getBody().isReceived())) {
+        idleCheckCount = 0;
+        HttpObject message = pipelinedMessages.remove();
+        if (message instanceof HttpRequest request) {
+          startExchange(request);
+        }
+        if (message instanceof HttpContent content) {
+          addContent(requireNonNull(exchange), content);
+        }
+      }
+    } finally {
+      processing = false;
+    }
+    updateReading();
+  }
+
+  private void startExchange(HttpRequest request) {
+    S3Exception refusal = findRefusal(request);
+    wireLength =
+        refusal != null || HttpUtil.isTransferEncodingChunked(request)
+            ? ByteSource.UNKNOWN_LENGTH
+            : HttpUtil.getContentLength(request, 0L);
+    Exchange started =
+        new Exchange(
+            this,
+            request,
+            new RequestBody(this, request, wireLength, channel.alloc()),
+            loop.createRequestId());
+    exchange = started;
+    if (refusal == null) {
+      loop.handler.handle(started);
+    } else {
+      started.respond(S3Response.ofError(refusal, started.getRequestId()));
+    }
+  }
+
+  private @Nullable S3Exception findRefusal(HttpRequest request) {
+    Throwable cause = request.decoderResult().cause();
+    if (cause instanceof TooLongFrameException) {
+      return S3Error.REQUEST_HEADER_SECTION_TOO_LARGE.withMessage(
+          "The request line and the header section each have at most "
+              + S3Server.MAX_HEADER_BYTES
+              + " bytes.");
+    } else if (cause != null) {
+      return S3Error.BAD_REQUEST.withMessage("The request is not valid HTTP/1.1.");
+    }
+    String transferEncoding = request.headers().get(HttpHeaderNames.TRANSFER_ENCODING);
+    if (transferEncoding != null && !transferEncoding.equalsIgnoreCase("chunked")) {
+      return S3Error.NOT_IMPLEMENTED.withMessage(
+          "The only supported Transfer-Encoding is chunked.");
+    }
+    return admitted
+        ? null
+        : S3Error.SLOW_DOWN.withMessage("The server has reached its connection limit.");
+  }
+
+  private void addContent(Exchange current, HttpContent content) {
+    RequestBody body = current.getBody();
+    if (content.decoderResult().isFailure()) {
+      // The decoder now discards all input, so the connection closes after the linger period.
+      malformed = true;
+      content.release();
+      body.abort(S3Error.INCOMPLETE_BODY.withMessage("The HTTP chunk framing is malformed."));
+      return;
+    }
+    body.add(content.content(), content instanceof LastHttpContent);
+    if (body.isReceived() && current.responseWritten) {
+      finishExchange(current);
+    }
+  }
+
+  /** Counts only the time in which the next step is the client's. */
+  private void checkTimeout() {
+    Exchange current = exchange;
+    boolean waitingForBody = current != null && current.getBody().isWaitingForClient();
+    if (current != null && !waitingForBody && !writing && !current.responseWritten) {
+      idleCheckCount = 0;
+    } else if (++idleCheckCount > TIMEOUT_CHECKS_PER_PERIOD) {
+      if (current != null && waitingForBody) {
+        malformed = true;
+        current
+            .getBody()
+            .abort(
+                S3Error.REQUEST_TIMEOUT.withMessage(
+                    "No body bytes arrived for " + idleTimeoutMillis + " ms."));
+      } else {
+        channel.close();
+      }
+    }
+  }
+}

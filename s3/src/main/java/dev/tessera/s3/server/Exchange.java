@@ -1,0 +1,48 @@
+package dev.tessera.s3.server;
+
+import io.netty.handler.codec.http.HttpRequest;
+import java.net.SocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its response, confined to the connection's event loop. */
+public final class Exchange {
+  private final Connection connection;
+  private final HttpRequest request;
+  private final RequestBody body;
+  private final String requestId;
+  boolean responseStarted;
+  boolean responseWritten;
+  boolean keepAlive;
+
+  Exchange(Connection connection, HttpRequest request, RequestBody body, String requestId) {
+    this.connection = connection;
+    this.request = request;
+    this.body = body;
+    this.requestId = requestId;
+  }
+
+  public HttpRequest getRequest() {
+    return request;
+  }
+
+  public RequestBody getBody() {
+    return body;
+  }
+
+  public String getRequestId() {
+    return requestId;
+  }
+
+  public @Nullable SocketAddress getRemoteAddress() {
+    return connection.getRemoteAddress();
+  }
+
+  /** Returns whether the client may still be waiting for the response. */
+  public boolean isConnected() {
+    return connection.isConnected();
+  }
+
+  public void respond(S3Response response) {
+    connection.sendResponse(this, response);
+  }
+}

@@ -1,0 +1,220 @@
+package dev.tessera.s3.server;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.s3.AmzHeaders;
+import dev.tessera.s3.Decimals;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Exception;
+import dev.tessera.s3.auth.PayloadSigning;
+import dev.tessera.s3.payload.AwsChunkedDecoder;
+import dev.tessera.s3.payload.ByteSource;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The decoded body of a request. Received bytes wait in a short queue, and the connection stops
+ * reading while that queue is full. A read completes with a full buffer or at the validated end.
+ */
+public final class RequestBody implements ByteSource {
+  private static final int MAX_QUEUED_BYTES = 64 << 10;
+  private static final int MAX_QUEUED_BUFFERS = 64;
+  private static final int INITIAL_CAPACITY_BYTES = 16 << 10;
+
+  private final Connection connection;
+  private final HttpRequest request;
+  private final ByteBufAllocator allocator;
+  private final Queue<ByteBuf> queue = new ArrayDeque<>(2);
+  private int queuedBytes;
+  private long length;
+  private long decodedBytes;
+  private boolean continueExpected;
+  private boolean received;
+  private boolean finished;
+  private @Nullable AwsChunkedDecoder decoder;
+  private Map<String, String> trailers = Map.of();
+  private @Nullable S3Exception failure;
+  private @Nullable Runnable lastByteListener;
+  private @Nullable PendingRead pendingRead;
+
+  private record PendingRead(ByteBuf buffer, int maxBytes, CompletableFuture<ByteBuf> result) {}
+
+  RequestBody(
+      Connection connection, HttpRequest request, long wireLength, ByteBufAllocator allocator) {
+    this.connection = connection;
+    this.request = request;
+    this.allocator = allocator;
+    this.length = wireLength;
+    this.continueExpected = HttpUtil.is100ContinueExpected(request);
+  }
+
+  /** Selects the framing. Call it before the first read. */
+  public void setSigning(PayloadSigning signing) {
+    if (signing.chunked()) {
+      length = Decimals.parse(request.headers().get(AmzHeaders.DECODED_CONTENT_LENGTH, ""));
+      if (length < 0) {
+        throw S3Error.MISSING_CONTENT_LENGTH.withMessage(
+            "An aws-chunked body requires x-amz-decoded-content-length.");
+      }
+      decoder = new AwsChunkedDecoder(signing);
+    }
+  }
+
+  /** Runs {@code listener} when the last byte is read from the socket, or now if it has been. */
+  public void onLastByte(Runnable listener) {
+    if (received) {
+      listener.run();
+    } else {
+      lastByteListener = listener;
+    }
+  }
+
+  /** Returns the {@code aws-chunked} trailing headers, once the body is finished. */
+  public Map<String, String> getTrailers() {
+    return trailers;
+  }
+
+  @Override
+  public long getLength() {
+    return length;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return finished;
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> read(int maxBytes) {
+    if (failure != null) {
+      return failedFuture(failure);
+    }
+    if (continueExpected) {
+      continueExpected = false;
+      connection.sendContinue();
+    }
+    long capacity = length == UNKNOWN_LENGTH ? INITIAL_CAPACITY_BYTES : length - decodedBytes;
+    PendingRead read =
+        new PendingRead(
+            allocator.directBuffer((int) Math.min(maxBytes, capacity)),
+            maxBytes,
+            new CompletableFuture<>());
+    pendingRead = read;
+    fillPendingRead();
+    connection.updateReading();
+    return read.result;
+  }
+
+  /** Takes ownership of {@code content}, which ends the request if {@code last}. */
+  void add(ByteBuf content, boolean last) {
+    if (failure != null || !content.isReadable()) {
+      content.release();
+    } else {
+      queue.add(content);
+      queuedBytes += content.readableBytes();
+    }
+    received = last;
+    if (last && failure == null && lastByteListener != null) {
+      lastByteListener.run();
+    }
+    fillPendingRead();
+  }
+
+  /** Fails current and future reads, and discards current and future content. */
+  void abort(S3Exception cause) {
+    if (failure == null) {
+      failure = cause;
+    }
+    queue.forEach(ByteBuf::release);
+    queue.clear();
+    queuedBytes = 0;
+    PendingRead read = pendingRead;
+    if (read != null) {
+      pendingRead = null;
+      read.buffer.release();
+      read.result.completeExceptionally(failure);
+    }
+  }
+
+  boolean isReceived() {
+    return received;
+  }
+
+  boolean isQueueFull() {
+    return !received && (queuedBytes >= MAX_QUEUED_BYTES || queue.size() >= MAX_QUEUED_BUFFERS);
+  }
+
+  boolean isWaitingForClient() {
+    return pendingRead != null;
+  }
+
+  /** Returns whether the client still waits for permission to send the body. */
+  boolean isContinueExpected() {
+    return continueExpected;
+  }
+
+  private void fillPendingRead() {
+    PendingRead read = pendingRead;
+    if (read == null) {
+      return;
+    }
+    try {
+      while (!queue.isEmpty() && !isFull(read)) {
+        transfer(queue.element(), read);
+      }
+      if (queue.isEmpty() && received) {
+        validateEnd();
+      }
+    } catch (S3Exception e) {
+      abort(e);
+      return;
+    }
+    if (finished || isFull(read)) {
+      pendingRead = null;
+      read.result.complete(read.buffer);
+    }
+  }
+
+  /** The buffer with the last declared byte is never full: it waits for the validated end. */
+  private boolean isFull(PendingRead read) {
+    return read.buffer.readableBytes() == read.maxBytes && decodedBytes != length;
+  }
+
+  private void transfer(ByteBuf input, PendingRead read) {
+    // After the last declared byte, one more is requested in order to detect an excess.
+    int maxBytes = decodedBytes == length ? 1 : read.maxBytes - read.buffer.readableBytes();
+    queuedBytes -= input.readableBytes();
+    ByteBuf data =
+        decoder == null
+            ? input.readSlice(Math.min(maxBytes, input.readableBytes()))
+            : decoder.decode(input, maxBytes);
+    queuedBytes += input.readableBytes();
+    decodedBytes += data.readableBytes();
+    if (length != UNKNOWN_LENGTH && decodedBytes > length) {
+      throw S3Error.INCOMPLETE_BODY.withMessage(
+          "The body is longer than the declared " + length + " bytes.");
+    }
+    read.buffer.writeBytes(data);
+    if (!input.isReadable()) {
+      queue.remove().release();
+    }
+  }
+
+  private void validateEnd() {
+    if (decoder != null && !finished) {
+      trailers = decoder.finish();
+    }
+    if (length != UNKNOWN_LENGTH && decodedBytes != length) {
+      throw S3Error.INCOMPLETE_BODY.withMessage(
+          "The body has " + decodedBytes + " of the declared " + length + " bytes.");
+    }
+    finished = true;
+  }
+}

@@ -1,0 +1,7 @@
+package dev.tessera.s3.server;
+
+/** Answers the requests of one event loop. */
+public interface RequestHandler {
+  /** Starts a request. The handler must call {@link Exchange#respond} once, on the same loop. */
+  void handle(Exchange exchange);
+}

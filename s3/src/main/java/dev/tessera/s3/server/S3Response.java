@@ -1,0 +1,99 @@
+package dev.tessera.s3.server;
+
+import dev.tessera.s3.S3Exception;
+import dev.tessera.s3.xml.XmlWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import org.jspecify.annotations.Nullable;
+
+/** A status, headers and a body. The connection releases the body. */
+public final class S3Response {
+  /** Values are validated where they enter: by the HTTP decoder or {@code toHeaderValue}. */
+  private static final HttpHeadersFactory HEADERS =
+      DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+
+  private static final int RETRY_AFTER_MILLIS = 500;
+
+  final int status;
+  final HttpHeaders headers = HEADERS.newHeaders();
+  ByteBuf content = Unpooled.EMPTY_BUFFER;
+  @Nullable ResponseStream stream;
+  long contentLength;
+
+  public S3Response(int status) {
+    this.status = status;
+  }
+
+  public static S3Response ofXml(XmlWriter document) {
+    return new S3Response(200).setXml(document);
+  }
+
+  public static S3Response ofError(S3Exception exception, String requestId) {
+    XmlWriter document =
+        XmlWriter.createUnqualified("Error")
+            .writeElement("Code", exception.getError().getCode())
+            .writeElement("Message", replaceControlCharacters(exception.getDetail()))
+            .writeElement("RequestId", requestId);
+    S3Response response = new S3Response(exception.getError().getStatus()).setXml(document);
+    return response.status == 503
+        ? response.setHeader("x-amz-retry-after", Integer.toString(RETRY_AFTER_MILLIS))
+        : response;
+  }
+
+  public int getStatus() {
+    return status;
+  }
+
+  public long getContentLength() {
+    return contentLength;
+  }
+
+  /** Sets a header, whose {@code value} must not contain control characters. */
+  public S3Response setHeader(CharSequence name, CharSequence value) {
+    headers.set(name, value);
+    return this;
+  }
+
+  public S3Response setEtag(String etag) {
+    return setHeader(HttpHeaderNames.ETAG, '"' + etag + '"');
+  }
+
+  public S3Response setXml(XmlWriter document) {
+    return setHeader(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_XML)
+        .setContent(document.finish());
+  }
+
+  public S3Response setContent(ByteBuf body) {
+    content = body;
+    return setContentLength(body.readableBytes());
+  }
+
+  /** Sets a body of {@code length} bytes: {@code firstBuffer}, then the rest from {@code body}. */
+  public S3Response setStream(ByteBuf firstBuffer, ResponseStream body, long length) {
+    content = firstBuffer;
+    stream = body;
+    return setContentLength(length);
+  }
+
+  /** Sets the length alone, for a response to HEAD. */
+  public S3Response setContentLength(long length) {
+    contentLength = length;
+    return this;
+  }
+
+  /** A message may quote a key, and XML 1.0 parsers reject references to control characters. */
+  private static String replaceControlCharacters(String text) {
+    char[] characters = text.toCharArray();
+    for (int index = 0; index < characters.length; index++) {
+      if (characters[index] < ' ' || characters[index] >= 0xfffe) {
+        characters[index] = '?';
+      }
+    }
+    return new String(characters);
+  }
+}

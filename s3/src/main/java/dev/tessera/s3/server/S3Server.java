@@ -1,0 +1,224 @@
+package dev.tessera.s3.server;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts HTTP connections, and gives each one to the handler of its event loop. */
+public final class S3Server implements AutoCloseable {
+  /** The limit of the request line, and of the header section. */
+  public static final int MAX_HEADER_BYTES = 16 << 10;
+
+  /** One socket read per connection and loop iteration, so that an upload delays others little. */
+  private static final int MAX_READ_BYTES = 64 << 10;
+
+  private static final int ACCEPT_BACKLOG = 4096;
+
+  /** Connections above the limit get a 503; above this excess they are closed unanswered. */
+  private static final int MAX_REFUSED_CONNECTIONS = 256;
+
+  /** A busy keep-alive connection learns of a drain from its next response within this time. */
+  private static final long DRAIN_IDLE_MILLIS = 1000;
+
+  private static final long DRAIN_TIMEOUT_MILLIS = 20_000;
+
+  private final ServerSettings settings;
+  private final EventLoopGroup loops;
+  private final Class<? extends ServerChannel> channelType;
+  private final EventLoop acceptorLoop;
+  private final Map<EventExecutor, LoopState> loopStates = new HashMap<>();
+  private final ChannelGroup connections;
+  private final @Nullable CertificateLoader certificates;
+  private final InetSocketAddress address;
+  private volatile ListenerState listenerState = new ListenerState();
+
+  /** The listening socket, after all changes that were requested so far. */
+  private CompletableFuture<Channel> listener;
+
+  /**
+   * Binds the listen address. It blocks, so it must not run on one of {@code loops}.
+   *
+   * @param handlerFactory called once on each event loop
+   */
+  public S3Server(
+      ServerSettings settings,
+      EventLoopGroup loops,
+      Class<? extends ServerChannel> channelType,
+      Function<EventLoop, RequestHandler> handlerFactory) {
+    this.settings = settings;
+    this.loops = loops;
+    this.channelType = channelType;
+    this.acceptorLoop = loops.next();
+    this.connections = new DefaultChannelGroup(acceptorLoop);
+    this.certificates = settings.tls() == null ? null : new CertificateLoader(settings.tls());
+    for (EventExecutor loop : loops) {
+      loopStates.put(
+          loop,
+          new LoopState(
+              loop.submit(() -> handlerFactory.apply((EventLoop) loop))
+                  .syncUninterruptibly()
+                  .getNow()));
+    }
+    Channel channel = bind(settings.listenAddress(), listenerState).syncUninterruptibly().channel();
+    this.listener = completedFuture(channel);
+    this.address = (InetSocketAddress) channel.localAddress();
+  }
+
+  public InetSocketAddress getAddress() {
+    return address;
+  }
+
+  public int getConnectionCount() {
+    return connections.size();
+  }
+
+  /**
+   * Closes every connection, including those in the accept backlog, and listens again. None of them
+   * processes another byte after this call returns. Callable from any thread.
+   */
+  public synchronized CompletableFuture<?> closeAllConnections() {
+    ListenerState previous = listenerState;
+    previous.revoked = true;
+    if (previous.draining) {
+      return toFuture(connections.close());
+    }
+    ListenerState next = new ListenerState();
+    listenerState = next;
+    listener =
+        closeListener()
+            .thenCompose(_ -> {
+              connections.close();
+              ChannelFuture bound = bind(address, next);
+              return toFuture(bound).thenApply(_ -> bound.channel());
+            });
+    return listener;
+  }
+
+  /** Stops accepting, lets requests in progress finish for a bounded time, and closes the rest. */
+  public synchronized CompletableFuture<?> drain() {
+    listenerState.draining = true;
+    Future<?> idleCheck =
+        acceptorLoop.scheduleWithFixedDelay(
+            this::closeIdleConnections,
+            DRAIN_IDLE_MILLIS,
+            DRAIN_IDLE_MILLIS,
+            TimeUnit.MILLISECONDS);
+    Future<?> timeout =
+        acceptorLoop.schedule(
+            () -> connections.close(), DRAIN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    return closeListener()
+        .thenCompose(_ -> toFuture(connections.newCloseFuture()))
+        .whenComplete((_, failure) -> {
+          idleCheck.cancel(false);
+          timeout.cancel(false);
+        });
+  }
+
+  /** Closes the listener and all connections at once. It blocks. */
+  @Override
+  public void close() {
+    CompletableFuture<?> closed;
+    synchronized (this) {
+      listenerState.draining = true;
+      closed = closeListener().thenCompose(_ -> closeAllConnections());
+    }
+    closed.join();
+    if (certificates != null) {
+      certificates.close();
+    }
+  }
+
+  private CompletableFuture<Boolean> closeListener() {
+    return listener
+        .thenCompose(channel -> toFuture(channel.close()))
+        .exceptionally(failure -> false);
+  }
+
+  private void closeIdleConnections() {
+    for (Channel channel : connections) {
+      Connection connection = channel.pipeline().get(Connection.class);
+      if (connection != null) {
+        channel.eventLoop().execute(connection::closeIfIdle);
+      }
+    }
+  }
+
+  private ChannelFuture bind(InetSocketAddress bindAddress, ListenerState state) {
+    return new ServerBootstrap()
+        .group(acceptorLoop, loops)
+        .channel(channelType)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+        .childOption(ChannelOption.TCP_NODELAY, true)
+        .childOption(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new AdaptiveRecvByteBufAllocator(2048, 16 << 10, MAX_READ_BYTES).maxMessagesPerRead(1))
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                initializeConnection(channel, state);
+              }
+            })
+        .bind(bindAddress);
+  }
+
+  private void initializeConnection(Channel channel, ListenerState state) {
+    connections.add(channel);
+    int excess = connections.size() - settings.maxConnections();
+    if (state.revoked || excess > MAX_REFUSED_CONNECTIONS) {
+      channel.close();
+      return;
+    }
+    if (certificates != null) {
+      channel.pipeline().addLast(certificates.getContext().newHandler(channel.alloc()));
+    }
+    HttpDecoderConfig decoderConfig =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_HEADER_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxChunkSize(MAX_READ_BYTES);
+    LoopState loop = requireNonNull(loopStates.get(channel.eventLoop()));
+    channel
+        .pipeline()
+        .addLast(
+            new HttpRequestDecoder(decoderConfig),
+            new HttpResponseEncoder(),
+            new Connection(channel, loop, state, settings.idleTimeoutMillis(), excess <= 0));
+  }
+
+  private static CompletableFuture<Boolean> toFuture(Future<?> future) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    future.addListener(done -> {
+      if (done.isSuccess()) {
+        result.complete(true);
+      } else {
+        result.completeExceptionally(done.cause());
+      }
+    });
+    return result;
+  }
+}
