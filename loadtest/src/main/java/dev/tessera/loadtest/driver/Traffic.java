@@ -49,10 +49,9 @@ final class Traffic implements AutoCloseable {
 
   /** Starts the traffic, or restarts its schedule, and discards the statistics so far. */
   void restart() {
-    drainWorkers();
     total = new Tally();
     timeline.clear();
-    workers.forEach(worker -> worker.eventLoop.execute(worker::resetSchedule));
+    workers.forEach(worker -> worker.eventLoop.execute(worker::restart));
   }
 
   void stop() {

@@ -31,6 +31,7 @@ final class Worker {
   private final @Nullable History history;
   private Tally tally = new Tally();
   private int inFlightCount;
+  private long scheduleStartNanos;
   private long nextArrivalNanos;
   private boolean isTimerSet;
   private boolean isStopped;
@@ -52,9 +53,11 @@ final class Worker {
     this.history = history;
   }
 
-  /** Starts or restarts the arrival schedule, without a backlog. */
-  void resetSchedule() {
-    nextArrivalNanos = System.nanoTime() + drawArrivalGapNanos();
+  /** Starts or restarts the arrival schedule, with no backlog and an empty tally. */
+  void restart() {
+    tally = new Tally();
+    scheduleStartNanos = System.nanoTime();
+    nextArrivalNanos = scheduleStartNanos + drawArrivalGapNanos();
     sendDueRequests();
   }
 
@@ -148,10 +151,12 @@ final class Worker {
       Request request, long intendedStartNanos, int endpointIndex, boolean isSuccess) {
     long nowNanos = System.nanoTime();
     inFlightCount--;
-    tally.longestRequestNanos = Math.max(tally.longestRequestNanos, nowNanos - intendedStartNanos);
+    // A request from the warm-up counts only with its time inside the measurement.
+    long latencyNanos = Math.min(nowNanos - intendedStartNanos, nowNanos - scheduleStartNanos);
+    tally.longestRequestNanos = Math.max(tally.longestRequestNanos, latencyNanos);
     Tally.OperationTally operationTally = tally.get(request.getOperation());
     if (isSuccess) {
-      operationTally.latencyMicros.recordValue((nowNanos - intendedStartNanos) / 1000);
+      operationTally.latencyMicros.recordValue(latencyNanos / 1000);
       operationTally.byteCount += request.getByteCount();
       operationTally.objectCount += request.getObjectCount();
       Request followUp = isStopped ? null : source.createFollowUp(request);

@@ -16,6 +16,7 @@ final class WriteRequest implements Request {
   private final Operation operation;
   private final int value;
   private final Payload payload;
+  private final @Nullable Etag etag;
 
   private WriteRequest(DataSet dataSet, Operation operation, int key) {
     this.dataSet = dataSet;
@@ -27,6 +28,7 @@ final class WriteRequest implements Request {
         isDelete
             ? Payload.EMPTY
             : Payload.withChecksum(dataSet.catalog.getContent(key, value).generate());
+    etag = isDelete ? null : dataSet.checker.computeEtag(key, value, payload.bytes());
   }
 
   /** Returns null if another write of the key is pending, or if a key to delete is absent. */
@@ -54,10 +56,10 @@ final class WriteRequest implements Request {
     if (response.getStatus() / 100 != 2) {
       return false;
     }
-    if (operation == Operation.DELETE) {
+    if (etag == null) {
       dataSet.table.acknowledgeDelete(key);
     } else {
-      Etag etag = Etag.compute(payload.bytes());
+
       if (!etag.equals(Etag.parse(response.getEtag()))) {
         dataSet.checker.report(
             Anomaly.CORRUPT_CONTENT,
