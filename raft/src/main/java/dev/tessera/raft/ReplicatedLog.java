@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the result type of the group's {@link StateMachine}
  */
 public interface ReplicatedLog<R> {
+  /** The size limit of an entry, which must not be empty either. */
+  int MAX_ENTRY_BYTES = 8 << 20;
+
   /**
    * Appends {@code entry} if this replica leads in {@code term}, and returns the result of applying
    * it. Entries proposed by one thread keep their order. After a failure the entry may still
@@ -38,6 +41,8 @@ public interface ReplicatedLog<R> {
   /** On the leader: removes a voter or learner. Idempotent. */
   CompletableFuture<Empty> removeReplica(NodeRef node);
 
-  /** On the leader: starts to hand leadership to {@code node}. */
+  /**
+   * On the leader: starts to hand leadership to {@code node}, unless it lags or has a slow disk.
+   */
   void transferLeadership(NodeRef node);
 }

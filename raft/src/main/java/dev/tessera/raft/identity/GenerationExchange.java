@@ -1,0 +1,97 @@
+package dev.tessera.raft.identity;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.RpcServer;
+import dev.tessera.rpc.Scheduler;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reports this node's generation to other nodes, and answers their reports. */
+final class GenerationExchange {
+  private static final long TIMEOUT_MILLIS = 1000;
+
+  /**
+   * A node's generation.
+   *
+   * @param ofReceiver in a response, what the responder has recorded about the caller
+   */
+  record Report(NodeRef sender, Progress progress, @Nullable Observation ofReceiver) {}
+
+  private static final RpcMethod<Report, Report> EXCHANGE =
+      RpcMethod.of(10, "raft.exchangeGeneration", Report.class, Report.class);
+
+  /** What other nodes say about this node's disk. The strongest verdict comes last. */
+  enum Verdict {
+    NO_ANSWER,
+    ACCEPTED,
+    ROLLED_BACK
+  }
+
+  private final Supplier<Report> ownReport;
+  private final PeerLedger ledger;
+  private final Scheduler scheduler;
+  private final RpcClient client;
+
+  GenerationExchange(
+      Supplier<Report> ownReport,
+      PeerLedger ledger,
+      RpcServer server,
+      Scheduler scheduler,
+      RpcClient client) {
+    this.ownReport = ownReport;
+    this.ledger = ledger;
+    this.scheduler = scheduler;
+    this.client = client;
+    server.register(EXCHANGE, report -> completedFuture(answerReport(report)));
+  }
+
+  /** Completes when each of {@code addresses} has answered, failed or timed out. */
+  CompletableFuture<Verdict> sendReports(Set<String> addresses) {
+    Report report = ownReport.get();
+    CompletableFuture<Verdict> verdict = completedFuture(Verdict.NO_ANSWER);
+    for (String address : addresses) {
+      if (!address.equals(report.sender().address())) {
+        verdict =
+            verdict.thenCombine(
+                sendReport(address, report),
+                (first, second) -> Collections.max(List.of(first, second)));
+      }
+    }
+    return verdict;
+  }
+
+  private CompletableFuture<Verdict> sendReport(String address, Report report) {
+    return completedFuture(address)
+        .thenComposeAsync(
+            target -> client.call(target, EXCHANGE, report, TIMEOUT_MILLIS), scheduler)
+        .thenApply(response -> judgeResponse(report, response))
+        .exceptionally(_ -> Verdict.NO_ANSWER);
+  }
+
+  private Verdict judgeResponse(Report report, Report response) {
+    if (response.progress().incarnation() == report.progress().incarnation()) {
+      return Verdict.NO_ANSWER; // The address is another name of this node.
+    }
+    ledger.recordProgress(response.sender(), PeerLedger.NODE_SCOPE, response.progress());
+    return report.progress().isRolledBackFrom(response.ofReceiver())
+        ? Verdict.ROLLED_BACK
+        : Verdict.ACCEPTED;
+  }
+
+  private Report answerReport(Report report) {
+    ledger.recordProgress(report.sender(), PeerLedger.NODE_SCOPE, report.progress());
+    Report own = ownReport.get();
+    return new Report(
+        own.sender(),
+        own.progress(),
+        ledger.getObservation(report.sender().id(), PeerLedger.NODE_SCOPE));
+  }
+}

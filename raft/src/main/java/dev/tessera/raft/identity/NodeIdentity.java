@@ -1,0 +1,256 @@
+package dev.tessera.raft.identity;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.raft.disk.DurableFiles;
+import dev.tessera.raft.disk.RecordFormat;
+import dev.tessera.rpc.Codec;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcServer;
+import dev.tessera.rpc.Scheduler;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The ID of a node, which lives in its directory: an empty disk is a new node.
+ *
+ * <p>The node syncs a generation counter once a second and reports it to its Raft peers and the
+ * coordinators. If one of them has seen a higher generation than the disk holds, the disk has
+ * rolled back and the node takes a new ID. Each ID has its own data directory, so one atomic write
+ * sets the old data aside, unchanged.
+ */
+public final class NodeIdentity implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
+  private static final long GENERATION_PERIOD_MILLIS = 1000;
+  private static final int MAX_REMEMBERED_CONTACTS = 32;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  record Stored(int nodeId, long generation, List<PeerLedger.Entry> peers) {}
+
+  private static final RecordFormat<Stored> FORMAT = new RecordFormat<>(1, Codec.of(Stored.class));
+
+  /** The ID and the durable generation, which change together. */
+  private record State(int nodeId, Progress progress) {
+    static State startRun(int nodeId, long generation) {
+      Position start = new Position(generation, 0);
+      return new State(nodeId, new Progress(RANDOM.nextLong(), start, start));
+    }
+  }
+
+  private final Path directory;
+  private final FileChannel lockFile;
+  private final PeerLedger ledger;
+  private final CompletableFuture<String> retirement = new CompletableFuture<>();
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("node-generation").daemon().factory());
+  private volatile State state;
+  private volatile @Nullable String address;
+  private volatile Supplier<Set<String>> peerAddresses = Set::of;
+
+  /** An unconfirmed generation stands still: an isolated old disk must not pass the real one. */
+  private volatile boolean confirmed;
+
+  private NodeIdentity(Path directory, FileChannel lockFile, Stored stored) {
+    this.directory = directory;
+    this.lockFile = lockFile;
+    state = State.startRun(stored.nodeId(), stored.generation());
+    ledger = new PeerLedger(stored.peers(), this::getGeneration);
+  }
+
+  /** Locks {@code directory}, and loads or creates its identity. */
+  public static NodeIdentity open(Path directory) throws IOException {
+    DurableFiles.createDirectories(directory);
+    FileChannel lockFile =
+        FileChannel.open(
+            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (lockFile.tryLock() == null) {
+        throw new IOException("Another process is using directory=" + directory);
+      }
+      Path file = getIdentityFile(directory);
+      if (Files.notExists(file)) {
+        DurableFiles.replaceFile(file, FORMAT.encode(new Stored(drawNodeId(), 0, List.of())));
+      }
+      return new NodeIdentity(directory, lockFile, FORMAT.decode(Files.readAllBytes(file), file));
+    } catch (IOException | OverlappingFileLockException failure) {
+      lockFile.close();
+      throw failure;
+    }
+  }
+
+  /**
+   * Asks the coordinators and the remembered peers whether the disk has rolled back, takes a new ID
+   * if so, and starts to report the generation. Blocks for at most about two seconds. Call it once,
+   * before anything uses the ID or the data directory.
+   *
+   * <p>A node that does not answer now is asked again each second, and checks each Raft message
+   * from this node, so no answer is required.
+   */
+  public void verify(
+      String ownAddress,
+      List<String> coordinatorAddresses,
+      RpcServer server,
+      Scheduler scheduler,
+      RpcClient client)
+      throws IOException {
+    address = ownAddress;
+    GenerationExchange exchange =
+        new GenerationExchange(this::createReport, ledger, server, scheduler, client);
+    Set<String> contacts = new HashSet<>(coordinatorAddresses);
+    ledger.trimEntries().stream()
+        .map(entry -> entry.node().address())
+        .distinct()
+        .limit(MAX_REMEMBERED_CONTACTS)
+        .forEach(contacts::add);
+    GenerationExchange.Verdict verdict = exchange.sendReports(contacts).join();
+    if (verdict == GenerationExchange.Verdict.ROLLED_BACK) {
+      state = State.startRun(storeNewId("another node has seen a later generation"), 0);
+    }
+    DurableFiles.createDirectories(getDataDirectory());
+    confirmed = verdict != GenerationExchange.Verdict.NO_ANSWER;
+    // From this report on, a copy taken while the node was stopped is recognizably old.
+    advanceGeneration(exchange, contacts);
+    executor.scheduleWithFixedDelay(
+        () -> {
+          Set<String> addresses = new HashSet<>(coordinatorAddresses);
+          addresses.addAll(peerAddresses.get());
+          advanceGeneration(exchange, addresses);
+        },
+        GENERATION_PERIOD_MILLIS,
+        GENERATION_PERIOD_MILLIS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns the node's ID and address. Valid after {@link #verify}. */
+  public NodeRef getSelf() {
+    return new NodeRef(state.nodeId(), requireNonNull(address, "Call verify before getSelf"));
+  }
+
+  /** Returns the directory for all data that belongs to this ID. Valid after {@link #verify}. */
+  public Path getDataDirectory() {
+    return directory.resolve("node-" + getSelf().id());
+  }
+
+  public long getGeneration() {
+    return state.progress().current().sequence();
+  }
+
+  public PeerLedger getLedger() {
+    return ledger;
+  }
+
+  /** Sets the source of the Raft peers that receive this node's generation. */
+  public void setPeerAddresses(Supplier<Set<String>> addresses) {
+    peerAddresses = addresses;
+  }
+
+  /**
+   * Completes with the reason if the ID is retired after {@link #verify}. The node must then stop;
+   * its next start has a new ID and an empty data directory.
+   */
+  public CompletableFuture<String> getRetirement() {
+    return retirement;
+  }
+
+  /** Gives up the ID, because the disk has lost state that other nodes rely on. Does not block. */
+  public void retire(String reason) {
+    executor.execute(() -> {
+      try {
+        if (!retirement.isDone()) {
+          storeNewId(reason);
+        }
+      } catch (IOException failure) {
+        LOG.error("Cannot store a new node ID in directory={}", directory, failure);
+      }
+      retirement.complete(reason);
+    });
+  }
+
+  /** Stores what this node knows about its peers, and unlocks the directory. */
+  @Override
+  public void close() throws IOException {
+    executor.close();
+    try (lockFile) {
+      if (lockFile.isOpen() && !retirement.isDone()) {
+        storeIdentity(state.nodeId(), getGeneration());
+      }
+    }
+  }
+
+  private void advanceGeneration(GenerationExchange exchange, Set<String> addresses) {
+    if (retirement.isDone()) {
+      return;
+    }
+    State previous = state;
+    Position next = new Position(getGeneration() + (confirmed ? 1 : 0), 0);
+    try {
+      storeIdentity(previous.nodeId(), next.sequence());
+      Progress progress = previous.progress();
+      state =
+          new State(
+              previous.nodeId(), new Progress(progress.incarnation(), progress.start(), next));
+    } catch (IOException failure) {
+      LOG.warn("Cannot store the generation in directory={}: {}", directory, failure.toString());
+    }
+    exchange
+        .sendReports(addresses)
+        .thenAccept(verdict -> {
+          if (verdict == GenerationExchange.Verdict.ROLLED_BACK) {
+            retire("another node has seen a later generation");
+          } else if (verdict == GenerationExchange.Verdict.ACCEPTED) {
+            confirmed = true;
+          }
+        });
+  }
+
+  private GenerationExchange.Report createReport() {
+    State current = state;
+    return new GenerationExchange.Report(
+        new NodeRef(current.nodeId(), requireNonNull(address)), current.progress(), null);
+  }
+
+  private int storeNewId(String reason) throws IOException {
+    int nodeId = drawNodeId();
+    storeIdentity(nodeId, 0);
+    LOG.error(
+        "The disk of nodeId={} has lost data: {}. The node rejoins empty as nodeId={}. Its old"
+            + " data stays in directory={}; delete that after the cluster has repaired itself.",
+        state.nodeId(),
+        reason,
+        nodeId,
+        getDataDirectory());
+    return nodeId;
+  }
+
+  private void storeIdentity(int nodeId, long generation) throws IOException {
+    DurableFiles.replaceFile(
+        getIdentityFile(directory),
+        FORMAT.encode(new Stored(nodeId, generation, ledger.trimEntries())));
+  }
+
+  private static Path getIdentityFile(Path directory) {
+    return directory.resolve("identity");
+  }
+
+  private static int drawNodeId() {
+    return RANDOM.nextInt(1, Integer.MAX_VALUE);
+  }
+}

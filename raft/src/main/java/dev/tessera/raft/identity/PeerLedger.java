@@ -1,0 +1,68 @@
+package dev.tessera.raft.identity;
+
+import dev.tessera.rpc.NodeRef;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** What this node has seen of other nodes' disks. Thread-safe. */
+public final class PeerLedger {
+  /** The scope of a node's generation. Any other scope is the name of a Raft group. */
+  static final String NODE_SCOPE = "";
+
+  private static final int MAX_ENTRIES = 16_384;
+
+  /**
+   * A stored observation.
+   *
+   * @param seenAtGeneration this node's generation at the last report, which orders entries by age
+   */
+  record Entry(NodeRef node, String scope, Observation observation, long seenAtGeneration) {}
+
+  private record Key(int nodeId, String scope) {}
+
+  private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
+  private final LongSupplier ownGeneration;
+
+  PeerLedger(List<Entry> stored, LongSupplier ownGeneration) {
+    this.ownGeneration = ownGeneration;
+    stored.forEach(entry -> entries.put(new Key(entry.node().id(), entry.scope()), entry));
+  }
+
+  public @Nullable Observation getObservation(int nodeId, String scope) {
+    Entry entry = entries.get(new Key(nodeId, scope));
+    return entry == null ? null : entry.observation();
+  }
+
+  /** Records {@code progress}. Returns false, and records nothing, if it shows a rollback. */
+  public boolean recordProgress(NodeRef node, String scope, Progress progress) {
+    Entry result =
+        entries.compute(
+            new Key(node.id(), scope),
+            (_, known) -> {
+              if (known != null
+                  && (progress.isRolledBackFrom(known.observation())
+                      || progress.current().isBelow(known.observation().position()))) {
+                return known;
+              }
+              Observation observation = new Observation(progress.incarnation(), progress.current());
+              return new Entry(node, scope, observation, ownGeneration.getAsLong());
+            });
+    return !progress.isRolledBackFrom(result.observation());
+  }
+
+  /** Evicts the oldest entries above the limit, and returns the others, newest first. */
+  List<Entry> trimEntries() {
+    List<Entry> sorted = new ArrayList<>(entries.values());
+    sorted.sort(Comparator.comparingLong(Entry::seenAtGeneration).reversed());
+    while (sorted.size() > MAX_ENTRIES) {
+      Entry oldest = sorted.removeLast();
+      entries.remove(new Key(oldest.node().id(), oldest.scope()), oldest);
+    }
+    return sorted;
+  }
+}

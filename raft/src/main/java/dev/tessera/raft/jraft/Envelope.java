@@ -1,0 +1,82 @@
+package dev.tessera.raft.jraft;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import dev.tessera.raft.identity.Observation;
+import dev.tessera.raft.identity.Progress;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcMethod;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One JRaft request or response, with the facts that detect a rolled-back or slow disk.
+ *
+ * @param ofReceiver what the sender has recorded about the receiving replica
+ * @param diskSlow whether the sender should not be made leader
+ */
+record Envelope(
+    String groupName,
+    NodeRef sender,
+    int receiverId,
+    Progress progress,
+    @Nullable Observation ofReceiver,
+    boolean diskSlow,
+    Payload payload) {
+  /** One connection carries all of a group's requests to a peer, which keeps them in order. */
+  static final RpcMethod<Envelope, Envelope> CALL =
+      RpcMethod.of(1, "raft.call", Envelope.class, Envelope.class);
+
+  static final RpcMethod<Payload, Payload> READ_SNAPSHOT_FILE =
+      RpcMethod.of(2, "raft.readSnapshotFile", Payload.class, Payload.class).onBulkLane();
+
+  /** A protobuf message, and the index of its type. */
+  record Payload(int type, byte[] bytes) {
+    /** The order is part of the wire format. */
+    private static final List<Parser<? extends Message>> PARSERS =
+        List.of(
+            AppendEntriesRequest.parser(),
+            AppendEntriesResponse.parser(),
+            RequestVoteRequest.parser(),
+            RequestVoteResponse.parser(),
+            InstallSnapshotRequest.parser(),
+            InstallSnapshotResponse.parser(),
+            TimeoutNowRequest.parser(),
+            TimeoutNowResponse.parser(),
+            ReadIndexRequest.parser(),
+            ReadIndexResponse.parser(),
+            GetFileRequest.parser(),
+            GetFileResponse.parser(),
+            ErrorResponse.parser());
+
+    static Payload of(Message message) {
+      return new Payload(PARSERS.indexOf(message.getParserForType()), message.toByteArray());
+    }
+
+    Message parseMessage() {
+      if (type < 0 || type >= PARSERS.size()) {
+        throw new RpcException(RpcException.Code.INVALID, "Unknown Raft message type=" + type);
+      }
+      try {
+        return PARSERS.get(type).parseFrom(bytes);
+      } catch (InvalidProtocolBufferException exception) {
+        throw new RpcException(RpcException.Code.INVALID, "Malformed Raft message of type=" + type);
+      }
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.tessera.raft.jraft;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import dev.tessera.rpc.NodeRef;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's knowledge of the other replicas, gathered from their responses. Thread-safe. */
+final class Followers {
+  private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /**
+   * The last response of one replica.
+   *
+   * @param matchIndex the end of the log prefix that it has confirmed
+   */
+  record Follower(long matchIndex, boolean diskSlow, long responseNanos) {
+    boolean hasRespondedWithin(long nanos) {
+      return System.nanoTime() - responseNanos < nanos;
+    }
+  }
+
+  private final Map<Integer, Follower> followers = new ConcurrentHashMap<>();
+
+  void recordResponse(
+      Envelope envelope, AppendEntriesRequest request, AppendEntriesResponse response) {
+    int nodeId = envelope.sender().id();
+    Follower previous = followers.get(nodeId);
+    long matchIndex = previous == null ? 0 : previous.matchIndex();
+    if (response.getSuccess()) {
+      matchIndex = Math.max(matchIndex, request.getPrevLogIndex() + request.getEntriesCount());
+    } else if (response.hasLastLogIndex()) {
+      matchIndex = Math.min(matchIndex, response.getLastLogIndex());
+    }
+    followers.put(nodeId, new Follower(matchIndex, envelope.diskSlow(), System.nanoTime()));
+  }
+
+  @Nullable Follower get(NodeRef node) {
+    return followers.get(node.id());
+  }
+
+  void forget(NodeRef node) {
+    followers.remove(node.id());
+  }
+
+  /**
+   * Returns whether a replica that has responded recently lacks an entry at or below {@code index}.
+   */
+  boolean isAnyBehind(long index) {
+    followers.values().removeIf(follower -> !follower.hasRespondedWithin(EXPIRY_NANOS));
+    return followers.values().stream().anyMatch(follower -> follower.matchIndex() < index);
+  }
+}

@@ -1,0 +1,17 @@
+package dev.tessera.raft.jraft;
+
+import dev.tessera.raft.identity.NodeIdentity;
+import dev.tessera.raft.store.StoreOptions;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.Scheduler;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** What the replicas of a process share. */
+record HostResources(
+    NodeIdentity identity,
+    Scheduler scheduler,
+    RpcClient client,
+    RaftSettings settings,
+    StoreOptions storeOptions,
+    DiskLatency diskLatency,
+    MeterRegistry meters) {}

@@ -1,0 +1,145 @@
+package dev.tessera.raft.jraft;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.Connection;
+import com.alipay.sofa.jraft.rpc.RpcContext;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
+import com.google.protobuf.Message;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/** Passes requests to one replica. JRaft's handlers can block, so none runs on an event loop. */
+final class InboundTransport implements AutoCloseable {
+  private static final int MAX_QUEUED_REQUESTS = 256;
+  private static final int MAX_ELECTION_THREADS = 8;
+
+  private final NodeImpl node;
+  private final ReplicaDisk disk;
+  private final RollbackGuard guard;
+
+  /** Keeps appends in order. */
+  private final ExecutorService appendExecutor;
+
+  /** Votes wait for the disk, and a snapshot installation occupies a thread until it ends. */
+  private final ExecutorService electionExecutor;
+
+  InboundTransport(NodeImpl node, ReplicaDisk disk, RollbackGuard guard) {
+    this.node = node;
+    this.disk = disk;
+    this.guard = guard;
+    appendExecutor = Threads.createPool("raft-append-" + node.getGroupId(), 1, MAX_QUEUED_REQUESTS);
+    electionExecutor =
+        Threads.createPool(
+            "raft-election-" + node.getGroupId(), MAX_ELECTION_THREADS, MAX_QUEUED_REQUESTS);
+  }
+
+  CompletableFuture<Envelope> handleRequest(Envelope envelope) {
+    Reply reply = new Reply(envelope.sender().id());
+    if (!guard.admitMessage(envelope)) {
+      reply.sendError("One of the two replicas has lost data");
+      return reply.envelope;
+    }
+    Message request = envelope.payload().parseMessage();
+    boolean ordered =
+        request instanceof AppendEntriesRequest || request instanceof ReadIndexRequest;
+    try {
+      (ordered ? appendExecutor : electionExecutor).execute(() -> dispatchRequest(request, reply));
+    } catch (RejectedExecutionException queueFull) {
+      reply.sendError("The replica is closed or has too many queued requests");
+    }
+    return reply.envelope;
+  }
+
+  private void dispatchRequest(Message request, Reply reply) {
+    if ((request instanceof RequestVoteRequest || request instanceof TimeoutNowRequest)
+        && !disk.canVote()) {
+      reply.sendError("The replica is being rebuilt and abstains from elections");
+      return;
+    }
+    try {
+      Message response = callHandler(request, new RpcRequestClosure(reply));
+      if (response != null) {
+        reply.sendResponse(response);
+      }
+    } catch (RuntimeException exception) {
+      reply.sendError(exception.toString());
+    }
+  }
+
+  /** Returns the response, or null if JRaft will pass it to {@code done}. */
+  private @Nullable Message callHandler(Message request, RpcRequestClosure done) {
+    return switch (request) {
+      case AppendEntriesRequest append -> node.handleAppendEntriesRequest(append, done);
+      case RequestVoteRequest vote ->
+          vote.getPreVote() ? node.handlePreVoteRequest(vote) : node.handleRequestVoteRequest(vote);
+      case InstallSnapshotRequest install -> node.handleInstallSnapshot(install, done);
+      case TimeoutNowRequest timeoutNow -> node.handleTimeoutNowRequest(timeoutNow, done);
+      case ReadIndexRequest readIndex -> {
+        node.handleReadIndexRequest(
+            readIndex,
+            new RpcResponseClosureAdapter<>() {
+              @Override
+              public void run(Status status) {
+                if (getResponse() == null) {
+                  done.run(status);
+                } else {
+                  done.sendResponse(getResponse());
+                }
+              }
+            });
+        yield null;
+      }
+      default -> throw new IllegalArgumentException("Unexpected request=" + request.getClass());
+    };
+  }
+
+  /** Refuses new requests and waits for the running ones. */
+  @Override
+  public void close() {
+    appendExecutor.close();
+    electionExecutor.close();
+  }
+
+  private final class Reply implements RpcContext {
+    final CompletableFuture<Envelope> envelope = new CompletableFuture<>();
+    private final int receiverId;
+
+    Reply(int receiverId) {
+      this.receiverId = receiverId;
+    }
+
+    @Override
+    public void sendResponse(Object response) {
+      envelope.complete(guard.wrapMessage((Message) response, receiverId));
+    }
+
+    void sendError(String message) {
+      sendResponse(
+          ErrorResponse.newBuilder()
+              .setErrorCode(RaftError.EBUSY.getNumber())
+              .setErrorMsg(message)
+              .build());
+    }
+
+    @Override
+    public @Nullable Connection getConnection() {
+      return null;
+    }
+
+    @Override
+    public String getRemoteAddress() {
+      return "nodeId=" + receiverId;
+    }
+  }
+}

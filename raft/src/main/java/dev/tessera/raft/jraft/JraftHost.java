@@ -1,0 +1,195 @@
+package dev.tessera.raft.jraft;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.alipay.sofa.jraft.util.Utils;
+import dev.tessera.raft.RaftHost;
+import dev.tessera.raft.RaftReplica;
+import dev.tessera.raft.StateMachine;
+import dev.tessera.raft.disk.CorruptDataException;
+import dev.tessera.raft.disk.DurableFiles;
+import dev.tessera.raft.identity.NodeIdentity;
+import dev.tessera.raft.store.StoreOptions;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcServer;
+import dev.tessera.rpc.Scheduler;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Hosts replicas in the {@code raft} directory of a node. */
+public final class JraftHost implements RaftHost {
+  private static final Logger LOG = LoggerFactory.getLogger(JraftHost.class);
+  private static final int SNAPSHOT_READER_THREADS = 2;
+  private static final int MAX_QUEUED_SNAPSHOT_READS = 64;
+
+  static {
+    // JRaft grows the buffer for a snapshot read in steps of this size; the default is 1 KiB.
+    System.setProperty("jraft.byte_buf.size", String.valueOf(128 << 10));
+  }
+
+  private final Path directory;
+  private final NodeRef self;
+  private final HostResources resources;
+  private final Map<String, JraftReplica<?>> replicas = new ConcurrentHashMap<>();
+  private final ExecutorService snapshotReaders =
+      Threads.createPool("raft-snapshot-read", SNAPSHOT_READER_THREADS, MAX_QUEUED_SNAPSHOT_READS);
+  private boolean closed;
+
+  /**
+   * Registers the Raft procedures with {@code server}.
+   *
+   * @param identity an identity that has been verified
+   * @param scheduler an event loop for Raft alone: it reads the log for a lagging follower
+   * @param client the client of {@code scheduler}
+   */
+  public JraftHost(
+      NodeIdentity identity,
+      RpcServer server,
+      Scheduler scheduler,
+      RpcClient client,
+      RaftSettings settings,
+      MeterRegistry meters)
+      throws IOException {
+    self = identity.getSelf();
+    directory = identity.getDataDirectory().resolve("raft");
+    DurableFiles.createDirectories(directory);
+    NodeManager.getInstance().addAddress(PeerIds.toPeerId(self).getEndpoint());
+    resources =
+        new HostResources(
+            identity,
+            scheduler,
+            client,
+            settings,
+            new StoreOptions(settings.memoryBudgetBytes()),
+            new DiskLatency(meters),
+            meters);
+    identity.setPeerAddresses(this::getPeerAddresses);
+    identity.getRetirement().thenAccept(this::stopReplicas);
+    server.register(Envelope.CALL, this::dispatchRequest);
+    server.register(Envelope.READ_SNAPSHOT_FILE, snapshotReaders, JraftHost::readSnapshotFile);
+  }
+
+  @Override
+  public NodeRef getSelf() {
+    return self;
+  }
+
+  @Override
+  public synchronized List<String> listGroups() {
+    try {
+      List<String> groupNames = new ArrayList<>();
+      for (Path file : DurableFiles.listDirectory(directory)) {
+        String name = String.valueOf(file.getFileName());
+        if (name.endsWith(ReplicaDisk.VOTE_FILE_SUFFIX)) {
+          String groupName =
+              name.substring(0, name.length() - ReplicaDisk.VOTE_FILE_SUFFIX.length());
+          // An interrupted destroy leaves a directory, which the owner destroys again.
+          if (Files.exists(directory.resolve(groupName))) {
+            groupNames.add(groupName);
+          }
+        }
+      }
+      return groupNames;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  @Override
+  public synchronized <R> RaftReplica<R> openReplica(
+      String groupName, List<NodeRef> founders, StateMachine<R> stateMachine) {
+    Utils.verifyGroupId(groupName);
+    JraftReplica<?> previous = replicas.get(groupName);
+    if (closed || (previous != null && !previous.isClosed())) {
+      throw new IllegalStateException(
+          "The host is closed, or group=" + groupName + " is already open");
+    }
+    try {
+      JraftReplica<R> replica =
+          startReplica(groupName, founders.contains(self) ? founders : List.of(), stateMachine);
+      replicas.put(groupName, replica);
+      resources.identity().getRetirement().thenAccept(this::stopReplicas);
+      return replica;
+    } catch (IOException exception) {
+      throw new UncheckedIOException("Cannot open the replica of group=" + groupName, exception);
+    }
+  }
+
+  private <R> JraftReplica<R> startReplica(
+      String groupName, List<NodeRef> founders, StateMachine<R> stateMachine) throws IOException {
+    ReplicaDisk disk;
+    try {
+      disk = ReplicaDisk.load(directory, groupName, founders);
+    } catch (CorruptDataException votesLost) {
+      resources.identity().retire(String.valueOf(votesLost.getMessage()));
+      throw votesLost;
+    }
+    try {
+      return JraftReplica.start(groupName, resources, disk, stateMachine);
+    } catch (CorruptDataException corruption) {
+      LOG.error("The replica of group={} is corrupt", groupName, corruption);
+      if (!disk.markCorrupt()) {
+        throw corruption;
+      }
+      return JraftReplica.start(groupName, resources, disk, stateMachine);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (!closed) {
+      closed = true;
+      replicas.values().forEach(JraftReplica::close);
+      snapshotReaders.close();
+      resources.storeOptions().close();
+    }
+  }
+
+  private void stopReplicas(String reason) {
+    IOException cause = new IOException("The node ID is retired: " + reason);
+    replicas.values().forEach(replica -> replica.stopWithFailure(cause));
+  }
+
+  private Set<String> getPeerAddresses() {
+    return replicas.values().stream()
+        .filter(replica -> !replica.isClosed())
+        .flatMap(replica -> replica.getVoters().stream())
+        .map(NodeRef::address)
+        .collect(Collectors.toSet());
+  }
+
+  private CompletableFuture<Envelope> dispatchRequest(Envelope request) {
+    JraftReplica<?> replica = replicas.get(request.groupName());
+    if (replica == null || request.receiverId() != self.id()) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE,
+          "nodeId=%d has no replica of group=%s for nodeId=%d"
+              .formatted(self.id(), request.groupName(), request.receiverId()));
+    }
+    return replica.handleRequest(request);
+  }
+
+  private static CompletableFuture<Envelope.Payload> readSnapshotFile(Envelope.Payload payload) {
+    GetFileRequest request = (GetFileRequest) payload.parseMessage();
+    return completedFuture(
+        Envelope.Payload.of(FileService.getInstance().handleGetFile(request, null)));
+  }
+}

@@ -1,0 +1,358 @@
+package dev.tessera.raft.jraft;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.closure.ReadIndexClosure;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.EnumOutter;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
+import dev.tessera.raft.RaftReplica;
+import dev.tessera.raft.StateMachine;
+import dev.tessera.raft.disk.CorruptDataException;
+import dev.tessera.raft.log.SegmentLog;
+import dev.tessera.raft.store.RocksDbStore;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running JRaft node with its storage, transport and background tasks. */
+final class JraftReplica<R> implements RaftReplica<R> {
+  private static final Logger LOG = LoggerFactory.getLogger(JraftReplica.class);
+  private static final long CONTROL_PERIOD_MILLIS = 100;
+  private static final long TRANSFER_TARGET_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final HostResources host;
+  private final NodeRef self;
+  private final ReplicaDisk disk;
+  private final ReplicaFailure failure;
+  private final SegmentLog log;
+  private final RocksDbStore store;
+  private final NodeImpl node;
+  private final StateMachineDriver<R> driver;
+  private final Followers followers = new Followers();
+  private final SlowDiskDetector slowDiskDetector = new SlowDiskDetector(followers);
+  private final ReplicaOptions options;
+  private final InboundTransport inbound;
+  private final Membership membership;
+  private final SnapshotTrigger snapshotTrigger;
+  private final Scrubber scrubber;
+  private final ScheduledExecutorService control;
+  private final ScheduledExecutorService diskExecutor;
+
+  /** Futures that callers hold. JRaft drops some callbacks when it stops. */
+  private final Map<Long, CompletableFuture<?>> pendingResults = new ConcurrentHashMap<>();
+
+  private final AtomicLong nextResultId = new AtomicLong();
+
+  private volatile boolean closed;
+  private boolean startedAsLearner;
+  private boolean corruptCopyDeleted;
+
+  private JraftReplica(
+      String groupName,
+      HostResources host,
+      ReplicaDisk disk,
+      ReplicaFailure failure,
+      SegmentLogStorage logStorage,
+      RocksDbStore store,
+      StateMachine<R> stateMachine) {
+    this.host = host;
+    this.disk = disk;
+    this.failure = failure;
+    this.store = store;
+    self = host.identity().getSelf();
+    log = logStorage.getLog();
+    control = Threads.createTimer("raft-control-" + groupName);
+    diskExecutor = Threads.createTimer("raft-checkpoint-" + groupName);
+    node = new NodeImpl(groupName, PeerIds.toPeerId(self));
+    driver = new StateMachineDriver<>(self, stateMachine, store, disk, failure, diskExecutor);
+    RollbackGuard guard = new RollbackGuard(groupName, host, disk, failure);
+    options =
+        new ReplicaOptions(
+            disk,
+            failure,
+            logStorage,
+            driver,
+            new OutboundTransport(host, disk, failure, guard, followers));
+    inbound = new InboundTransport(node, disk, guard);
+    membership = new Membership(node, followers, control);
+    snapshotTrigger = new SnapshotTrigger(node, log, driver, followers, host.settings());
+    scrubber = new Scrubber(groupName, disk, log, store, failure);
+  }
+
+  /** Opens the files of {@code disk} and starts the replica. */
+  static <R> JraftReplica<R> start(
+      String groupName, HostResources host, ReplicaDisk disk, StateMachine<R> stateMachine)
+      throws IOException {
+    disk.prepareDirectory();
+    ReplicaFailure failure = new ReplicaFailure(groupName);
+    SegmentLogStorage logStorage =
+        new SegmentLogStorage(disk, host.settings().getSegmentBytes(), host.diskLatency(), failure);
+    RocksDbStore store;
+    try {
+      store = new RocksDbStore(disk.getStoreDirectory(), host.storeOptions(), failure::report);
+    } catch (IOException exception) {
+      logStorage.getLog().close();
+      throw exception;
+    }
+    JraftReplica<R> replica =
+        new JraftReplica<>(groupName, host, disk, failure, logStorage, store, stateMachine);
+    disk.markStart();
+    if (failure.tryRun(() -> stateMachine.restore(store))) {
+      failure.tryRun(replica::startNode);
+    }
+    replica.startTasks();
+    return replica;
+  }
+
+  private void startNode() throws IOException {
+    // Unless a failure has been reported, the only unverified input of init is the snapshot.
+    String problem = "The snapshot is unreadable or does not adjoin the log";
+    boolean started;
+    try {
+      started = node.init(options);
+    } catch (RuntimeException exception) {
+      throw new CorruptDataException(problem, exception);
+    }
+    if (!started) {
+      throw failure.hasFailed()
+          ? new IOException("JRaft did not start")
+          : new CorruptDataException(problem);
+    }
+    startedAsLearner = node.getCurrentConf().getLearners().contains(node.getServerId());
+  }
+
+  private void startTasks() {
+    control.scheduleWithFixedDelay(
+        this::runPeriodicChecks,
+        CONTROL_PERIOD_MILLIS,
+        CONTROL_PERIOD_MILLIS,
+        TimeUnit.MILLISECONDS);
+    scrubber.start(host.settings().scrubPeriod());
+    failure.getCause().thenRunAsync(this::stopNode, control);
+  }
+
+  private void stopNode() {
+    host.meters().counter("tessera.raft.replica.failures").increment();
+    failPendingResults();
+    if (node.getNodeState() != com.alipay.sofa.jraft.core.State.STATE_UNINITIALIZED) {
+      node.onError(
+          new RaftException(
+              EnumOutter.ErrorType.ERROR_TYPE_STATE_MACHINE, RaftError.EIO, "Replica failed"));
+    }
+  }
+
+  private void runPeriodicChecks() {
+    if (!isRunning()) {
+      return;
+    }
+    failure.tryRun(() -> {
+      if (driver.getLeaderTerm() != 0) {
+        replaceSlowLeader();
+      }
+      snapshotTrigger.takeSnapshotIfDue();
+      if (!corruptCopyDeleted && disk.canVote()) {
+        corruptCopyDeleted = true;
+        diskExecutor.execute(() -> failure.tryRun(disk::deleteCorruptCopy));
+      }
+      if (startedAsLearner && getVoters().contains(self)) {
+        throw new IOException(
+            "JRaft starts no election timer for a promoted learner; reopen the replica");
+      }
+    });
+  }
+
+  private void replaceSlowLeader() {
+    NodeRef target =
+        slowDiskDetector.findReplacement(
+            getVoters(), self, disk.getDurableIndex(), System.nanoTime());
+    if (target != null && startTransfer(target)) {
+      host.diskLatency().markSlow();
+      LOG.warn(
+          "The local disk is slow; group={} moves its leader to {}", node.getGroupId(), target);
+    }
+  }
+
+  /** Writes stop during a transfer, so it starts only toward a replica that can take over. */
+  private boolean startTransfer(NodeRef target) {
+    Followers.Follower follower = followers.get(target);
+    return follower != null
+        && !follower.diskSlow()
+        && follower.hasRespondedWithin(TRANSFER_TARGET_SILENCE_NANOS)
+        && follower.matchIndex() + ReplicaOptions.MAX_PENDING_PROPOSALS >= log.getLastIndex()
+        && node.transferLeadershipTo(PeerIds.toPeerId(target)).isOk();
+  }
+
+  CompletableFuture<Envelope> handleRequest(Envelope envelope) {
+    return isRunning() ? inbound.handleRequest(envelope) : failedFuture(describeStop());
+  }
+
+  @Override
+  public CompletableFuture<R> propose(byte[] entry, long term) {
+    if (entry.length == 0 || entry.length > MAX_ENTRY_BYTES) {
+      return failedFuture(
+          new RpcException(
+              RpcException.Code.INVALID,
+              "entry.length=" + entry.length + " is not between 1 and " + MAX_ENTRY_BYTES));
+    }
+    if (term == 0 || term != driver.getLeaderTerm()) {
+      return failedFuture(
+          new RpcException(RpcException.Code.UNAVAILABLE, "Not the leader of term=" + term));
+    }
+    Proposal<R> proposal = new Proposal<>();
+    return trackResult(() -> {
+      node.apply(new Task(ByteBuffer.wrap(entry), proposal, term));
+      return proposal.result;
+    });
+  }
+
+  @Override
+  public CompletableFuture<Empty> awaitReadIndex() {
+    return trackResult(() -> {
+      CompletableFuture<Empty> result = new CompletableFuture<>();
+      node.readIndex(
+          new byte[0],
+          new ReadIndexClosure() {
+            @Override
+            public void run(Status status, long index, byte[] context) {
+              Statuses.completeFuture(result, status);
+            }
+          });
+      return result;
+    });
+  }
+
+  @Override
+  public @Nullable NodeRef getLeader() {
+    return isRunning() ? driver.getLeader() : null;
+  }
+
+  @Override
+  public List<NodeRef> getVoters() {
+    return driver.getVoters();
+  }
+
+  @Override
+  public CompletableFuture<Empty> addVoter(NodeRef replica) {
+    return trackResult(() -> membership.addVoter(replica));
+  }
+
+  @Override
+  public CompletableFuture<Empty> removeReplica(NodeRef replica) {
+    return trackResult(() -> membership.removeReplica(replica));
+  }
+
+  @Override
+  public void transferLeadership(NodeRef target) {
+    control.execute(() -> startTransfer(target));
+  }
+
+  @Override
+  public CompletableFuture<Throwable> getFailure() {
+    return failure.getCause().thenApplyAsync(cause -> cause);
+  }
+
+  void stopWithFailure(Throwable cause) {
+    failure.report(cause);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    scrubber.close();
+    control.close();
+    try {
+      node.shutdown();
+      inbound.close();
+      node.join();
+      diskExecutor.close();
+      try (store;
+          log) {
+        if (failure.isCorrupt()) {
+          disk.markCorrupt();
+        }
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException(
+          "Interrupted while closing group=" + node.getGroupId(), interrupted);
+    } finally {
+      failPendingResults();
+    }
+  }
+
+  @Override
+  public synchronized void destroy() {
+    close();
+    try {
+      disk.destroy();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private <T> CompletableFuture<T> trackResult(Supplier<CompletableFuture<T>> operation) {
+    if (!isRunning()) {
+      return failedFuture(describeStop());
+    }
+    if (pendingResults.size() >= ReplicaOptions.MAX_PENDING_PROPOSALS) {
+      return failedFuture(
+          new RpcException(
+              RpcException.Code.OVERLOADED,
+              "Too many pending Raft operations: " + pendingResults.size()));
+    }
+    CompletableFuture<T> result;
+    try {
+      result = operation.get();
+    } catch (IllegalStateException nodeStopping) {
+      return failedFuture(describeStop());
+    }
+    long resultId = nextResultId.getAndIncrement();
+    pendingResults.put(resultId, result);
+    result.whenComplete((_, _) -> pendingResults.remove(resultId));
+    if (!isRunning()) {
+      result.completeExceptionally(describeStop());
+    }
+    return result;
+  }
+
+  private void failPendingResults() {
+    pendingResults.values().forEach(result -> result.completeExceptionally(describeStop()));
+  }
+
+  private boolean isRunning() {
+    return !closed && !failure.hasFailed();
+  }
+
+  private RpcException describeStop() {
+    return new RpcException(
+        RpcException.Code.UNAVAILABLE,
+        "The replica of group=" + node.getGroupId() + " has stopped");
+  }
+}

@@ -1,0 +1,140 @@
+package dev.tessera.raft.jraft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** The leader's membership changes. They run on the replica's control thread. */
+final class Membership {
+  private static final long POLL_MILLIS = 20;
+  private static final long LEARNER_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long MAX_PROMOTION_LAG_ENTRIES = 256;
+
+  private final NodeImpl node;
+  private final Followers followers;
+  private final ScheduledExecutorService control;
+  private final Map<NodeRef, CompletableFuture<Empty>> additions = new ConcurrentHashMap<>();
+
+  Membership(NodeImpl node, Followers followers, ScheduledExecutorService control) {
+    this.node = node;
+    this.followers = followers;
+    this.control = control;
+  }
+
+  CompletableFuture<Empty> addVoter(NodeRef replica) {
+    CompletableFuture<Empty> result = new CompletableFuture<>();
+    CompletableFuture<Empty> running = additions.putIfAbsent(replica, result);
+    if (running != null) {
+      return running.copy();
+    }
+    runStep(
+        result,
+        0,
+        () -> {
+          PeerId peer = PeerIds.toPeerId(replica);
+          if (node.listPeers().contains(peer)) {
+            confirmConfiguration(result);
+            return;
+          }
+          followers.forget(replica);
+          long startNanos = System.nanoTime();
+          node.addLearners(
+              List.of(peer), continueWith(result, () -> awaitLearner(replica, startNanos, result)));
+        });
+    return result.whenComplete((_, _) -> additions.remove(replica, result));
+  }
+
+  private void awaitLearner(NodeRef replica, long startNanos, CompletableFuture<Empty> result) {
+    PeerId peer = PeerIds.toPeerId(replica);
+    Followers.Follower learner = followers.get(replica);
+    long lastResponseNanos = learner == null ? startNanos : learner.responseNanos();
+    if (!node.listLearners().contains(peer)) {
+      throw new IllegalStateException("The learner was removed: " + replica);
+    }
+    if (learner != null
+        && learner.matchIndex() > 0
+        && learner.matchIndex() + MAX_PROMOTION_LAG_ENTRIES >= node.getLastLogIndex()) {
+      // JRaft cannot promote in one step: a learner's replicator never counts toward a commit.
+      node.removeLearners(List.of(peer), continueWith(result, () -> promoteLearner(peer, result)));
+    } else if (System.nanoTime() - lastResponseNanos > LEARNER_SILENCE_NANOS) {
+      throw new IllegalStateException("The learner does not respond: " + replica);
+    } else {
+      runStep(result, POLL_MILLIS, () -> awaitLearner(replica, startNanos, result));
+    }
+  }
+
+  private void promoteLearner(PeerId peer, CompletableFuture<Empty> result) {
+    node.addPeer(peer, status -> Statuses.completeFuture(result, status));
+    runStep(result, POLL_MILLIS, () -> appendNoOps(result));
+  }
+
+  /** JRaft can miss that a peer has caught up, and notices only at its next append response. */
+  private void appendNoOps(CompletableFuture<Empty> result) {
+    node.apply(new Task(ByteBuffer.allocate(0), null));
+    runStep(result, POLL_MILLIS, () -> appendNoOps(result));
+  }
+
+  CompletableFuture<Empty> removeReplica(NodeRef replica) {
+    CompletableFuture<Empty> result = new CompletableFuture<>();
+    runStep(
+        result,
+        0,
+        () -> {
+          PeerId peer = PeerIds.toPeerId(replica);
+          Closure done = status -> Statuses.completeFuture(result, status);
+          if (node.listPeers().equals(List.of(peer))) {
+            throw new IllegalStateException("Cannot remove the last voter: " + replica);
+          } else if (node.listPeers().contains(peer)) {
+            node.removePeer(peer, done);
+          } else {
+            // This changes nothing for a non-member, but fails while a change is uncommitted.
+            node.removeLearners(List.of(peer), done);
+          }
+        });
+    return result.whenComplete((_, _) -> followers.forget(replica));
+  }
+
+  /** Succeeds if the leader's newest configuration is committed: JRaft refuses a change before. */
+  private void confirmConfiguration(CompletableFuture<Empty> result) {
+    node.removeLearners(
+        List.of(PeerId.emptyPeer()), status -> Statuses.completeFuture(result, status));
+  }
+
+  private Closure continueWith(CompletableFuture<Empty> result, Runnable nextStep) {
+    return status -> {
+      if (status.isOk()) {
+        runStep(result, 0, nextStep);
+      } else {
+        Statuses.completeFuture(result, status);
+      }
+    };
+  }
+
+  /** JRaft throws if this replica does not lead or is closing. */
+  private void runStep(CompletableFuture<Empty> result, long delayMillis, Runnable step) {
+    control.schedule(
+        () -> {
+          try {
+            if (!result.isDone()) {
+              step.run();
+            }
+          } catch (RuntimeException refusal) {
+            result.completeExceptionally(
+                new RpcException(RpcException.Code.UNAVAILABLE, "Raft: " + refusal.getMessage()));
+          }
+        },
+        delayMillis,
+        TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.tessera.raft.jraft;
+
+import com.alipay.sofa.jraft.error.RemotingException;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.google.protobuf.Message;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one replica's requests. JRaft asks about connections while it holds the node lock, so they
+ * always count as open: the RPC client connects on demand and reports a failure asynchronously.
+ */
+final class OutboundTransport {
+  private final HostResources host;
+  private final ReplicaDisk disk;
+  private final ReplicaFailure failure;
+  private final RollbackGuard guard;
+  private final Followers followers;
+
+  OutboundTransport(
+      HostResources host,
+      ReplicaDisk disk,
+      ReplicaFailure failure,
+      RollbackGuard guard,
+      Followers followers) {
+    this.host = host;
+    this.disk = disk;
+    this.failure = failure;
+    this.guard = guard;
+    this.followers = followers;
+  }
+
+  void sendRequest(String address, Message request, InvokeCallback callback, long timeoutMillis)
+      throws RemotingException {
+    if (failure.hasFailed() || (request instanceof RequestVoteRequest && !disk.canVote())) {
+      throw new RemotingException("The replica has failed or is being rebuilt");
+    }
+    // Encode now: JRaft recycles the request's buffer.
+    Supplier<CompletableFuture<Message>> call;
+    if (request instanceof GetFileRequest) {
+      Envelope.Payload payload = Envelope.Payload.of(request);
+      call =
+          () ->
+              host.client()
+                  .call(address, Envelope.READ_SNAPSHOT_FILE, payload, timeoutMillis)
+                  .thenApply(Envelope.Payload::parseMessage);
+    } else {
+      Envelope envelope = guard.wrapMessage(request, PeerIds.parseNodeId(getReceiver(request)));
+      call =
+          () ->
+              host.client()
+                  .call(address, Envelope.CALL, envelope, timeoutMillis)
+                  .thenApply(response -> unwrapResponse(request, response));
+    }
+    // An append's callback only updates the replicator, and a thread hand-off would delay commits.
+    Executor executor =
+        request instanceof AppendEntriesRequest ? Runnable::run : callback.executor();
+    host.scheduler()
+        .execute(() ->
+            call.get()
+                .whenComplete(
+                    (response, error) -> deliverResult(executor, callback, response, error)));
+  }
+
+  private Message unwrapResponse(Message request, Envelope envelope) {
+    if (!guard.admitMessage(envelope)) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE, "One of the two replicas has lost data");
+    }
+    Message response = envelope.payload().parseMessage();
+    if (request instanceof AppendEntriesRequest append
+        && response instanceof AppendEntriesResponse result) {
+      followers.recordResponse(envelope, append, result);
+    }
+    return response;
+  }
+
+  private static void deliverResult(
+      Executor executor,
+      InvokeCallback callback,
+      @Nullable Message response,
+      @Nullable Throwable error) {
+    Runnable delivery =
+        () -> callback.complete(response, error == null ? null : Futures.unwrap(error));
+    try {
+      executor.execute(delivery);
+    } catch (RejectedExecutionException nodeStopped) {
+      delivery.run();
+    }
+  }
+
+  private static String getReceiver(Message request) {
+    return switch (request) {
+      case AppendEntriesRequest append -> append.getPeerId();
+      case RequestVoteRequest vote -> vote.getPeerId();
+      case InstallSnapshotRequest install -> install.getPeerId();
+      case TimeoutNowRequest timeoutNow -> timeoutNow.getPeerId();
+      case ReadIndexRequest readIndex -> readIndex.getPeerId();
+      default -> throw new IllegalArgumentException("Unexpected request=" + request.getClass());
+    };
+  }
+}

@@ -1,0 +1,22 @@
+package dev.tessera.raft.jraft;
+
+import java.time.Duration;
+
+/**
+ * The sizes and periods of a {@link JraftHost}.
+ *
+ * @param memoryBudgetBytes native memory for the block cache and the memtables of all replicas
+ * @param snapshotLogBytes log growth that triggers a snapshot; the log holds about twice as much
+ * @param maxRetainedLogBytes log growth that triggers one even while a follower is catching up
+ * @param scrubPeriod the pause between checksum passes over a replica's files
+ */
+public record RaftSettings(
+    long memoryBudgetBytes, long snapshotLogBytes, long maxRetainedLogBytes, Duration scrubPeriod) {
+  public static RaftSettings of(long memoryBudgetBytes) {
+    return new RaftSettings(memoryBudgetBytes, 128L << 20, 4L << 30, Duration.ofHours(6));
+  }
+
+  int getSegmentBytes() {
+    return Math.toIntExact(snapshotLogBytes / 8);
+  }
+}

@@ -1,0 +1,73 @@
+package dev.tessera.raft.jraft;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import java.time.Duration;
+
+/** The JRaft settings of one replica. */
+final class ReplicaOptions extends NodeOptions {
+  /** Fewer than the slots of JRaft's queues, so that none of them blocks an event loop. */
+  static final int MAX_PENDING_PROPOSALS = 1024;
+
+  private static final int QUEUE_SLOTS = 4 * MAX_PENDING_PROPOSALS;
+  private static final int ELECTION_TIMEOUT_MILLIS = 600;
+  private static final int MAX_VOTE_RETRY_JITTER_MILLIS = 200;
+  private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 6;
+
+  /** With {@link #MAX_APPEND_BYTES}, bounds the bytes that a heartbeat can queue behind. */
+  private static final int MAX_APPENDS_IN_FLIGHT = 16;
+
+  private static final int MAX_APPEND_BYTES = 256 << 10;
+  private static final int MAX_BYTES_PER_FSYNC = 4 << 20;
+
+  /** A follower refuses appends while this much of its log is not yet durable or applied. */
+  private static final long MAX_PENDING_LOG_BYTES = 64L << 20;
+
+  private static final Duration SNAPSHOT_INSTALLATION_TIMEOUT = Duration.ofHours(1);
+  private static final int MAX_CALLBACK_THREADS = 6;
+
+  final OutboundTransport transport;
+
+  ReplicaOptions(
+      ReplicaDisk disk,
+      ReplicaFailure failure,
+      SegmentLogStorage logStorage,
+      StateMachineDriver<?> driver,
+      OutboundTransport transport) {
+    this.transport = transport;
+    setFsm(driver);
+    setInitialConf(
+        new Configuration(disk.getRecord().founders().stream().map(PeerIds::toPeerId).toList()));
+    setSnapshotUri(disk.getSnapshotDirectory().toString());
+    setSnapshotIntervalSecs(0);
+    setElectionTimeoutMs(ELECTION_TIMEOUT_MILLIS);
+    setRpcInstallSnapshotTimeout(Math.toIntExact(SNAPSHOT_INSTALLATION_TIMEOUT.toMillis()));
+    setRpcProcessorThreadPoolSize(MAX_CALLBACK_THREADS);
+    setTimerPoolSize(1);
+    setServiceFactory(
+        new DefaultJRaftServiceFactory() {
+          @Override
+          public LogStorage createLogStorage(String uri, RaftOptions options) {
+            return logStorage;
+          }
+
+          @Override
+          public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
+            return new VoteStorage(disk, failure);
+          }
+        });
+    RaftOptions raft = getRaftOptions();
+    raft.setSyncMeta(true); // Syncs a snapshot's file list and directory before its rename.
+    raft.setMaxElectionDelayMs(MAX_VOTE_RETRY_JITTER_MILLIS);
+    raft.setElectionHeartbeatFactor(HEARTBEATS_PER_ELECTION_TIMEOUT);
+    raft.setDisruptorBufferSize(QUEUE_SLOTS);
+    raft.setMaxReplicatorInflightMsgs(MAX_APPENDS_IN_FLIGHT);
+    raft.setMaxBodySize(MAX_APPEND_BYTES);
+    raft.setMaxAppendBufferSize(MAX_BYTES_PER_FSYNC);
+    raft.setMaxLogsInMemoryBytes(MAX_PENDING_LOG_BYTES);
+  }
+}

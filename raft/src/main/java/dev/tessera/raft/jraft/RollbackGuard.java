@@ -1,0 +1,62 @@
+package dev.tessera.raft.jraft;
+
+import com.google.protobuf.Message;
+import dev.tessera.raft.disk.CorruptDataException;
+import dev.tessera.raft.identity.NodeIdentity;
+import dev.tessera.raft.identity.Observation;
+import dev.tessera.raft.identity.Progress;
+import dev.tessera.rpc.NodeRef;
+import java.io.IOException;
+
+/**
+ * Adds this replica's disk position to each message, and checks the positions in each message that
+ * it receives. No vote or acknowledgement passes between two replicas if one knows that the other
+ * has lost durable state.
+ */
+final class RollbackGuard {
+  private final String groupName;
+  private final NodeRef self;
+  private final NodeIdentity identity;
+  private final ReplicaDisk disk;
+  private final DiskLatency latency;
+  private final ReplicaFailure failure;
+
+  RollbackGuard(String groupName, HostResources host, ReplicaDisk disk, ReplicaFailure failure) {
+    this.groupName = groupName;
+    this.disk = disk;
+    this.failure = failure;
+    identity = host.identity();
+    latency = host.diskLatency();
+    self = identity.getSelf();
+  }
+
+  Envelope wrapMessage(Message message, int receiverId) {
+    return new Envelope(
+        groupName,
+        self,
+        receiverId,
+        disk.getProgress(),
+        identity.getLedger().getObservation(receiverId, groupName),
+        latency.isSlow(),
+        Envelope.Payload.of(message));
+  }
+
+  /** Returns whether both disks are as new as the other side remembers. Does not block. */
+  boolean admitMessage(Envelope envelope) {
+    Progress own = disk.getProgress();
+    Observation seen = envelope.ofReceiver();
+    if (seen != null && own.isRolledBackFrom(seen) && !failure.hasFailed()) {
+      String reason =
+          "group=%s started at %s, but nodeId=%d has seen %s"
+              .formatted(groupName, own.start(), envelope.sender().id(), seen.position());
+      if (own.start().sequence() < seen.position().sequence()) {
+        failure.report(new IOException("The vote file has rolled back: " + reason));
+        identity.retire(reason);
+      } else {
+        failure.report(new CorruptDataException("The end of the log is missing: " + reason));
+      }
+    }
+    return !failure.hasFailed()
+        && identity.getLedger().recordProgress(envelope.sender(), groupName, envelope.progress());
+  }
+}

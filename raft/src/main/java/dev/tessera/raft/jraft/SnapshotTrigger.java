@@ -1,0 +1,54 @@
+package dev.tessera.raft.jraft;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import dev.tessera.raft.log.SegmentLog;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when a replica takes a snapshot, which lets JRaft drop the log below the previous one.
+ */
+final class SnapshotTrigger {
+  /** A snapshot pins table files, so an old one keeps deleted data on disk. */
+  private static final long MAX_SNAPSHOT_AGE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private final NodeImpl node;
+  private final SegmentLog log;
+  private final StateMachineDriver<?> driver;
+  private final Followers followers;
+  private final RaftSettings settings;
+  private volatile boolean saving;
+  private long lastSnapshotNanos = System.nanoTime();
+
+  SnapshotTrigger(
+      NodeImpl node,
+      SegmentLog log,
+      StateMachineDriver<?> driver,
+      Followers followers,
+      RaftSettings settings) {
+    this.node = node;
+    this.log = log;
+    this.driver = driver;
+    this.followers = followers;
+    this.settings = settings;
+  }
+
+  void takeSnapshotIfDue() {
+    long snapshotIndex = driver.getSnapshotIndex();
+    long logBytes = log.countBytesAfter(snapshotIndex);
+    boolean due =
+        logBytes >= settings.snapshotLogBytes()
+            || (logBytes > 0 && System.nanoTime() - lastSnapshotNanos > MAX_SNAPSHOT_AGE_NANOS);
+    if (!due || saving || node.getLastAppliedLogIndex() <= snapshotIndex) {
+      return;
+    }
+    // Under steady writes, a follower that needs one snapshot after another would never catch up.
+    if (driver.getLeaderTerm() != 0
+        && logBytes < settings.maxRetainedLogBytes()
+        && followers.isAnyBehind(snapshotIndex)) {
+      return;
+    }
+    saving = true;
+    lastSnapshotNanos = System.nanoTime();
+    node.snapshot(_ -> saving = false);
+  }
+}

@@ -1,0 +1,203 @@
+package dev.tessera.raft.jraft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.LeaderChangeContext;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import dev.tessera.raft.StateMachine;
+import dev.tessera.raft.WriteSet;
+import dev.tessera.raft.disk.CorruptDataException;
+import dev.tessera.raft.disk.DurableFiles;
+import dev.tessera.raft.store.RocksDbStore;
+import dev.tessera.rpc.NodeRef;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link StateMachine} and its store on JRaft's apply thread. */
+final class StateMachineDriver<R> extends StateMachineAdapter {
+  /** JRaft stores a snapshot's log ID and configuration without a checksum; a copy checks them. */
+  private static final String META_COPY_FILE = "meta-copy";
+
+  private final NodeRef self;
+  private final StateMachine<R> stateMachine;
+  private final RocksDbStore store;
+  private final ReplicaDisk disk;
+  private final ReplicaFailure failure;
+  private final Executor checkpointExecutor;
+
+  /** The term in which this replica leads, or 0. */
+  private volatile long leaderTerm;
+
+  private volatile @Nullable NodeRef leader;
+  private volatile List<NodeRef> voters;
+  private volatile long snapshotIndex;
+
+  StateMachineDriver(
+      NodeRef self,
+      StateMachine<R> stateMachine,
+      RocksDbStore store,
+      ReplicaDisk disk,
+      ReplicaFailure failure,
+      Executor checkpointExecutor) {
+    this.self = self;
+    this.stateMachine = stateMachine;
+    this.store = store;
+    this.disk = disk;
+    this.failure = failure;
+    this.checkpointExecutor = checkpointExecutor;
+    voters = disk.getRecord().founders();
+  }
+
+  long getLeaderTerm() {
+    return leaderTerm;
+  }
+
+  @Nullable NodeRef getLeader() {
+    return leader;
+  }
+
+  List<NodeRef> getVoters() {
+    return voters;
+  }
+
+  long getSnapshotIndex() {
+    return snapshotIndex;
+  }
+
+  @Override
+  public void onApply(Iterator entries) {
+    for (; entries.hasNext(); entries.next()) {
+      if (!failure.tryRun(() -> applyEntry(entries))) {
+        entries.setErrorAndRollback(1, new Status(RaftError.EIO, "The replica has failed"));
+        return;
+      }
+    }
+  }
+
+  @SuppressWarnings("unchecked") // Only JraftReplica<R> attaches a closure to an entry.
+  private void applyEntry(Iterator entries) {
+    ByteBuffer data = entries.getData();
+    // The store can be ahead of the snapshot. An empty entry is a no-op from Membership.
+    if (entries.getIndex() > store.getAppliedIndex() && data.hasRemaining()) {
+      byte[] entry = new byte[data.remaining()];
+      data.get(data.position(), entry);
+      R result = stateMachine.apply(entries.getIndex(), entries.getTerm(), entry);
+      if (entries.done() != null) {
+        ((Proposal<R>) entries.done()).result.complete(result);
+      }
+    }
+  }
+
+  /** The checkpoint flushes the memtable, so it runs beside the apply thread and may be newer. */
+  @Override
+  public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    long index = writer.getCurrentMeta().getLastIncludedIndex();
+    failure.tryRun(() -> store.write(new WriteSet(), Math.max(index, store.getAppliedIndex())));
+    checkpointExecutor.execute(() -> {
+      if (failure.tryRun(() -> saveSnapshot(writer))) {
+        snapshotIndex = index;
+        done.run(Status.OK());
+      } else {
+        done.run(new Status(RaftError.EIO, "The replica has failed"));
+      }
+    });
+  }
+
+  private void saveSnapshot(SnapshotWriter writer) throws IOException {
+    Path directory = Path.of(writer.getPath());
+    store.createCheckpoint(directory).forEach(writer::addFile);
+    DurableFiles.replaceFile(
+        directory.resolve(META_COPY_FILE), writer.getCurrentMeta().toByteArray());
+    writer.addFile(META_COPY_FILE);
+  }
+
+  @Override
+  public boolean onSnapshotLoad(SnapshotReader reader) {
+    return failure.tryRun(() -> loadSnapshot(reader));
+  }
+
+  private void loadSnapshot(SnapshotReader reader) throws IOException {
+    SnapshotMeta meta = reader.load();
+    Path metaCopy = Path.of(reader.getPath(), META_COPY_FILE);
+    if (Files.notExists(metaCopy)
+        || !Arrays.equals(Files.readAllBytes(metaCopy), meta.toByteArray())) {
+      throw new CorruptDataException("The snapshot's metadata differs from file=" + metaCopy);
+    }
+    long index = meta.getLastIncludedIndex();
+    if (store.getAppliedIndex() < index) {
+      store.installCheckpoint(Path.of(reader.getPath()), reader.listFiles());
+      if (store.getAppliedIndex() < index) {
+        throw new CorruptDataException(
+            "The snapshot of index=%d holds only appliedIndex=%d"
+                .formatted(index, store.getAppliedIndex()));
+      }
+      stateMachine.restore(store);
+    }
+    snapshotIndex = index;
+    setVoters(meta.getPeersList().stream().map(PeerId::parsePeer).toList());
+    disk.recordDurableEntry(new LogId(index, meta.getLastIncludedTerm()));
+  }
+
+  @Override
+  public void onConfigurationCommitted(Configuration configuration) {
+    setVoters(configuration.getPeers());
+  }
+
+  private void setVoters(List<PeerId> peers) {
+    voters = peers.stream().map(PeerIds::toNodeRef).toList();
+    failure.tryRun(() -> disk.storeHasPeers(!voters.equals(List.of(self))));
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    failure.tryRun(() -> {
+      leaderTerm = term;
+      leader = self;
+      stateMachine.onLeaderStart(term);
+    });
+  }
+
+  /** JRaft also calls this for a leader that never committed its first entry. */
+  @Override
+  public void onLeaderStop(Status status) {
+    if (leaderTerm != 0) {
+      leaderTerm = 0;
+      leader = null;
+      try {
+        stateMachine.onLeaderStop();
+      } catch (RuntimeException exception) {
+        failure.report(exception);
+      }
+    }
+  }
+
+  @Override
+  public void onStartFollowing(LeaderChangeContext context) {
+    leader = PeerIds.toNodeRef(context.getLeaderId());
+  }
+
+  @Override
+  public void onStopFollowing(LeaderChangeContext context) {
+    leader = null;
+  }
+
+  @Override
+  public void onError(RaftException exception) {
+    failure.report(exception);
+  }
+}

@@ -1,0 +1,89 @@
+package dev.tessera.raft.jraft;
+
+import com.alipay.sofa.jraft.util.SPI;
+import com.alipay.sofa.jraft.util.timer.DefaultRaftTimerFactory;
+import com.alipay.sofa.jraft.util.timer.Timeout;
+import com.alipay.sofa.jraft.util.timer.Timer;
+import com.alipay.sofa.jraft.util.timer.TimerTask;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Replaces JRaft's timer wheels, which wake every millisecond even when idle. JRaft loads this
+ * class through META-INF/services.
+ */
+@SPI(priority = 100)
+public final class TimerFactory extends DefaultRaftTimerFactory {
+  private static final long MIN_LEADER_CHECK_MILLIS = 40;
+  private static final long MAX_LEADER_CHECK_MILLIS = 240;
+
+  /**
+   * The election timer only checks whether the leader has been silent for the election timeout. At
+   * JRaft's period of one timeout or more, a failure could go unnoticed for over two timeouts.
+   */
+  @Override
+  public Timer getElectionTimer(boolean shared, String name) {
+    return new ExecutorTimer(
+        name,
+        _ ->
+            ThreadLocalRandom.current().nextLong(MIN_LEADER_CHECK_MILLIS, MAX_LEADER_CHECK_MILLIS));
+  }
+
+  @Override
+  public Timer createTimer(String name) {
+    return new ExecutorTimer(name, LongUnaryOperator.identity());
+  }
+
+  private static final class ExecutorTimer implements Timer {
+    private final ScheduledExecutorService executor;
+    private final LongUnaryOperator adjustDelayMillis;
+
+    ExecutorTimer(String name, LongUnaryOperator adjustDelayMillis) {
+      executor = Threads.createTimer(name);
+      this.adjustDelayMillis = adjustDelayMillis;
+    }
+
+    @Override
+    public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
+      CompletableFuture<Timeout> handle = new CompletableFuture<>();
+      Future<?> future =
+          executor.schedule(
+              () -> {
+                task.run(handle.join());
+                return null;
+              },
+              adjustDelayMillis.applyAsLong(unit.toMillis(delay)),
+              TimeUnit.MILLISECONDS);
+      handle.complete(new FutureTimeout(this, task, future));
+      return handle.join();
+    }
+
+    @Override
+    public Set<Timeout> stop() {
+      executor.shutdown();
+      return Set.of();
+    }
+  }
+
+  private record FutureTimeout(Timer timer, TimerTask task, Future<?> future) implements Timeout {
+    @Override
+    public boolean isExpired() {
+      return future.isDone() && !future.isCancelled();
+    }
+
+    @Override
+    public boolean isCancelled() {
+      return future.isCancelled();
+    }
+
+    @Override
+    public boolean cancel() {
+      return future.cancel(false);
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Connects SOFAJRaft to this module's log, store and identity, and to the RPC transport. */
+@NullMarked
+package dev.tessera.raft.jraft;
+
+import org.jspecify.annotations.NullMarked;

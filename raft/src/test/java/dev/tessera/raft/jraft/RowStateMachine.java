@@ -1,0 +1,66 @@
+package dev.tessera.raft.jraft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tessera.raft.KeyValueStore;
+import dev.tessera.raft.KeyValueView;
+import dev.tessera.raft.StateMachine;
+import dev.tessera.raft.WriteSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Stores each entry as a key, counts the entries in a row, and returns the count. */
+final class RowStateMachine implements StateMachine<Long> {
+  static final String FAILING_ENTRY = "fail";
+  private static final byte[] COUNT_KEY = {1};
+  private static final int VALUE_BYTES = 1000;
+
+  volatile KeyValueStore store;
+  volatile long leaderTerm;
+  volatile long entryCount;
+  volatile boolean failsOnRequest;
+
+  @Override
+  public void restore(KeyValueStore restored) {
+    store = restored;
+    byte[] count = restored.get(COUNT_KEY);
+    entryCount = count == null ? 0 : ByteBuffer.wrap(count).getLong();
+  }
+
+  @Override
+  public Long apply(long index, long term, byte[] entry) {
+    if (failsOnRequest && new String(entry, UTF_8).equals(FAILING_ENTRY)) {
+      throw new IllegalStateException("Requested failure");
+    }
+    long count = entryCount + 1;
+    WriteSet changes = new WriteSet();
+    changes.put(Arrays.copyOf(entry, Math.min(entry.length, 16)), new byte[VALUE_BYTES]);
+    changes.put(COUNT_KEY, ByteBuffer.allocate(Long.BYTES).putLong(count).array());
+    store.write(changes, index);
+    entryCount = count;
+    return count;
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    leaderTerm = term;
+  }
+
+  @Override
+  public void onLeaderStop() {
+    leaderTerm = 0;
+  }
+
+  List<String> listKeys() {
+    List<String> keys = new ArrayList<>();
+    try (KeyValueStore.Snapshot snapshot = store.openSnapshot();
+        KeyValueView.Cursor cursor = snapshot.openCursor(new byte[] {2}, new byte[] {-1})) {
+      for (; cursor.isValid(); cursor.next()) {
+        keys.add(new String(cursor.getKey(), UTF_8));
+      }
+    }
+    return keys;
+  }
+}

@@ -1,0 +1,128 @@
+package dev.tessera.raft.jraft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tessera.raft.RaftReplica;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/** Three real replicas over sockets, and the keys that they have acknowledged. */
+final class TestGroup implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** Several election timeouts. */
+  static final Duration ELECTION_OBSERVATION = Duration.ofSeconds(2);
+
+  final List<TestNode> nodes = new ArrayList<>();
+  final List<NodeRef> founders;
+  private final Path directory;
+  private final Set<String> acknowledgedKeys = new TreeSet<>();
+  private int nextKey;
+
+  TestGroup(Path directory) throws IOException {
+    this.directory = directory;
+    for (int count = 0; count < 3; count++) {
+      addNode();
+    }
+    founders = nodes.stream().map(node -> node.self).toList();
+    nodes.forEach(node -> node.openReplica(founders));
+  }
+
+  TestNode addNode() throws IOException {
+    TestNode node = new TestNode(directory.resolve("node" + nodes.size()));
+    nodes.add(node);
+    node.startHost();
+    return node;
+  }
+
+  void restartNode(TestNode node) throws IOException {
+    node.stop();
+    node.startHost();
+    node.openReplica(founders);
+  }
+
+  TestNode awaitLeader() {
+    waitUntil(() -> nodes.stream().filter(TestNode::isLeader).count() == 1);
+    return nodes.stream().filter(TestNode::isLeader).findFirst().orElseGet(this::awaitLeader);
+  }
+
+  List<TestNode> getOthers(TestNode excluded) {
+    return nodes.stream().filter(node -> !node.equals(excluded)).toList();
+  }
+
+  /** Commits {@code count} new keys, each in an entry of {@code entryBytes}. */
+  void writeKeys(int count, int entryBytes) {
+    int expectedCount = acknowledgedKeys.size() + count;
+    waitUntil(() -> {
+      TestNode leader = awaitLeader();
+      Map<String, CompletableFuture<Long>> results = new HashMap<>();
+      while (results.size() < Math.min(20, expectedCount - acknowledgedKeys.size())) {
+        String key = "key-%012d".formatted(nextKey++);
+        byte[] entry = Arrays.copyOf(key.getBytes(UTF_8), entryBytes);
+        results.put(key, leader.replica.propose(entry, leader.state.leaderTerm));
+      }
+      results.forEach((key, result) -> {
+        if (hasSucceeded(result)) {
+          acknowledgedKeys.add(key);
+        }
+      });
+      return acknowledgedKeys.size() == expectedCount;
+    });
+  }
+
+  /**
+   * Asserts that {@code node} catches up, has every acknowledged key and applied each entry once.
+   */
+  void assertComplete(TestNode node) {
+    waitUntil(() -> hasSucceeded(node.replica.awaitReadIndex()));
+    assertThat(node.state.listKeys())
+        .containsAll(acknowledgedKeys)
+        .hasSize((int) node.state.entryCount);
+  }
+
+  void assertNoLeaderIsElected() {
+    await()
+        .during(ELECTION_OBSERVATION)
+        .atMost(ELECTION_OBSERVATION.multipliedBy(2))
+        .failFast(() -> nodes.stream().anyMatch(TestNode::isLeader))
+        .until(() -> nodes.stream().noneMatch(TestNode::isLeader));
+  }
+
+  void changeMembership(Function<RaftReplica<Long>, CompletableFuture<Empty>> change) {
+    waitUntil(() -> hasSucceeded(change.apply(awaitLeader().replica)));
+  }
+
+  static void waitUntil(BooleanSupplier condition) {
+    await()
+        .atMost(TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(10))
+        .until(condition::getAsBoolean);
+  }
+
+  static boolean hasSucceeded(CompletableFuture<?> result) {
+    return result.handle((_, failure) -> failure == null).join();
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (TestNode node : nodes) {
+      node.stop();
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.tessera.raft.jraft;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.raft.RaftReplica;
+import dev.tessera.raft.identity.NodeIdentity;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.netty.ClusterCredentials;
+import dev.tessera.rpc.netty.EventLoops;
+import dev.tessera.rpc.netty.NettyRpcClient;
+import dev.tessera.rpc.netty.NettyRpcServer;
+import dev.tessera.rpc.netty.NettyScheduler;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** A restartable node with one replica, on a loopback address of its own. */
+final class TestNode {
+  static final String GROUP = "test";
+  private static final ClusterCredentials CREDENTIALS = generateCredentials();
+
+  final Path directory;
+  RaftSettings settings = new RaftSettings(32 << 20, 256 << 10, 64 << 20, Duration.ofHours(1));
+  List<String> coordinatorAddresses = List.of();
+  volatile boolean dropsGenerationReports;
+  String address;
+  NodeRef self;
+  NodeIdentity identity;
+  JraftHost host;
+  RaftReplica<Long> replica;
+  RowStateMachine state;
+
+  private EventLoopGroup loops;
+  private NettyRpcServer server;
+
+  TestNode(Path directory) {
+    this.directory = directory;
+    RandomGenerator random = ThreadLocalRandom.current();
+    address =
+        "127.%d.%d.%d:0"
+            .formatted(random.nextInt(1, 255), random.nextInt(256), random.nextInt(1, 255));
+  }
+
+  private static ClusterCredentials generateCredentials() {
+    try {
+      return ClusterCredentials.generate();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  void startHost() throws IOException {
+    loops = EventLoops.createGroup("test-node", 1);
+    NettyScheduler scheduler = new NettyScheduler(loops.next());
+    NettyRpcClient client = new NettyRpcClient(scheduler, CREDENTIALS);
+    server = new NettyRpcServer(loops, address, CREDENTIALS);
+    address = server.getAddress();
+    identity = NodeIdentity.open(directory);
+    identity.verify(
+        address,
+        coordinatorAddresses,
+        server,
+        scheduler,
+        new RpcClient() {
+          @Override
+          public <Q, R> CompletableFuture<R> call(
+              String target, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+            return dropsGenerationReports
+                ? failedFuture(new RpcException(RpcException.Code.DISCONNECTED, "Dropped"))
+                : client.call(target, method, request, timeoutMillis);
+          }
+        });
+    self = identity.getSelf();
+    host = new JraftHost(identity, server, scheduler, client, settings, new SimpleMeterRegistry());
+  }
+
+  void openReplica(List<NodeRef> founders) {
+    state = new RowStateMachine();
+    replica = host.openReplica(GROUP, founders, state);
+  }
+
+  boolean isLeader() {
+    return host != null && state != null && state.leaderTerm != 0;
+  }
+
+  Path getReplicaDirectory() {
+    return directory.resolve("node-" + self.id()).resolve("raft").resolve(GROUP);
+  }
+
+  /** Cuts the network first, so that a leader cannot hand over. */
+  void stop() throws IOException {
+    if (host != null) {
+      server.close();
+      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+      host.close();
+      identity.close();
+      host = null;
+    }
+  }
+}
