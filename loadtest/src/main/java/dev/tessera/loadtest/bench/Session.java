@@ -114,7 +114,8 @@ public final class Session {
     StateFile.write(file, dataSets);
   }
 
-  Findings getFindings() {
+  /** Returns the findings of the current phase. */
+  public Findings getFindings() {
     return findings;
   }
 

@@ -1,0 +1,157 @@
+package dev.tessera.loadtest.chaos;
+
+import dev.tessera.loadtest.bench.BenchReport;
+import dev.tessera.loadtest.bench.Session;
+import dev.tessera.loadtest.check.Anomaly;
+import dev.tessera.loadtest.driver.PhaseReport;
+import java.io.PrintWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** The result of a run with faults. */
+public record ChaosReport(List<Verdict> verdicts, List<FaultReport> faults, BenchReport bench) {
+  private static final double MAX_FAILOVER_MILLIS = 5000;
+
+  /** After a shorter pause, a gateway may still commit the writes that it had received. */
+  private static final double MIN_FENCED_PAUSE_SECONDS = 20;
+
+  public static ChaosReport of(BenchReport bench, List<Injection> injections) {
+    Optional<PhaseReport> load = bench.findPhase(Session.LOAD_PHASE);
+    List<FaultReport> faults =
+        load.stream()
+            .flatMap(
+                phase -> injections.stream().map(injection -> FaultReport.of(injection, phase)))
+            .toList();
+    long requestCount = load.map(PhaseReport::countSucceeded).orElse(0L);
+    long staleCount =
+        countAnomalies(
+            bench,
+            Anomaly.STALE_READ,
+            Anomaly.RESURRECTION,
+            Anomaly.LOST_WRITE,
+            Anomaly.LIST_OMISSION,
+            Anomaly.INVALID_RESPONSE);
+    long regressionCount = countAnomalies(bench, Anomaly.NON_MONOTONIC_READ);
+    return new ChaosReport(
+        List.of(
+            judgeDurability(bench),
+            Verdict.of(
+                "P2 freshness",
+                requestCount > 0,
+                staleCount > 0,
+                format("%,d stale or invalid answers in %,d requests", staleCount, requestCount)),
+            Verdict.of(
+                "P3 monotonic reads",
+                requestCount > 0,
+                regressionCount > 0,
+                format("%,d reads returned a version already seen replaced", regressionCount)),
+            judgeFailover(
+                faults.stream().filter(fault -> fault.fault().causesWitnessFailover()).toList()),
+            judgeFencing(
+                faults.stream().filter(fault -> fault.fault().wakesOutdatedNode()).toList())),
+        faults,
+        bench);
+  }
+
+  private static Verdict judgeDurability(BenchReport bench) {
+    List<PhaseReport> phases =
+        bench.phases().stream()
+            .filter(phase -> phase.name().startsWith(Session.VERIFY_PHASE_PREFIX))
+            .toList();
+    long wrongCount = phases.stream().mapToLong(phase -> phase.findings().countViolations()).sum();
+    long lostCount = countAnomalies(bench, Anomaly.LOST_WRITE, Anomaly.CORRUPT_CONTENT);
+    return Verdict.of(
+        "P1 durability",
+        !phases.isEmpty() && bench.error() == null,
+        wrongCount + lostCount > 0,
+        format(
+            "%,d lost or corrupt objects read; %,d wrong answers in %,d requests after a restart of all nodes",
+            lostCount, wrongCount, phases.stream().mapToLong(PhaseReport::countSucceeded).sum()));
+  }
+
+  private static Verdict judgeFailover(List<FaultReport> faults) {
+    double outageMillis = faults.stream().mapToDouble(FaultReport::outageMillis).max().orElse(0);
+    long failedCount = faults.stream().mapToLong(FaultReport::failedRequests).sum();
+    long violationCount = faults.stream().mapToLong(FaultReport::violations).sum();
+    return Verdict.of(
+        "P4 failover",
+        !faults.isEmpty(),
+        outageMillis > MAX_FAILOVER_MILLIS || failedCount + violationCount > 0,
+        format(
+            "%d witness faults: longest outage %,.0f ms (limit %,.0f), %,d failed requests, %,d violations",
+            faults.size(), outageMillis, MAX_FAILOVER_MILLIS, failedCount, violationCount));
+  }
+
+  private static Verdict judgeFencing(List<FaultReport> faults) {
+    long violationCount = faults.stream().mapToLong(FaultReport::violations).sum();
+    List<FaultReport> longGatewayPauses =
+        faults.stream()
+            .filter(fault ->
+                fault.fault().pausesGateway()
+                    && fault.healSeconds() - fault.startSeconds() >= MIN_FENCED_PAUSE_SECONDS)
+            .toList();
+    long lateWriteCount = longGatewayPauses.stream().mapToLong(FaultReport::lateWrites).sum();
+    return Verdict.of(
+        "P5 fencing",
+        !faults.isEmpty(),
+        violationCount + lateWriteCount > 0,
+        format(
+            "%d pauses: %,d violations; %d gateway pauses of %.0f s or more: %,d late writes",
+            faults.size(),
+            violationCount,
+            longGatewayPauses.size(),
+            MIN_FENCED_PAUSE_SECONDS,
+            lateWriteCount));
+  }
+
+  private static long countAnomalies(BenchReport bench, Anomaly... anomalies) {
+    return bench.phases().stream()
+        .flatMapToLong(phase ->
+            Arrays.stream(anomalies)
+                .mapToLong(anomaly -> phase.findings().counts().getOrDefault(anomaly, 0L)))
+        .sum();
+  }
+
+  public boolean hasFailure() {
+    return verdicts.stream().anyMatch(verdict -> verdict.outcome() == Verdict.Outcome.FAIL);
+  }
+
+  /** Prints the faults and the verdicts as text. */
+  public void print(PrintWriter output) {
+    output.printf(
+        "%n%-26s %10s %12s %11s %7s %10s %11s  %s%n",
+        "fault",
+        "outage ms",
+        "before heal",
+        "recovery s",
+        "failed",
+        "violations",
+        "late writes",
+        "nodes");
+    for (FaultReport fault : faults) {
+      output.println(
+          format(
+              "%-26s %,10.0f %,12.0f %11.1f %7d %10d %11d  %s",
+              fault.fault().getLabel(),
+              fault.outageMillis(),
+              fault.outageBeforeHealMillis(),
+              fault.readySeconds() - fault.healSeconds(),
+              fault.failedRequests(),
+              fault.violations(),
+              fault.lateWrites(),
+              String.join(" ", fault.nodes())));
+    }
+    output.println();
+    verdicts.forEach(verdict ->
+        output.printf(
+            "%-19s %-13s %s%n", verdict.promise(), verdict.outcome(), verdict.evidence()));
+    output.flush();
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
+  static String format(String template, Object... arguments) {
+    return String.format(Locale.ROOT, template, arguments);
+  }
+}

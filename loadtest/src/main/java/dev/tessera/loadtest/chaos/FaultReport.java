@@ -1,0 +1,55 @@
+package dev.tessera.loadtest.chaos;
+
+import dev.tessera.loadtest.driver.PhaseReport;
+import dev.tessera.loadtest.driver.TrafficReport.Sample;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What clients saw of one fault. Times count from the start of the load.
+ *
+ * @param outageMillis the longest request that ended in the observation period, retries included
+ * @param outageBeforeHealMillis the same, until the nodes were resumed or restarted
+ */
+public record FaultReport(
+    Fault fault,
+    List<String> nodes,
+    double startSeconds,
+    double healSeconds,
+    double readySeconds,
+    double outageMillis,
+    double outageBeforeHealMillis,
+    long failedRequests,
+    long violations,
+    long lateWrites) {
+
+  static FaultReport of(Injection injection, PhaseReport load) {
+    double startSeconds = toSeconds(injection.startEpochMillis(), load);
+    double healSeconds = toSeconds(injection.healEpochMillis(), load);
+    double endSeconds = toSeconds(injection.endEpochMillis(), load);
+    List<Sample> samples =
+        load.traffic().getFirst().timeline().stream()
+            .filter(
+                sample -> sample.endSeconds() > startSeconds && sample.startSeconds() < endSeconds)
+            .toList();
+    return new FaultReport(
+        injection.fault(),
+        injection.nodes(),
+        startSeconds,
+        healSeconds,
+        toSeconds(injection.readyEpochMillis(), load),
+        findLongestMillis(samples.stream()),
+        findLongestMillis(samples.stream().filter(sample -> sample.startSeconds() < healSeconds)),
+        samples.stream().mapToLong(Sample::failed).sum(),
+        injection.violations(),
+        injection.lateWrites());
+  }
+
+  private static double findLongestMillis(Stream<Sample> samples) {
+    return samples.mapToDouble(Sample::longestMillis).max().orElse(0);
+  }
+
+  private static double toSeconds(long epochMillis, PhaseReport load) {
+    return (epochMillis - load.startEpochMillis()) / 1e3;
+  }
+}

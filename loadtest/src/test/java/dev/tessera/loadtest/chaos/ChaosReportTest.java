@@ -1,0 +1,132 @@
+package dev.tessera.loadtest.chaos;
+
+import static dev.tessera.loadtest.chaos.Verdict.Outcome.FAIL;
+import static dev.tessera.loadtest.chaos.Verdict.Outcome.NOT_EXERCISED;
+import static dev.tessera.loadtest.chaos.Verdict.Outcome.PASS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.loadtest.bench.BenchReport;
+import dev.tessera.loadtest.check.Anomaly;
+import dev.tessera.loadtest.check.Findings;
+import dev.tessera.loadtest.driver.PhaseReport;
+import dev.tessera.loadtest.driver.TrafficReport;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ChaosReportTest {
+  private final Findings loadFindings = new Findings();
+  private final Findings verificationFindings = new Findings();
+
+  @Test
+  void attributesEachOutageToItsFault() {
+    ChaosReport report =
+        createReport(
+            Map.of(3, 200.0, 7, 300.0, 12, 6000.0),
+            createInjection(Fault.KILL_WITNESS, 2, 5, 0),
+            createInjection(Fault.KILL_EVERYTHING, 10, 12, 0));
+
+    assertThat(report.faults())
+        .extracting(FaultReport::outageMillis)
+        .containsExactly(300.0, 6000.0);
+    assertThat(report.faults())
+        .extracting(FaultReport::outageBeforeHealMillis)
+        .containsExactly(200.0, 1.0);
+    assertThat(report.verdicts())
+        .extracting(Verdict::outcome)
+        .containsExactly(PASS, PASS, PASS, PASS, NOT_EXERCISED);
+  }
+
+  @Test
+  void failsFailoverAboveFiveSeconds() {
+    ChaosReport report =
+        createReport(Map.of(7, 5001.0), createInjection(Fault.PAUSE_WITNESS, 2, 5, 0));
+
+    assertThat(report.verdicts())
+        .extracting(Verdict::outcome)
+        .containsExactly(PASS, PASS, PASS, FAIL, PASS);
+  }
+
+  @Test
+  void failsFencingOnLateWriteAfterLongGatewayPause() {
+    assertThat(createReport(Map.of(), createInjection(Fault.PAUSE_GATEWAY, 2, 5, 1)).hasFailure())
+        .isFalse();
+    assertThat(
+            createReport(Map.of(), createInjection(Fault.PAUSE_GATEWAY, 2, 32, 1))
+                .verdicts()
+                .getLast()
+                .outcome())
+        .isEqualTo(FAIL);
+  }
+
+  @Test
+  void failsOnEveryKindOfViolation() {
+    for (Anomaly anomaly : Anomaly.values()) {
+      loadFindings.add(anomaly, "key", "answer");
+      assertThat(createReport(Map.of()).hasFailure())
+          .as(anomaly.name())
+          .isEqualTo(anomaly.isViolation());
+    }
+  }
+
+  @Test
+  void failsDurabilityOnOldVersionAfterRestartAndEscapesServerText() {
+    verificationFindings.add(Anomaly.STALE_READ, "key", "<script>");
+
+    ChaosReport report = createReport(Map.of());
+
+    assertThat(report.verdicts().getFirst().outcome()).isEqualTo(FAIL);
+    assertThat(TimelinePage.render(report)).contains("&lt;script&gt;").doesNotContain("<script>");
+  }
+
+  private ChaosReport createReport(
+      Map<Integer, Double> longestMillisBySecond, Injection... injections) {
+    List<TrafficReport.Sample> timeline =
+        IntStream.range(0, 40)
+            .mapToObj(second ->
+                new TrafficReport.Sample(
+                    second,
+                    second + 1,
+                    100,
+                    0,
+                    0,
+                    1,
+                    1,
+                    longestMillisBySecond.getOrDefault(second, 1.0)))
+            .toList();
+    List<TrafficReport> traffic =
+        List.of(
+            new TrafficReport(
+                "main", 100, 1, 4000, 0, 0, 1, 100, 1, 0, Map.of(), Map.of(), timeline));
+    List<PhaseReport> phases =
+        List.of(
+            new PhaseReport(
+                "load", 0, 40, 100, null, Map.of(), 0, null, loadFindings.drain(), traffic),
+            new PhaseReport(
+                "verify-get",
+                0,
+                40,
+                100,
+                null,
+                Map.of(),
+                0,
+                null,
+                verificationFindings.drain(),
+                traffic));
+    return ChaosReport.of(new BenchReport(0, null, phases), List.of(injections));
+  }
+
+  private static Injection createInjection(
+      Fault fault, long startSeconds, long healSeconds, long lateWrites) {
+    return new Injection(
+        fault,
+        List.of("node"),
+        startSeconds * 1000,
+        healSeconds * 1000,
+        healSeconds * 1000 + 1000,
+        healSeconds * 1000 + 4000,
+        0,
+        lateWrites);
+  }
+}
