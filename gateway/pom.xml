@@ -24,5 +24,10 @@
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-blob</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,201 @@
+package dev.tessera.blob;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.blob.node.Leases;
+import dev.tessera.blob.node.Peers;
+import dev.tessera.blob.node.Workers;
+import dev.tessera.blob.orphan.OrphanCollector;
+import dev.tessera.blob.orphan.OrphanMethods;
+import dev.tessera.blob.orphan.OrphanSweeper;
+import dev.tessera.blob.orphan.UploadGeneration;
+import dev.tessera.blob.repair.MissedWrites;
+import dev.tessera.blob.repair.RepairService;
+import dev.tessera.blob.store.BlobIndex;
+import dev.tessera.blob.store.BlobStore;
+import dev.tessera.blob.store.Compactor;
+import dev.tessera.blob.store.DiskSpace;
+import dev.tessera.blob.store.Scrubber;
+import dev.tessera.blob.store.SegmentFiles;
+import dev.tessera.protocol.blob.BlobCache;
+import dev.tessera.protocol.blob.BlobMethods;
+import dev.tessera.protocol.blob.BlobReport;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcServer;
+import dev.tessera.rpc.Scheduler;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** The blob service of a storage node: its store, its RPC handlers and its background work. */
+public final class BlobService implements AutoCloseable {
+  private static final int SMALL_READ_THREAD_COUNT = 8;
+  private static final int LARGE_READ_THREAD_COUNT = 4;
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 500;
+  private static final long GOSSIP_INTERVAL_MILLIS = 2_000;
+
+  /** Keeps the scrubber out of the way while a restarted node catches up. */
+  private static final long MAX_FIRST_SCRUB_DELAY_MILLIS = Duration.ofHours(1).toMillis();
+
+  private final Peers peers;
+  private final BlobSettings settings;
+  private final MeterRegistry metrics;
+  private final BlobStore store;
+  private final BlobCache cache;
+  private final Leases leases;
+  private final UploadGeneration generation;
+  private final MissedWrites missedWrites;
+  private final RepairService repair;
+  private final Workers workers = new Workers();
+
+  /** Recovers the store in {@code directory}, which blocks, and starts serving it. */
+  public static BlobService start(
+      Path directory,
+      NodeRef self,
+      RpcServer server,
+      Scheduler scheduler,
+      RpcClient client,
+      Supplier<ClusterMap> mapSupplier,
+      BlobSettings settings,
+      MeterRegistry metrics)
+      throws IOException {
+    SegmentFiles files = new SegmentFiles(directory.resolve("segments"));
+    return start(
+        directory.resolve("index"),
+        files,
+        new Peers(self, scheduler, client, mapSupplier),
+        server,
+        settings,
+        metrics);
+  }
+
+  /** Starts the service on {@code files}. */
+  public static BlobService start(
+      Path indexDirectory,
+      SegmentFiles files,
+      Peers peers,
+      RpcServer server,
+      BlobSettings settings,
+      MeterRegistry metrics)
+      throws IOException {
+    BlobStore store =
+        new BlobStore(
+            indexDirectory, files, settings.segmentBytes(), settings.maxDiskBytes(), metrics);
+    BlobService service = new BlobService(peers, store, settings, metrics);
+    service.serveGateways(server);
+    service.repair.start(server, service.workers);
+    service.startCollection(server);
+    service.startMaintenance();
+    return service;
+  }
+
+  private BlobService(Peers peers, BlobStore store, BlobSettings settings, MeterRegistry metrics) {
+    this.peers = peers;
+    this.store = store;
+    this.settings = settings;
+    this.metrics = metrics;
+    cache = new BlobCache(settings.cacheBytes());
+    leases = new Leases(peers::getMillis, settings.graceMillis());
+    generation = new UploadGeneration(store.getIndex(), leases);
+    missedWrites = new MissedWrites(peers);
+    repair =
+        new RepairService(
+            peers, store, leases, missedWrites, settings.repairBytesPerSecond(), metrics);
+    metrics.gauge("tessera.blob.disk.bytes", store.getIndex(), BlobIndex::getDiskBytes);
+    metrics.gauge("tessera.blob.live.bytes", store.getIndex(), BlobIndex::computeLiveBytes);
+    metrics.gauge("tessera.blob.free.bytes", store.getSpace(), DiskSpace::getFreeBytes);
+  }
+
+  private void serveGateways(RpcServer server) {
+    WriteHandler writes = new WriteHandler(peers, store, cache, generation, missedWrites, metrics);
+    server.register(BlobMethods.WRITE_SMALL_BLOBS, request -> writes.writeBlobs(request, true));
+    server.register(BlobMethods.WRITE_LARGE_BLOBS, request -> writes.writeBlobs(request, false));
+    server.register(BlobMethods.PROBE_DISK, writes::probeDisk);
+    Executor smallPool = workers.createPool("read-small", SMALL_READ_THREAD_COUNT);
+    Executor largePool = workers.createPool("read-large", LARGE_READ_THREAD_COUNT);
+    server.register(
+        BlobMethods.READ_SMALL_BLOBS, new ReadHandler(store, cache, smallPool, metrics)::readBlobs);
+    server.register(
+        BlobMethods.READ_LARGE_BLOBS, new ReadHandler(store, cache, largePool, metrics)::readBlobs);
+    Counter leaseCounter = metrics.counter("tessera.blob.lease.renewals");
+    server.register(
+        BlobMethods.RETAIN_BLOBS,
+        request -> {
+          leases.renewLeases(request);
+          leaseCounter.increment();
+          return completedFuture(Empty.INSTANCE);
+        });
+  }
+
+  private void startCollection(RpcServer server) {
+    BlobIndex index = store.getIndex();
+    Counter deleteCounter = metrics.counter("tessera.blob.deletes");
+    Executor indexPool = workers.createPool("delete", 2);
+    server.register(
+        BlobMethods.DELETE_BLOBS,
+        indexPool,
+        request -> {
+          index.deleteBlobs(request.blobs(), leases::isRetained);
+          index.sync();
+          deleteCounter.increment(request.blobs().size());
+          return completedFuture(Empty.INSTANCE);
+        });
+    server.register(
+        OrphanMethods.ADVANCE_GENERATION,
+        indexPool,
+        request -> completedFuture(generation.persistGeneration(request.value())));
+    new OrphanSweeper(index, leases, workers.createPool("sweep", 1), metrics).start(server);
+    OrphanCollector collector = new OrphanCollector(peers, settings.graceMillis(), metrics);
+    long intervalMillis = settings.orphanIntervalMillis();
+    workers.startPeriodic("orphans", intervalMillis, intervalMillis, collector::collectOrphans);
+    workers.startPeriodic(
+        "gossip", 0, GOSSIP_INTERVAL_MILLIS, () -> generation.gossipGeneration(peers));
+  }
+
+  private void startMaintenance() {
+    Compactor compactor = new Compactor(store, peers::getMillis, settings.graceMillis(), metrics);
+    workers.startPeriodic(
+        "compact",
+        0,
+        MAINTENANCE_INTERVAL_MILLIS,
+        () -> {
+          do {
+            leases.expireLeases();
+            store.getIndex().reclaimDeferred(leases::isRetained);
+          } while (compactor.compactSegments());
+        });
+    Scrubber scrubber = new Scrubber(store, settings.scrubBytesPerSecond(), metrics);
+    long intervalMillis = settings.scrubIntervalMillis();
+    workers.startPeriodic(
+        "scrub",
+        Math.min(intervalMillis, MAX_FIRST_SCRUB_DELAY_MILLIS),
+        intervalMillis,
+        scrubber::scrubSegments);
+  }
+
+  /** Returns the state for a heartbeat. Callable from any thread, and does not touch the disk. */
+  public BlobReport getReport() {
+    return new BlobReport(
+        store.getSpace().getCapacityBytes(),
+        store.getSpace().getFreeBytes(),
+        store.getIndex().getDiskBytes(),
+        repair.getRepairedBytes(),
+        store.getCorruptBlobs().size(),
+        repair.describeVolumes());
+  }
+
+  /** Stops the service. Close the RPC server first. */
+  @Override
+  public void close() {
+    workers.close();
+    store.close();
+    cache.close();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.tessera.blob;
+
+import dev.tessera.protocol.blob.BlobMethods;
+import java.time.Duration;
+
+/**
+ * The limits and rates of a storage node's blob service.
+ *
+ * @param cacheBytes off-heap memory for recently written small blobs
+ * @param maxDiskBytes the size of the segment files above which new blobs are refused
+ * @param segmentBytes the length at which a segment is sealed
+ * @param repairBytesPerSecond the rate at which this node copies blobs from other replicas
+ * @param scrubIntervalMillis the pause between two passes of the scrubber
+ * @param orphanIntervalMillis the shortest pause between two rounds of orphan collection
+ * @param graceMillis how long collection waits for the leases of transfers in progress
+ */
+public record BlobSettings(
+    long cacheBytes,
+    long maxDiskBytes,
+    int segmentBytes,
+    long repairBytesPerSecond,
+    long scrubBytesPerSecond,
+    long scrubIntervalMillis,
+    long orphanIntervalMillis,
+    long graceMillis) {
+  public static final BlobSettings DEFAULTS =
+      new BlobSettings(
+          256 << 20,
+          Long.MAX_VALUE,
+          64 << 20,
+          128 << 20,
+          32 << 20,
+          Duration.ofDays(1).toMillis(),
+          Duration.ofMinutes(5).toMillis(),
+          3 * BlobMethods.LEASE_RENEWAL_MILLIS);
+
+  public BlobSettings withCacheBytes(long newCacheBytes) {
+    return new BlobSettings(
+        newCacheBytes,
+        maxDiskBytes,
+        segmentBytes,
+        repairBytesPerSecond,
+        scrubBytesPerSecond,
+        scrubIntervalMillis,
+        orphanIntervalMillis,
+        graceMillis);
+  }
+
+  public BlobSettings withMaxDiskBytes(long newMaxDiskBytes) {
+    return new BlobSettings(
+        cacheBytes,
+        newMaxDiskBytes,
+        segmentBytes,
+        repairBytesPerSecond,
+        scrubBytesPerSecond,
+        scrubIntervalMillis,
+        orphanIntervalMillis,
+        graceMillis);
+  }
+}

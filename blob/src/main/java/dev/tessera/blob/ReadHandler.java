@@ -1,0 +1,131 @@
+package dev.tessera.blob;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.blob.store.BlobStore;
+import dev.tessera.protocol.blob.BlobCache;
+import dev.tessera.protocol.blob.BlobMethods;
+import dev.tessera.protocol.blob.BlobMethods.ReadBlobs;
+import dev.tessera.protocol.blob.BlobMethods.ReadResult;
+import dev.tessera.protocol.blob.BlobMethods.ReadStatus;
+import dev.tessera.protocol.blob.BlobRange;
+import dev.tessera.rpc.RpcException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Answers reads of one size class: from the cache on the event loop, and otherwise from the disk on
+ * a pool, several ranges of a request at a time.
+ */
+final class ReadHandler {
+  private static final long MAX_PENDING_BYTES = 96 << 20;
+
+  /** Trades the cost of waking a thread against waiting for the disk in sequence. */
+  private static final int RANGES_PER_TASK = 8;
+
+  private final BlobStore store;
+  private final BlobCache cache;
+  private final Executor pool;
+  private final Counter cacheCounter;
+  private final Counter diskCounter;
+  private final AtomicLong pendingBytes = new AtomicLong();
+
+  private record Miss(int index, BlobRange range, ByteBuffer output) {}
+
+  ReadHandler(BlobStore store, BlobCache cache, Executor pool, MeterRegistry metrics) {
+    this.store = store;
+    this.cache = cache;
+    this.pool = pool;
+    cacheCounter = metrics.counter("tessera.blob.reads", "source", "cache");
+    diskCounter = metrics.counter("tessera.blob.reads", "source", "disk");
+  }
+
+  CompletableFuture<ReadResult> readBlobs(ReadBlobs request) {
+    int length = computePayloadLength(request);
+    ByteBuf payload = ByteBufAllocator.DEFAULT.directBuffer(length).writerIndex(length);
+    ByteBuffer outputs = payload.nioBuffer();
+    ReadStatus[] statuses = new ReadStatus[request.ranges().size()];
+    ReadResult result = new ReadResult(Arrays.asList(statuses), payload);
+    List<Miss> misses = new ArrayList<>();
+    int offset = outputs.position();
+    for (int index = 0; index < statuses.length; index++) {
+      BlobRange range = request.ranges().get(index);
+      ByteBuffer output = outputs.slice(offset, range.getEncodedLength());
+      offset += range.getEncodedLength();
+      if (range.blob().isSmall()
+          && range.isWholeBlob()
+          && cache.get(range.blob(), 0, output)
+          && range.verify(output)) {
+        statuses[index] = ReadStatus.FOUND;
+      } else {
+        misses.add(new Miss(index, range, output));
+      }
+    }
+    cacheCounter.increment(statuses.length - misses.size());
+    if (misses.isEmpty()) {
+      return completedFuture(result);
+    }
+    boolean admitted = pendingBytes.addAndGet(length) <= MAX_PENDING_BYTES;
+    return (admitted ? submitMisses(misses, statuses) : rejectRead())
+        .whenComplete((_, failure) -> {
+          pendingBytes.addAndGet(-length);
+          if (failure != null) {
+            payload.release();
+          }
+        })
+        .thenApply(_ -> result);
+  }
+
+  private static int computePayloadLength(ReadBlobs request) {
+    int length = 0;
+    for (BlobRange range : request.ranges()) {
+      if (!range.isValid() || range.getEncodedLength() > BlobMethods.MAX_PAYLOAD_BYTES - length) {
+        throw new RpcException(
+            RpcException.Code.INVALID,
+            "range=%s is invalid, or too long after payloadBytes=%d".formatted(range, length));
+      }
+      length += range.getEncodedLength();
+    }
+    return length;
+  }
+
+  private CompletableFuture<?> submitMisses(List<Miss> misses, ReadStatus[] statuses) {
+    List<CompletableFuture<?>> tasks = new ArrayList<>();
+    for (int start = 0; start < misses.size(); start += RANGES_PER_TASK) {
+      List<Miss> part = misses.subList(start, Math.min(misses.size(), start + RANGES_PER_TASK));
+      try {
+        tasks.add(CompletableFuture.runAsync(() -> readMisses(part, statuses), pool));
+      } catch (RejectedExecutionException _) {
+        tasks.add(rejectRead());
+      }
+    }
+    return CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void readMisses(List<Miss> misses, ReadStatus[] statuses) {
+    for (Miss miss : misses) {
+      statuses[miss.index()] = store.read(miss.range(), miss.output());
+      if (statuses[miss.index()] != ReadStatus.FOUND) {
+        java.lang.foreign.MemorySegment.ofBuffer(miss.output()).fill((byte) 0);
+      }
+    }
+    diskCounter.increment(misses.size());
+  }
+
+  private CompletableFuture<?> rejectRead() {
+    return failedFuture(
+        new RpcException(
+            RpcException.Code.OVERLOADED, "Blob reads have pendingBytes=" + pendingBytes));
+  }
+}

@@ -1,0 +1,62 @@
+package dev.tessera.blob.node;
+
+import dev.tessera.blob.store.BatchKey;
+import dev.tessera.protocol.blob.BlobMethods;
+import dev.tessera.protocol.blob.BlobMethods.RetainBlobs;
+import dev.tessera.protocol.blob.BlobRef;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/**
+ * What gateways' transfers still need from this node. Leases are kept in memory, so after a start
+ * everything counts as needed until the gateways have had time to renew them. Thread-safe.
+ */
+public final class Leases {
+  private static final int MAX_RETAINED_BATCHES = 1 << 20;
+
+  private final LongSupplier clockMillis;
+  private final long graceDeadlineMillis;
+  private final Map<BatchKey, Long> batchDeadlines = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> generationDeadlines = new ConcurrentHashMap<>();
+
+  public Leases(LongSupplier clockMillis, long graceMillis) {
+    this.clockMillis = clockMillis;
+    graceDeadlineMillis = clockMillis.getAsLong() + graceMillis;
+  }
+
+  public void renewLeases(RetainBlobs request) {
+    long deadlineMillis = clockMillis.getAsLong() + BlobMethods.LEASE_MILLIS;
+    if (request.uploadGeneration() != null) {
+      generationDeadlines.put(request.uploadGeneration(), deadlineMillis);
+    }
+    for (BlobRef blob : request.blobs()) {
+      if (batchDeadlines.size() < MAX_RETAINED_BATCHES) {
+        batchDeadlines.put(BatchKey.of(blob), deadlineMillis);
+      } else {
+        batchDeadlines.replace(BatchKey.of(blob), deadlineMillis);
+      }
+    }
+  }
+
+  public void expireLeases() {
+    long nowMillis = clockMillis.getAsLong();
+    batchDeadlines.values().removeIf(deadline -> deadline < nowMillis);
+    generationDeadlines.values().removeIf(deadline -> deadline < nowMillis);
+  }
+
+  public boolean isRetained(BatchKey key) {
+    return isInGracePeriod() || batchDeadlines.containsKey(key);
+  }
+
+  /** Returns the lowest generation that an upload may need, or {@link Integer#MAX_VALUE}. */
+  public int getLowestUploadGeneration() {
+    return isInGracePeriod()
+        ? 0
+        : generationDeadlines.keySet().stream().min(Integer::compare).orElse(Integer.MAX_VALUE);
+  }
+
+  private boolean isInGracePeriod() {
+    return clockMillis.getAsLong() < graceDeadlineMillis;
+  }
+}

@@ -1,0 +1,97 @@
+package dev.tessera.blob.orphan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.blob.node.Peers;
+import dev.tessera.blob.orphan.OrphanMethods.MarkRequest;
+import dev.tessera.blob.orphan.OrphanMethods.SweepRequest;
+import dev.tessera.blob.orphan.OrphanMethods.SweptVolume;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.rpc.NodeRef;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/**
+ * Sends each reference of one round to the replicas of its volume. A node that misses a request
+ * leaves the round and sweeps nothing. Blocks.
+ */
+final class MarkRound {
+  private static final int MAX_BUFFERED_HASHES = 1 << 19;
+
+  private final Peers peers;
+  private final long roundId = new java.security.SecureRandom().nextLong();
+  private final int minGeneration;
+  private final Map<Integer, Volume> volumes = new HashMap<>();
+  private final Map<NodeRef, LongStream.Builder> hashesByNode = new HashMap<>();
+  private int bufferedCount;
+  private int sequence;
+
+  MarkRound(Peers peers, Collection<NodeRef> nodes, int minGeneration) {
+    this.peers = peers;
+    this.minGeneration = minGeneration;
+    peers.getMap().volumes().forEach(volume -> volumes.put(volume.id(), volume));
+    nodes.forEach(node -> hashesByNode.put(node, LongStream.builder()));
+  }
+
+  void markBlobs(List<BlobRef> blobs) throws InterruptedException {
+    for (BlobRef blob : blobs) {
+      Volume volume = volumes.get(blob.volumeId());
+      if (volume == null || blob.generation() >= minGeneration) {
+        continue;
+      }
+      for (NodeRef node : volume.replicas()) {
+        LongStream.Builder hashes = hashesByNode.get(node);
+        if (hashes != null) {
+          hashes.add(blob.computeHash(roundId));
+          bufferedCount++;
+        }
+      }
+      if (bufferedCount >= MAX_BUFFERED_HASHES) {
+        sendMarks();
+      }
+    }
+  }
+
+  private void sendMarks() throws InterruptedException {
+    Set<NodeRef> acknowledged =
+        peers
+            .callEach(
+                hashesByNode.keySet(),
+                OrphanMethods.MARK_BLOBS,
+                node ->
+                    new MarkRequest(
+                        roundId,
+                        sequence,
+                        requireNonNull(hashesByNode.get(node)).build().toArray()))
+            .keySet();
+    hashesByNode.clear();
+    acknowledged.forEach(node -> hashesByNode.put(node, LongStream.builder()));
+    bufferedCount = 0;
+    sequence++;
+  }
+
+  /** Starts the sweep. All references must have been marked. */
+  void sweepNodes() throws InterruptedException {
+    sendMarks();
+    Map<NodeRef, List<SweptVolume>> volumesByNode = new HashMap<>();
+    for (Volume volume : volumes.values()) {
+      SweptVolume swept =
+          new SweptVolume(volume.id(), hashesByNode.keySet().containsAll(volume.replicas()));
+      volume
+          .replicas()
+          .forEach(node -> volumesByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(swept));
+    }
+    peers.callEach(
+        hashesByNode.keySet(),
+        OrphanMethods.SWEEP_BLOBS,
+        node ->
+            new SweepRequest(
+                roundId, sequence, minGeneration, volumesByNode.getOrDefault(node, List.of())));
+  }
+}

@@ -1,0 +1,105 @@
+package dev.tessera.blob.orphan;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.blob.node.Leases;
+import dev.tessera.blob.orphan.OrphanMethods.MarkRequest;
+import dev.tessera.blob.orphan.OrphanMethods.SweepRequest;
+import dev.tessera.blob.orphan.OrphanMethods.SweptVolume;
+import dev.tessera.blob.store.BatchKey;
+import dev.tessera.blob.store.BatchSummary;
+import dev.tessera.blob.store.BlobIndex;
+import dev.tessera.blob.store.VolumeState;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcServer;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** One node's part in a round of orphan collection. Confined to one thread, on which it blocks. */
+public final class OrphanSweeper {
+  private static final int BATCHES_PER_PAGE = 1024;
+
+  private final BlobIndex index;
+  private final Leases leases;
+  private final Executor thread;
+  private final Counter orphanCounter;
+  private @Nullable MarkSet marks;
+  private long roundId;
+  private int nextSequence;
+
+  public OrphanSweeper(BlobIndex index, Leases leases, Executor thread, MeterRegistry metrics) {
+    this.index = index;
+    this.leases = leases;
+    this.thread = thread;
+    orphanCounter = metrics.counter("tessera.blob.orphans");
+  }
+
+  public void start(RpcServer server) {
+    server.register(OrphanMethods.MARK_BLOBS, thread, this::markBlobs);
+    server.register(OrphanMethods.SWEEP_BLOBS, thread, this::startSweep);
+  }
+
+  private CompletableFuture<Empty> markBlobs(MarkRequest request) {
+    if (request.sequence() == 0) {
+      marks = new MarkSet(index.listVolumes().stream().mapToLong(VolumeState::blobCount).sum());
+      roundId = request.roundId();
+      nextSequence = 0;
+    }
+    MarkSet current = advanceRound(request.roundId(), request.sequence());
+    Arrays.stream(request.hashes()).forEach(current::addHash);
+    return completedFuture(Empty.INSTANCE);
+  }
+
+  private CompletableFuture<Empty> startSweep(SweepRequest request) {
+    MarkSet complete = advanceRound(request.roundId(), request.sequence());
+    marks = null;
+    for (SweptVolume volume : request.volumes()) {
+      thread.execute(() -> sweepPage(request, complete, volume, new BatchKey(volume.id(), 0, 0)));
+    }
+    return completedFuture(Empty.INSTANCE);
+  }
+
+  /** Returns the marks if this node has received every earlier request of the round. */
+  private MarkSet advanceRound(long requestRoundId, int sequence) {
+    if (marks == null || requestRoundId != roundId || sequence != nextSequence) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE,
+          "Request has roundId=%d sequence=%d, expected roundId=%d sequence=%d"
+              .formatted(requestRoundId, sequence, roundId, nextSequence));
+    }
+    nextSequence++;
+    return marks;
+  }
+
+  private void sweepPage(
+      SweepRequest request, MarkSet complete, SweptVolume volume, BatchKey start) {
+    List<BatchSummary> batches = new ArrayList<>(index.listBatches(start, BATCHES_PER_PAGE));
+    batches.removeIf(batch -> batch.key().generation() >= request.minGeneration());
+    List<BlobRef> orphans = new ArrayList<>();
+    List<BatchKey> deletedBatches = new ArrayList<>();
+    for (BatchSummary batch : batches) {
+      List<BlobRef> blobs = batch.listLiveBlobs();
+      if (blobs.isEmpty() && volume.purgeTombstones()) {
+        deletedBatches.add(batch.key());
+      }
+      blobs.stream()
+          .filter(blob -> !complete.mayContain(blob.computeHash(request.roundId())))
+          .forEach(orphans::add);
+    }
+    index.deleteBlobs(orphans, leases::isRetained);
+    index.purgeTombstones(deletedBatches);
+    orphanCounter.increment(orphans.size());
+    if (batches.size() == BATCHES_PER_PAGE) {
+      thread.execute(
+          () -> sweepPage(request, complete, volume, batches.getLast().key().getSuccessor()));
+    }
+  }
+}

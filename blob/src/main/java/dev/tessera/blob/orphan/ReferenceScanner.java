@@ -1,0 +1,117 @@
+package dev.tessera.blob.orphan;
+
+import dev.tessera.blob.node.Peers;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.MetadataRpc.RaiseGenerationRequest;
+import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
+import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
+import dev.tessera.protocol.metadata.OwnedRange;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One scan of the blob references in all metadata groups. Blocks. */
+final class ReferenceScanner {
+  private static final int MAX_ATTEMPTS_PER_PAGE = 5;
+  private static final long RETRY_DELAY_MILLIS = 500;
+
+  private final Peers peers;
+  private final int minGeneration;
+  private final Set<Integer> fencedGroupIds = new HashSet<>();
+  private final Map<Integer, EpochRecord> records = new HashMap<>();
+  private ObjectKey position = ObjectKey.MIN;
+
+  ReferenceScanner(Peers peers, int minGeneration) {
+    this.peers = peers;
+    this.minGeneration = minGeneration;
+  }
+
+  /**
+   * Returns the next references, or null once the pages tile the whole key space. Every page comes
+   * from a snapshot that refuses new references below the minimum generation, so together they
+   * include every older blob that is or ever will be referenced.
+   */
+  @Nullable List<BlobRef> readNextPage() throws InterruptedException {
+    if (!position.isBefore(ObjectKey.MAX)) {
+      return null;
+    }
+    for (int attempt = 1; ; attempt++) {
+      try {
+        if (attempt > 1 || records.isEmpty()) {
+          describeGroups();
+        }
+        ScanPage page = requestPage();
+        position = page.end();
+        return page.blobs();
+      } catch (RpcException failure) {
+        if (attempt == MAX_ATTEMPTS_PER_PAGE) {
+          throw failure;
+        }
+        fencedGroupIds.clear();
+        Thread.sleep(RETRY_DELAY_MILLIS);
+      }
+    }
+  }
+
+  private ScanPage requestPage() throws InterruptedException {
+    for (Map.Entry<Integer, EpochRecord> entry : records.entrySet()) {
+      for (OwnedRange owned : entry.getValue().ranges()) {
+        if (owned.range().contains(position)) {
+          return scanGroup(
+              entry.getKey(),
+              entry.getValue().leader(),
+              new KeyRange(position, owned.range().end()));
+        }
+      }
+    }
+    throw new RpcException(
+        RpcException.Code.UNAVAILABLE, "No known group owns position=" + position);
+  }
+
+  private ScanPage scanGroup(int groupId, NodeRef leader, KeyRange range)
+      throws InterruptedException {
+    if (fencedGroupIds.add(groupId)) {
+      peers.call(
+          leader, MetadataRpc.RAISE_GENERATION, new RaiseGenerationRequest(groupId, minGeneration));
+    }
+    ScanPage page =
+        peers.call(leader, MetadataRpc.SCAN_RANGE, new ScanRequest(groupId, range, true));
+    if (page.minGeneration() < minGeneration
+        || !position.isBefore(page.end())
+        || range.end().isBefore(page.end())) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE,
+          "groupId=%d answered a scan of %s at minGeneration=%d with end=%s at minGeneration=%d"
+              .formatted(groupId, range, minGeneration, page.end(), page.minGeneration()));
+    }
+    return page;
+  }
+
+  private void describeGroups() throws InterruptedException {
+    List<NodeRef> nodes =
+        peers.getMap().groups().stream()
+            .flatMap(group -> group.replicas().stream())
+            .distinct()
+            .toList();
+    for (var statuses :
+        peers.callEach(nodes, MetadataRpc.DESCRIBE_GROUPS, _ -> Empty.INSTANCE).values()) {
+      for (GroupStatus status : statuses.groups()) {
+        records.merge(
+            status.groupId(),
+            status.record(),
+            (known, other) -> other.epoch() > known.epoch() ? other : known);
+      }
+    }
+  }
+}

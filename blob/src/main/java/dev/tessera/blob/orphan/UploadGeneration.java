@@ -1,0 +1,70 @@
+package dev.tessera.blob.orphan;
+
+import dev.tessera.blob.node.Leases;
+import dev.tessera.blob.node.Peers;
+import dev.tessera.blob.orphan.OrphanMethods.Generation;
+import dev.tessera.blob.orphan.OrphanMethods.GenerationState;
+import dev.tessera.blob.store.BlobIndex;
+import dev.tessera.blob.store.BlobIndex.Property;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The highest upload generation that this node has heard of. It is a counter that only the orphan
+ * collector increments; gateways learn it from the results of writes, so they need neither a clock
+ * nor a coordinator. Thread-safe.
+ */
+public final class UploadGeneration {
+  private static final Logger LOG = LoggerFactory.getLogger(UploadGeneration.class);
+
+  private final BlobIndex index;
+  private final Leases leases;
+  private final AtomicInteger current;
+
+  public UploadGeneration(BlobIndex index, Leases leases) {
+    this.index = index;
+    this.leases = leases;
+    current = new AtomicInteger(index.getProperty(Property.UPLOAD_GENERATION));
+  }
+
+  public int getCurrent() {
+    return current.get();
+  }
+
+  /** Raises the generation in memory, and returns the result. */
+  public int advanceTo(int generation) {
+    int known = current.get();
+    return generation <= known ? known : current.accumulateAndGet(generation, Math::max);
+  }
+
+  /** Raises the generation and makes it durable. Blocks. */
+  public synchronized GenerationState persistGeneration(int generation) {
+    int highest = advanceTo(generation);
+    if (highest > index.getProperty(Property.UPLOAD_GENERATION)) {
+      index.setProperty(Property.UPLOAD_GENERATION, highest);
+      index.sync();
+    }
+    return new GenerationState(highest, leases.getLowestUploadGeneration());
+  }
+
+  /** Exchanges generations with a random node, so that a new or restarted one catches up. */
+  public void gossipGeneration(Peers peers) throws InterruptedException {
+    List<NodeRef> nodes = peers.listLiveReplicas();
+    if (!nodes.isEmpty()) {
+      NodeRef node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+      try {
+        persistGeneration(
+            peers
+                .call(node, OrphanMethods.ADVANCE_GENERATION, new Generation(getCurrent()))
+                .generation());
+      } catch (RpcException failure) {
+        LOG.debug("Cannot exchange generations with node={}: {}", node, failure.getMessage());
+      }
+    }
+  }
+}

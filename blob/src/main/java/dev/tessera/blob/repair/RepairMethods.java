@@ -1,0 +1,34 @@
+package dev.tessera.blob.repair;
+
+import dev.tessera.blob.store.BatchKey;
+import dev.tessera.blob.store.BatchSummary;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.RpcMethod;
+import java.util.List;
+
+/** The procedures between the replicas of a volume. */
+public final class RepairMethods {
+  /**
+   * Durably refuses writes under older memberships, then returns one page of the volume's index.
+   */
+  public static final RpcMethod<ListBatches, BatchPage> LIST_BATCHES =
+      RpcMethod.of(80, "listBatches", ListBatches.class, BatchPage.class).onBulkLane();
+
+  /** Tells a replica that the sender may have blobs which it lacks. */
+  public static final RpcMethod<SyncRequest, Empty> REQUEST_SYNC =
+      RpcMethod.of(81, "requestSync", SyncRequest.class, Empty.class);
+
+  private RepairMethods() {}
+
+  /** Asks the node with {@code nodeId} for the batches of a volume from {@code start} on. */
+  public record ListBatches(int nodeId, int membershipVersion, BatchKey start) {}
+
+  /** Batches in key order. Empty at the end of the volume. */
+  public record BatchPage(List<BatchSummary> batches) {}
+
+  /** The volumes in which {@code nodeId} should compare itself with {@code senderId}. */
+  public record SyncRequest(int nodeId, int senderId, List<VolumeSuffix> volumes) {}
+
+  /** The blobs of a volume from a generation on. */
+  public record VolumeSuffix(int volumeId, int fromGeneration) {}
+}

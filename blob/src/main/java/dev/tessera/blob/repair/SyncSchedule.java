@@ -1,0 +1,181 @@
+package dev.tessera.blob.repair;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.blob.node.Peers;
+import dev.tessera.blob.store.BlobIndex;
+import dev.tessera.protocol.blob.BlobReport.VolumeReport;
+import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.rpc.NodeRef;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks with which peers each volume of this node still has to be compared, and hands that work to
+ * threads: one at a time for each volume, so that no blob is copied twice. Thread-safe.
+ */
+final class SyncSchedule {
+  /** One comparison of a volume's blobs, from {@code fromGeneration} on, with those of a peer. */
+  record Pass(Volume volume, NodeRef peer, int fromGeneration) {}
+
+  /** How a pass ended, and how long its repetition waits. */
+  enum Outcome {
+    COMPLETE(0),
+    PEER_UNAVAILABLE(500),
+    /** Some blobs could not be copied, because they are corrupt or the disk is full. */
+    INCOMPLETE(10_000);
+
+    private final long retryDelayMillis;
+
+    Outcome(long retryDelayMillis) {
+      this.retryDelayMillis = retryDelayMillis;
+    }
+  }
+
+  /** Keeps a paused peer from occupying all threads. */
+  private static final int MAX_PASSES_PER_PEER = 2;
+
+  private record Pending(int fromGeneration, long notBeforeMillis) {}
+
+  private record PeerKey(int volumeId, int nodeId) {}
+
+  private final Peers peers;
+  private final Map<Integer, Volume> volumes = new HashMap<>();
+
+  /** In the order of insertion, so that a failed pass goes to the end. */
+  private final Map<PeerKey, Pending> pending = new LinkedHashMap<>();
+
+  private final Map<Integer, Pass> runningByVolume = new HashMap<>();
+  private final Map<Integer, Long> unavailableUntilMillis = new HashMap<>();
+
+  SyncSchedule(Peers peers) {
+    this.peers = peers;
+  }
+
+  /** Adopts a volume, and returns whether its membership is new and so needs full comparisons. */
+  synchronized boolean updateVolume(Volume volume) {
+    Volume previous = volumes.put(volume.id(), volume);
+    if (previous != null && previous.membershipVersion() == volume.membershipVersion()) {
+      return false;
+    }
+    pending.keySet().removeIf(key -> key.volumeId() == volume.id());
+    // Different volumes start with different peers, so that a repair draws on all of them.
+    List<NodeRef> order = new ArrayList<>(peers.listPeers(volume));
+    Collections.rotate(order, volume.id());
+    order.forEach(peer -> addPending(volume.id(), peer.id(), 0, 0));
+    return true;
+  }
+
+  /** Forgets a volume, and returns whether no pass is still copying into it. */
+  synchronized boolean removeVolume(int volumeId) {
+    volumes.remove(volumeId);
+    pending.keySet().removeIf(key -> key.volumeId() == volumeId);
+    return !runningByVolume.containsKey(volumeId);
+  }
+
+  /** Requests a pass. One for an unknown volume or peer follows when the map has them. */
+  synchronized void requestPass(int volumeId, int nodeId, int fromGeneration) {
+    unavailableUntilMillis.remove(nodeId);
+    addPending(volumeId, nodeId, fromGeneration, 0);
+  }
+
+  private void addPending(int volumeId, int nodeId, int fromGeneration, long delayMillis) {
+    if (findPeer(volumeId, nodeId) != null) {
+      pending.merge(
+          new PeerKey(volumeId, nodeId),
+          new Pending(fromGeneration, peers.getMillis() + delayMillis),
+          (old, added) ->
+              new Pending(
+                  Math.min(old.fromGeneration(), added.fromGeneration()),
+                  Math.max(old.notBeforeMillis(), added.notBeforeMillis())));
+    }
+  }
+
+  private @Nullable NodeRef findPeer(int volumeId, int nodeId) {
+    Volume volume = volumes.get(volumeId);
+    return volume == null
+        ? null
+        : volume.replicas().stream().filter(node -> node.id() == nodeId).findAny().orElse(null);
+  }
+
+  /** Returns a pass that the caller must run and finish, or null if none is due. */
+  synchronized @Nullable Pass startPass() {
+    long nowMillis = peers.getMillis();
+    unavailableUntilMillis.values().removeIf(deadline -> deadline <= nowMillis);
+    for (Map.Entry<PeerKey, Pending> entry : pending.entrySet()) {
+      PeerKey key = entry.getKey();
+      if (entry.getValue().notBeforeMillis() <= nowMillis
+          && !runningByVolume.containsKey(key.volumeId())
+          && !unavailableUntilMillis.containsKey(key.nodeId())
+          && countRunning(key.nodeId()) < MAX_PASSES_PER_PEER) {
+        Pass pass =
+            new Pass(
+                requireNonNull(volumes.get(key.volumeId())),
+                requireNonNull(findPeer(key.volumeId(), key.nodeId())),
+                entry.getValue().fromGeneration());
+        pending.remove(key);
+        runningByVolume.put(key.volumeId(), pass);
+        return pass;
+      }
+    }
+    return null;
+  }
+
+  private long countRunning(int nodeId) {
+    return runningByVolume.values().stream().filter(pass -> pass.peer().id() == nodeId).count();
+  }
+
+  synchronized void finishPass(Pass pass, Outcome outcome) {
+    runningByVolume.remove(pass.volume().id());
+    if (outcome != Outcome.COMPLETE) {
+      addPending(
+          pass.volume().id(), pass.peer().id(), pass.fromGeneration(), outcome.retryDelayMillis);
+    }
+    if (outcome == Outcome.PEER_UNAVAILABLE) {
+      unavailableUntilMillis.put(pass.peer().id(), peers.getMillis() + outcome.retryDelayMillis);
+    }
+  }
+
+  synchronized @Nullable Volume findVolume(int volumeId) {
+    return volumes.get(volumeId);
+  }
+
+  /** Returns the other replicas of all volumes of this node, by their IDs. */
+  synchronized Map<Integer, NodeRef> collectPeers() {
+    Map<Integer, NodeRef> nodes = new HashMap<>();
+    volumes
+        .values()
+        .forEach(volume -> peers.listPeers(volume).forEach(node -> nodes.put(node.id(), node)));
+    return nodes;
+  }
+
+  synchronized int getPassCount() {
+    return pending.size() + runningByVolume.size();
+  }
+
+  synchronized List<VolumeReport> describeVolumes(BlobIndex index) {
+    List<VolumeReport> reports = new ArrayList<>();
+    for (Volume volume : volumes.values()) {
+      Pass running = runningByVolume.get(volume.id());
+      List<Integer> unsyncedPeers =
+          peers.listPeers(volume).stream()
+              .map(NodeRef::id)
+              .filter(id ->
+                  pending.containsKey(new PeerKey(volume.id(), id))
+                      || (running != null && running.peer().id() == id))
+              .toList();
+      reports.add(
+          new VolumeReport(
+              volume.id(),
+              volume.membershipVersion(),
+              index.getVolume(volume.id()).liveBytes(),
+              unsyncedPeers));
+    }
+    return reports;
+  }
+}

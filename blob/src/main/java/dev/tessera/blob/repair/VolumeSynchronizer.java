@@ -1,0 +1,97 @@
+package dev.tessera.blob.repair;
+
+import dev.tessera.blob.node.Leases;
+import dev.tessera.blob.node.Peers;
+import dev.tessera.blob.repair.RepairMethods.BatchPage;
+import dev.tessera.blob.repair.RepairMethods.ListBatches;
+import dev.tessera.blob.repair.SyncSchedule.Outcome;
+import dev.tessera.blob.repair.SyncSchedule.Pass;
+import dev.tessera.blob.store.BatchKey;
+import dev.tessera.blob.store.BatchSummary;
+import dev.tessera.blob.store.BlobIndex;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Merges a peer's index of a volume into this node's: copies the blobs that are absent here, and
+ * adopts the peer's tombstones, so that a replica which missed a deletion does not spread garbage.
+ */
+final class VolumeSynchronizer {
+  private static final int BATCHES_PER_PAGE = 1024;
+  private static final Logger LOG = LoggerFactory.getLogger(VolumeSynchronizer.class);
+
+  private final Peers peers;
+  private final BlobIndex index;
+  private final Leases leases;
+  private final BlobCopier copier;
+
+  VolumeSynchronizer(Peers peers, BlobIndex index, Leases leases, BlobCopier copier) {
+    this.peers = peers;
+    this.index = index;
+    this.leases = leases;
+    this.copier = copier;
+  }
+
+  /** Serves a peer's pass. After this, no write under an older membership is acknowledged here. */
+  BatchPage listBatches(ListBatches request) {
+    peers.checkReceiver(request.nodeId());
+    int volumeId = request.start().volumeId();
+    index.fenceVolume(volumeId, request.membershipVersion(), false);
+    index.sync();
+    List<BatchSummary> batches = index.listBatches(request.start(), BATCHES_PER_PAGE);
+    // This check follows the scan, because under a newer membership rows may have been discarded.
+    int knownVersion = index.getVolume(volumeId).membershipVersion();
+    if (knownVersion > request.membershipVersion()) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE,
+          "volumeId=%d has membershipVersion=%d, above %d"
+              .formatted(volumeId, knownVersion, request.membershipVersion()));
+    }
+    return new BatchPage(batches);
+  }
+
+  Outcome runPass(Pass pass) throws InterruptedException {
+    boolean complete = true;
+    BatchKey start = new BatchKey(pass.volume().id(), pass.fromGeneration(), 0);
+    try {
+      while (true) {
+        ListBatches request =
+            new ListBatches(pass.peer().id(), pass.volume().membershipVersion(), start);
+        List<BatchSummary> batches =
+            peers.call(pass.peer(), RepairMethods.LIST_BATCHES, request).batches();
+        if (batches.isEmpty()) {
+          return complete ? Outcome.COMPLETE : Outcome.INCOMPLETE;
+        }
+        complete &= mergeBatches(pass.peer(), batches);
+        start = batches.getLast().key().getSuccessor();
+      }
+    } catch (RpcException failure) {
+      LOG.debug("Cannot finish {}: {}", pass, failure.getMessage());
+      return Outcome.PEER_UNAVAILABLE;
+    }
+  }
+
+  private boolean mergeBatches(NodeRef peer, List<BatchSummary> batches)
+      throws InterruptedException {
+    Map<BatchKey, Long> newTombstones = new HashMap<>();
+    List<BlobRef> absentBlobs = new ArrayList<>();
+    for (BatchSummary remote : batches) {
+      BatchSummary local = index.readSummary(remote.key());
+      if ((remote.deletedSlots() & ~local.deletedSlots()) != 0) {
+        newTombstones.put(remote.key(), remote.deletedSlots());
+      }
+      remote.listLiveBlobs().stream()
+          .filter(blob -> local.isAbsent(blob.getSlot()))
+          .forEach(absentBlobs::add);
+    }
+    index.deleteSlots(newTombstones, leases::isRetained);
+    return copier.copyBlobs(peer, absentBlobs, Map.of());
+  }
+}

@@ -1,0 +1,349 @@
+package dev.tessera.blob.store;
+
+import dev.tessera.blob.store.IndexDatabase.Change;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.rpc.Codec;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps blobs to their records, and counts the live bytes of segments and volumes. It is
+ * thread-safe: updates take a lock, reads do not. A location is indexed only after its record is
+ * durable, and a segment's indexed length is written with it, so recovery replays what a crash took
+ * from the index.
+ */
+public final class BlobIndex implements AutoCloseable {
+  /** Single values in the index. The numbers are part of the disk format. */
+  public enum Property {
+    FORMAT_VERSION(0),
+    UPLOAD_GENERATION(1),
+    /** The ID of the segment that the scrubber verified last in its current pass. */
+    SCRUBBED_SEGMENT_ID(2);
+
+    private final int number;
+
+    Property(int number) {
+      this.number = number;
+    }
+  }
+
+  /**
+   * A durable record to index.
+   *
+   * @param replaced the location that it replaces; null if the blob is expected to be absent
+   */
+  record NewRecord(BlobRef blob, BlobLocation location, @Nullable BlobLocation replaced) {}
+
+  /** Bounds how long a bulk update can delay a commit. */
+  private static final int MAX_ROWS_PER_UPDATE = 32;
+
+  private static final Codec<SegmentState> SEGMENT_CODEC = Codec.of(SegmentState.class);
+  private static final Codec<VolumeState> VOLUME_CODEC = Codec.of(VolumeState.class);
+
+  private final IndexDatabase database;
+  private final Map<Integer, SegmentState> segments = new ConcurrentHashMap<>();
+  private final Map<Integer, VolumeState> volumes = new ConcurrentHashMap<>();
+  private final Map<Property, Integer> properties = new ConcurrentHashMap<>();
+  private final AtomicLong diskBytes = new AtomicLong();
+
+  /** Fair, so that a bulk update yields to a commit between its parts. */
+  private final java.util.concurrent.locks.ReentrantLock lock =
+      new java.util.concurrent.locks.ReentrantLock(true);
+
+  BlobIndex(Path directory) {
+    database = new IndexDatabase(directory);
+    for (Property property : Property.values()) {
+      byte[] value = database.get(IndexKeys.encodeId(IndexKeys.PROPERTY, property.number));
+      properties.put(property, value == null ? 0 : ByteBuffer.wrap(value).getInt());
+    }
+    int formatVersion = getProperty(Property.FORMAT_VERSION);
+    if (formatVersion > SegmentFormat.VERSION) {
+      database.close();
+      throw new IllegalStateException(
+          "Blob index directory=%s has formatVersion=%d, but this release reads up to %d"
+              .formatted(directory, formatVersion, SegmentFormat.VERSION));
+    }
+    setProperty(Property.FORMAT_VERSION, SegmentFormat.VERSION);
+    loadTable(IndexKeys.SEGMENT, SEGMENT_CODEC, this::publishSegment);
+    loadTable(IndexKeys.VOLUME, VOLUME_CODEC, volume -> volumes.put(volume.id(), volume));
+  }
+
+  private <T> void loadTable(byte table, Codec<T> codec, Consumer<T> consumer) {
+    database.scan(
+        new byte[] {table},
+        1,
+        (_, value) -> {
+          consumer.accept(codec.decode(value));
+          return true;
+        });
+  }
+
+  public int getProperty(Property property) {
+    return properties.getOrDefault(property, 0);
+  }
+
+  public void setProperty(Property property, int value) {
+    byte[] key = IndexKeys.encodeId(IndexKeys.PROPERTY, property.number);
+    byte[] encoded = ByteBuffer.allocate(Integer.BYTES).putInt(value).array();
+    applyUpdate(update -> update.otherChanges.add(new Change(key, encoded)));
+    properties.put(property, value);
+  }
+
+  public VolumeState getVolume(int id) {
+    VolumeState volume = volumes.get(id);
+    return volume == null ? new VolumeState(id, 0, false, 0, 0) : volume;
+  }
+
+  public Collection<VolumeState> listVolumes() {
+    return Collections.unmodifiableCollection(volumes.values());
+  }
+
+  SegmentState getSegment(int id) {
+    SegmentState segment = segments.get(id);
+    return segment == null ? new SegmentState(id, 0, 0, false) : segment;
+  }
+
+  public Collection<SegmentState> listSegments() {
+    return Collections.unmodifiableCollection(segments.values());
+  }
+
+  /** Returns the total length of the segments. */
+  public long getDiskBytes() {
+    return diskBytes.get();
+  }
+
+  /** Returns the total length of the stored blobs. */
+  public long computeLiveBytes() {
+    return volumes.values().stream().mapToLong(VolumeState::liveBytes).sum();
+  }
+
+  BatchRow readRow(BatchKey key) {
+    return BatchRow.decode(database.get(IndexKeys.encodeBatch(IndexKeys.BATCH, key)));
+  }
+
+  public @Nullable BlobLocation findLocation(BlobRef blob) {
+    return readRow(BatchKey.of(blob)).getLocation(blob.getSlot());
+  }
+
+  public BatchSummary readSummary(BatchKey key) {
+    return readRow(key).summarize(key);
+  }
+
+  /** Returns up to {@code limit} batches of the volume of {@code start}, from that key on. */
+  public List<BatchSummary> listBatches(BatchKey start, int limit) {
+    List<BatchSummary> batches = new ArrayList<>();
+    database.scan(
+        IndexKeys.encodeBatch(IndexKeys.BATCH, start),
+        IndexKeys.ID_KEY_LENGTH,
+        (key, value) -> {
+          batches.add(BatchRow.decode(value).summarize(IndexKeys.decodeBatch(key)));
+          return batches.size() < limit;
+        });
+    return batches;
+  }
+
+  /** Returns the blobs whose records are in a segment, in the order of their offsets. */
+  public List<LocatedBlob> listSegmentBlobs(int segmentId) {
+    List<LocatedBlob> blobs = new ArrayList<>();
+    for (BatchKey key : listBatchKeys(IndexKeys.encodeId(IndexKeys.SEGMENT_CONTENT, segmentId))) {
+      BatchRow row = readRow(key);
+      for (int slot = 0; slot < BlobRef.SLOTS_PER_BATCH; slot++) {
+        BlobLocation location = row.getLocation(slot);
+        if (location != null && location.segmentId() == segmentId) {
+          blobs.add(new LocatedBlob(key.getBlob(slot, location.length()), location));
+        }
+      }
+    }
+    blobs.sort(Comparator.comparingInt(blob -> blob.location().offset()));
+    return blobs;
+  }
+
+  private List<BatchKey> listBatchKeys(byte[] prefix) {
+    List<BatchKey> keys = new ArrayList<>();
+    database.scan(prefix, prefix.length, (key, _) -> keys.add(IndexKeys.decodeBatch(key)));
+    return keys;
+  }
+
+  /**
+   * Indexes the records that extended a segment to {@code length}. A record is garbage from the
+   * start if its blob has been deleted, stored or moved in the meantime.
+   */
+  void addRecords(int segmentId, int length, boolean sealed, List<NewRecord> records) {
+    applyUpdate(update -> {
+      int liveBytes = update.getSegment(segmentId).liveBytes();
+      update.segments.put(segmentId, new SegmentState(segmentId, length, liveBytes, sealed));
+      for (NewRecord record : records) {
+        BatchKey key = BatchKey.of(record.blob());
+        BatchRow row = update.editRow(key);
+        int slot = record.blob().getSlot();
+        BlobLocation current = row.getLocation(slot);
+        if (Objects.equals(current, record.replaced())
+            && (current != null || !row.isDeleted(slot))) {
+          update.setLocation(key, row, slot, record.location());
+        }
+      }
+      for (BatchKey key : update.rows.keySet()) {
+        update.otherChanges.add(
+            new Change(IndexKeys.encodeSegmentContent(segmentId, key), IndexUpdate.EMPTY_VALUE));
+      }
+    });
+  }
+
+  /** Forgets a sealed segment that has no live records and whose file is gone. */
+  void removeSegment(int segmentId) {
+    List<Change> changes = new ArrayList<>();
+    for (BatchKey key : listBatchKeys(IndexKeys.encodeId(IndexKeys.SEGMENT_CONTENT, segmentId))) {
+      changes.add(new Change(IndexKeys.encodeSegmentContent(segmentId, key), null));
+    }
+    changes.add(new Change(IndexKeys.encodeId(IndexKeys.SEGMENT, segmentId), null));
+    database.write(changes);
+    diskBytes.addAndGet(-getSegment(segmentId).length());
+    segments.remove(segmentId);
+  }
+
+  /**
+   * Sets the tombstones whose bits are given for each batch. The blobs of a batch that {@code
+   * isRetained} stay readable until {@link #reclaimDeferred} finds that it no longer is.
+   */
+  public void deleteSlots(Map<BatchKey, Long> slotsByBatch, Predicate<BatchKey> isRetained) {
+    updateRows(
+        slotsByBatch.keySet(),
+        (update, key) -> {
+          BatchRow row = update.editRow(key);
+          row.setDeletedSlots(row.getDeletedSlots() | slotsByBatch.getOrDefault(key, 0L));
+          long garbageSlots = row.getDeletedSlots() & row.getStoredSlots();
+          if (garbageSlots != 0 && isRetained.test(key)) {
+            update.otherChanges.add(
+                new Change(
+                    IndexKeys.encodeBatch(IndexKeys.DEFERRED, key), IndexUpdate.EMPTY_VALUE));
+          } else {
+            update.clearLocations(key, row, garbageSlots);
+          }
+        });
+  }
+
+  /** Like {@link #deleteSlots}, for single blobs. */
+  public void deleteBlobs(List<BlobRef> blobs, Predicate<BatchKey> isRetained) {
+    Map<BatchKey, Long> slotsByBatch = new LinkedHashMap<>();
+    blobs.forEach(blob ->
+        slotsByBatch.merge(BatchKey.of(blob), 1L << blob.getSlot(), (slots, slot) -> slots | slot));
+    deleteSlots(slotsByBatch, isRetained);
+  }
+
+  /** Turns the deleted blobs that are no longer retained into garbage. */
+  public void reclaimDeferred(Predicate<BatchKey> isRetained) {
+    List<BatchKey> keys = listBatchKeys(new byte[] {IndexKeys.DEFERRED});
+    keys.removeIf(isRetained);
+    updateRows(
+        keys,
+        (update, key) -> {
+          BatchRow row = update.editRow(key);
+          update.clearLocations(key, row, row.getDeletedSlots() & row.getStoredSlots());
+          update.otherChanges.add(new Change(IndexKeys.encodeBatch(IndexKeys.DEFERRED, key), null));
+        });
+  }
+
+  /** Removes the rows among {@code keys} that have only tombstones. */
+  public void purgeTombstones(Collection<BatchKey> keys) {
+    updateRows(
+        keys,
+        (update, key) -> {
+          BatchRow row = update.editRow(key);
+          if (row.getStoredSlots() == 0) {
+            row.setDeletedSlots(0);
+          }
+        });
+  }
+
+  /** Removes rows of removed volumes without leaving tombstones, because their blobs live on. */
+  public void discardBatches(Collection<BatchKey> keys) {
+    updateRows(
+        keys,
+        (update, key) -> {
+          if (getVolume(key.volumeId()).removed()) {
+            BatchRow row = update.editRow(key);
+            update.clearLocations(key, row, row.getStoredSlots());
+            row.setDeletedSlots(0);
+          }
+        });
+  }
+
+  /** Records a volume's membership, if its version is higher than the known one. */
+  public void fenceVolume(int volumeId, int membershipVersion, boolean removed) {
+    applyUpdate(update -> {
+      VolumeState volume = getVolume(volumeId);
+      if (membershipVersion > volume.membershipVersion()) {
+        update.volumes.put(
+            volumeId,
+            new VolumeState(
+                volumeId, membershipVersion, removed, volume.liveBytes(), volume.blobCount()));
+      }
+    });
+  }
+
+  /** Makes all earlier updates durable. */
+  public void sync() {
+    database.sync();
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+
+  private void updateRows(Collection<BatchKey> keys, BiConsumer<IndexUpdate, BatchKey> action) {
+    Iterator<BatchKey> iterator = keys.iterator();
+    while (iterator.hasNext()) {
+      applyUpdate(update -> {
+        for (int count = 0; count < MAX_ROWS_PER_UPDATE && iterator.hasNext(); count++) {
+          action.accept(update, iterator.next());
+        }
+      });
+    }
+  }
+
+  private void applyUpdate(Consumer<IndexUpdate> action) {
+    lock.lock();
+    try {
+      IndexUpdate update = new IndexUpdate(this);
+      action.accept(update);
+      List<Change> changes = update.otherChanges;
+      update.rows.forEach((key, row) ->
+          changes.add(new Change(IndexKeys.encodeBatch(IndexKeys.BATCH, key), row.encode())));
+      update.segments.forEach((id, segment) ->
+          changes.add(
+              new Change(
+                  IndexKeys.encodeId(IndexKeys.SEGMENT, id), SEGMENT_CODEC.encode(segment))));
+      update.volumes.forEach((id, volume) ->
+          changes.add(
+              new Change(IndexKeys.encodeId(IndexKeys.VOLUME, id), VOLUME_CODEC.encode(volume))));
+      if (!changes.isEmpty()) {
+        database.write(changes);
+      }
+      update.segments.values().forEach(this::publishSegment);
+      volumes.putAll(update.volumes);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void publishSegment(SegmentState segment) {
+    SegmentState previous = segments.put(segment.id(), segment);
+    diskBytes.addAndGet(segment.length() - (previous == null ? 0 : previous.length()));
+  }
+}

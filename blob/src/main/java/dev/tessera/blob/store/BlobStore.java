@@ -1,0 +1,185 @@
+package dev.tessera.blob.store;
+
+import dev.tessera.blob.store.BlobIndex.NewRecord;
+import dev.tessera.protocol.blob.BlobMethods.ReadStatus;
+import dev.tessera.protocol.blob.BlobRange;
+import dev.tessera.protocol.blob.BlobRef;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's blobs of all volumes. Small blobs, large blobs and the copies that repair and
+ * compaction make have a log each, so none waits behind another, and blobs that have survived a
+ * compaction do not share segments with short-lived ones. Thread-safe; reads block.
+ */
+public final class BlobStore implements AutoCloseable {
+  /** The scrubber finds the remaining ones again once these are repaired. */
+  private static final int MAX_CORRUPT_BLOBS = 262_144;
+
+  private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
+
+  private final SegmentFiles files;
+  private final BlobIndex index;
+  private final DiskSpace space;
+  private final SegmentLog smallLog;
+  private final SegmentLog largeLog;
+  private final SegmentLog copyLog;
+  private final Counter corruptionCounter;
+  private final Set<LocatedBlob> corruptBlobs = ConcurrentHashMap.newKeySet();
+
+  /**
+   * Opens the store, and indexes what a crash left unindexed.
+   *
+   * @param segmentBytes the length at which a segment is sealed
+   * @param maxDiskBytes the total length of the segments above which new blobs are refused
+   */
+  public BlobStore(
+      Path indexDirectory,
+      SegmentFiles files,
+      int segmentBytes,
+      long maxDiskBytes,
+      MeterRegistry metrics)
+      throws IOException {
+    this.files = files;
+    index = new BlobIndex(indexDirectory);
+    for (int segmentId : files.listSegmentIds()) {
+      if (!index.getSegment(segmentId).sealed()) {
+        recoverSegment(segmentId);
+      }
+    }
+    space = new DiskSpace(files, index, maxDiskBytes);
+    AtomicInteger nextId =
+        new AtomicInteger(
+            index.listSegments().stream().mapToInt(SegmentState::id).max().orElse(0) + 1);
+    smallLog = new SegmentLog("small", files, index, space, nextId, segmentBytes, metrics);
+    largeLog = new SegmentLog("large", files, index, space, nextId, segmentBytes, metrics);
+    copyLog = new SegmentLog("copy", files, index, space, nextId, segmentBytes, metrics);
+    corruptionCounter = metrics.counter("tessera.blob.corruptions");
+  }
+
+  /** Indexes the records after a segment's indexed length, and seals it with any torn tail. */
+  private void recoverSegment(int segmentId) throws IOException {
+    int indexedLength = index.getSegment(segmentId).length();
+    try (FileChannel segment = files.openCached(segmentId)) {
+      // A killed process may have written records without synchronizing them.
+      files.syncBlocks(segment);
+      ByteBuffer tail = ByteBuffer.allocate((int) Math.max(0, segment.size() - indexedLength));
+      for (int end = 0; end < tail.capacity(); end = tail.position()) {
+        // The JDK reads into the heap through a direct buffer of the same size, and keeps that.
+        tail.limit(Math.min(tail.capacity(), end + BlobRef.MAX_SMALL_LENGTH));
+        SegmentFiles.readFully(segment, tail, (long) indexedLength + end);
+      }
+      List<NewRecord> records =
+          SegmentFormat.parseRecords(segmentId, indexedLength, tail).stream()
+              .map(record -> new NewRecord(record.blob(), record.location(), null))
+              .toList();
+      index.addRecords(segmentId, indexedLength + tail.capacity(), true, records);
+      LOG.info("Recovered segmentId={}: recordCount={}", segmentId, records.size());
+    }
+  }
+
+  public BlobIndex getIndex() {
+    return index;
+  }
+
+  public DiskSpace getSpace() {
+    return space;
+  }
+
+  /** Returns the log for new blobs of one size class. */
+  public SegmentLog getWriteLog(boolean small) {
+    return small ? smallLog : largeLog;
+  }
+
+  public SegmentLog getCopyLog() {
+    return copyLog;
+  }
+
+  SegmentFiles getFiles() {
+    return files;
+  }
+
+  /** Fills {@code output}, which has the encoded length of {@code range}, with verified bytes. */
+  public ReadStatus read(BlobRange range, ByteBuffer output) {
+    BlobRef blob = range.blob();
+    BlobLocation failedLocation = null;
+    while (true) {
+      BatchRow row = index.readRow(BatchKey.of(blob));
+      BlobLocation location = row.getLocation(blob.getSlot());
+      if (location == null || location.length() != blob.length()) {
+        return row.isDeleted(blob.getSlot()) ? ReadStatus.DELETED : ReadStatus.ABSENT;
+      }
+      if (location.equals(failedLocation)) {
+        reportCorruption(new LocatedBlob(blob, location));
+        return ReadStatus.CORRUPT;
+      }
+      if (readRecord(range, location, output)) {
+        return ReadStatus.FOUND;
+      }
+      // Compaction may have moved the record and deleted its segment since the lookup.
+      failedLocation = location;
+    }
+  }
+
+  private boolean readRecord(BlobRange range, BlobLocation location, ByteBuffer output) {
+    long checksumsOffset = (long) location.offset() + SegmentFormat.HEADER_LENGTH;
+    try (FileChannel segment = files.openCached(location.segmentId())) {
+      if (range.isWholeBlob()) {
+        SegmentFiles.readFully(segment, output.slice(), checksumsOffset);
+      } else {
+        int checksumsLength = range.getChecksumsLength();
+        SegmentFiles.readFully(
+            segment,
+            output.slice(0, checksumsLength),
+            checksumsOffset + (long) range.firstBlock() * Integer.BYTES);
+        SegmentFiles.readFully(
+            segment,
+            output.slice(checksumsLength, range.getDataLength()),
+            checksumsOffset
+                + BlobRange.ofBlob(range.blob()).getChecksumsLength()
+                + range.getDataOffset());
+      }
+      return range.verify(output);
+    } catch (IOException failure) {
+      LOG.debug("Cannot read location={}", location, failure);
+      return false;
+    }
+  }
+
+  /**
+   * Queues a record for repair. It stays indexed, because its other blocks may be the last copy.
+   */
+  void reportCorruption(LocatedBlob record) {
+    if (corruptBlobs.size() < MAX_CORRUPT_BLOBS && corruptBlobs.add(record)) {
+      corruptionCounter.increment();
+      LOG.warn("Blob record is corrupt or unreadable: {}", record);
+    }
+  }
+
+  /** Returns the corrupt records. Whoever repairs one removes it from this set. */
+  public Set<LocatedBlob> getCorruptBlobs() {
+    return corruptBlobs;
+  }
+
+  /** Makes sure that nothing more is appended to a segment. */
+  void sealSegment(int segmentId) {
+    List.of(smallLog, largeLog, copyLog).forEach(log -> log.sealSegment(segmentId));
+  }
+
+  /** Closes the store. No other method may be running. */
+  @Override
+  public void close() {
+    List.of(smallLog, largeLog, copyLog).forEach(SegmentLog::close);
+    index.close();
+  }
+}

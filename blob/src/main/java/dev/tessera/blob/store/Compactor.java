@@ -1,0 +1,129 @@
+package dev.tessera.blob.store;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * Reclaims the space of deleted blobs: copies a segment's live records, then deletes it. Copying
+ * competes with clients for the disk, and a segment that is still losing blobs gets cheaper by
+ * waiting, so how much garbage is tolerated depends on the free space and on the segment's
+ * activity.
+ */
+public final class Compactor {
+  /** The fractions of a segment that may be live for it to be compacted. */
+  private static final double MAX_LIVE_FRACTION = 0.25;
+
+  private static final double MAX_LIVE_FRACTION_UNDER_PRESSURE = 0.6;
+  private static final double MAX_LIVE_FRACTION_WHEN_IDLE = 0.75;
+  private static final double MAX_LIVE_FRACTION_WHEN_FULL = 0.95;
+
+  /** Less than this could be the padding of the copy, which would then be compacted again. */
+  private static final int MIN_GARBAGE_BYTES = 64 << 10;
+
+  private static final int MAX_SEGMENTS_PER_ROUND = 16;
+
+  private final BlobStore store;
+  private final BlobIndex index;
+  private final LongSupplier clockMillis;
+  private final long idleMillis;
+  private final SegmentReader reader;
+  private final Counter reclaimedCounter;
+  private final Map<Integer, Observation> observations = new HashMap<>();
+
+  /** A segment's state, and since when it has had it. */
+  private record Observation(SegmentState state, long sinceMillis, boolean failed) {}
+
+  /** Creates a compactor for which a segment is idle after {@code idleMillis} without a change. */
+  public Compactor(
+      BlobStore store, LongSupplier clockMillis, long idleMillis, MeterRegistry metrics) {
+    this.store = store;
+    this.clockMillis = clockMillis;
+    this.idleMillis = idleMillis;
+    index = store.getIndex();
+    reader = new SegmentReader(store);
+    reclaimedCounter = metrics.counter("tessera.blob.compacted.bytes");
+  }
+
+  /** Compacts the segments with the most garbage, and returns whether it deleted any. */
+  public boolean compactSegments() throws IOException, InterruptedException {
+    store.getSpace().refreshUsableBytes();
+    boolean deletedAny = false;
+    for (SegmentState segment : selectSegments()) {
+      deletedAny |= compactSegment(segment.id());
+    }
+    return deletedAny;
+  }
+
+  private List<SegmentState> selectSegments() {
+    long nowMillis = clockMillis.getAsLong();
+    double maxLiveFraction = computeMaxLiveFraction();
+    List<SegmentState> selected = new ArrayList<>();
+    for (SegmentState segment : index.listSegments()) {
+      int garbageBytes = segment.length() - segment.liveBytes();
+      if (segment.liveBytes() > 0
+          && (garbageBytes < MIN_GARBAGE_BYTES
+              || getLiveFraction(segment) > MAX_LIVE_FRACTION_WHEN_FULL)) {
+        continue;
+      }
+      Observation observation = observations.get(segment.id());
+      if (observation == null || !observation.state().equals(segment)) {
+        observation = new Observation(segment, nowMillis, false);
+        observations.put(segment.id(), observation);
+      }
+      boolean idle = nowMillis - observation.sinceMillis() >= idleMillis;
+      double limit =
+          idle ? Math.max(maxLiveFraction, MAX_LIVE_FRACTION_WHEN_IDLE) : maxLiveFraction;
+      if (getLiveFraction(segment) <= limit
+          && (idle || (segment.sealed() && !observation.failed()))) {
+        selected.add(segment);
+      }
+    }
+    selected.sort(Comparator.comparingDouble(Compactor::getLiveFraction));
+    return selected.subList(0, Math.min(selected.size(), MAX_SEGMENTS_PER_ROUND));
+  }
+
+  private double computeMaxLiveFraction() {
+    long freeBytes = store.getSpace().getFreeBytes();
+    if (freeBytes < store.getSpace().getCapacityBytes() / 20) {
+      return MAX_LIVE_FRACTION_WHEN_FULL;
+    }
+    long garbageBytes = index.getDiskBytes() - index.computeLiveBytes();
+    return garbageBytes > freeBytes / 4 ? MAX_LIVE_FRACTION_UNDER_PRESSURE : MAX_LIVE_FRACTION;
+  }
+
+  private static double getLiveFraction(SegmentState segment) {
+    return (double) segment.liveBytes() / Math.max(1, segment.length());
+  }
+
+  private boolean compactSegment(int segmentId) throws IOException, InterruptedException {
+    store.sealSegment(segmentId);
+    if (index.getSegment(segmentId).liveBytes() > 0) {
+      copyLiveRecords(segmentId);
+    }
+    SegmentState segment = index.getSegment(segmentId);
+    if (segment.liveBytes() > 0) {
+      // The disk is full, or a corrupt record awaits its repair.
+      observations.put(segmentId, new Observation(segment, clockMillis.getAsLong(), true));
+      return false;
+    }
+    // The index that survives a power loss must not point into the deleted file.
+    index.sync();
+    store.getFiles().deleteSegment(segmentId);
+    index.removeSegment(segmentId);
+    observations.remove(segmentId);
+    reclaimedCounter.increment(segment.length());
+    return true;
+  }
+
+  private void copyLiveRecords(int segmentId) throws InterruptedException {
+    reader.readSegment(
+        segmentId, (records, _) -> records.isEmpty() || store.getCopyLog().append(records).join());
+  }
+}

@@ -1,0 +1,59 @@
+package dev.tessera.blob.store;
+
+import java.io.IOException;
+
+/**
+ * Decides whether the disk has room. New blobs leave a reserve for metadata, tombstones and
+ * compaction, so that a full node can still delete objects and reclaim their space.
+ */
+public final class DiskSpace {
+  private static final long MIN_RESERVE_BYTES = 512L << 20;
+  private static final long MAX_RESERVE_BYTES = 64L << 30;
+  private static final int RESERVE_PERCENT = 2;
+
+  /** A full node accepts writes again only with this much room, so that it does not oscillate. */
+  private static final long RESUME_BYTES = 8 << 20;
+
+  private final SegmentFiles files;
+  private final BlobIndex index;
+  private final long maxDiskBytes;
+  private final long capacityBytes;
+  private final long reserveBytes;
+  private volatile long usableBytes;
+  private volatile boolean full;
+
+  DiskSpace(SegmentFiles files, BlobIndex index, long maxDiskBytes) throws IOException {
+    this.files = files;
+    this.index = index;
+    this.maxDiskBytes = maxDiskBytes;
+    long totalBytes = files.getTotalBytes();
+    capacityBytes = Math.min(totalBytes, maxDiskBytes);
+    reserveBytes =
+        Math.clamp(totalBytes / 100 * RESERVE_PERCENT, MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
+    refreshUsableBytes();
+  }
+
+  /** Asks the file system, which other programs may fill or empty at any time. */
+  public void refreshUsableBytes() throws IOException {
+    usableBytes = files.getUsableBytes();
+    full = computeFreeBytes() < (full ? RESUME_BYTES : 1);
+  }
+
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  /** Returns what new blobs could use at the last refresh. */
+  public long getFreeBytes() {
+    return full ? 0 : Math.max(0, computeFreeBytes());
+  }
+
+  /** Returns whether copies that compaction makes, which may use half of the reserve, fit. */
+  boolean hasRoomForCompaction() {
+    return usableBytes > reserveBytes / 2;
+  }
+
+  private long computeFreeBytes() {
+    return Math.min(usableBytes - reserveBytes, maxDiskBytes - index.getDiskBytes());
+  }
+}

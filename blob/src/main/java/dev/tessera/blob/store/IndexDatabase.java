@@ -1,0 +1,127 @@
+package dev.tessera.blob.store;
+
+import dev.tessera.protocol.ObjectKey;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The RocksDB instance under the index. Writes are atomic but not synchronized: after power loss a
+ * prefix of them survives, which includes all that preceded the last {@link #sync}.
+ */
+final class IndexDatabase implements AutoCloseable {
+  private static final long WRITE_BUFFER_BYTES = 16 << 20;
+  private static final long BLOCK_CACHE_BYTES = 64 << 20;
+  private static final int BLOOM_BITS_PER_KEY = 10;
+
+  private final LRUCache blockCache;
+  private final BloomFilter filter;
+  private final Options options;
+  private final WriteOptions writeOptions;
+  private final RocksDB database;
+
+  IndexDatabase(Path directory) {
+    RocksDB.loadLibrary();
+    blockCache = new LRUCache(BLOCK_CACHE_BYTES);
+    filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+    writeOptions = new WriteOptions();
+    options =
+        new Options()
+            .setCreateIfMissing(true)
+            .setWriteBufferSize(WRITE_BUFFER_BYTES)
+            .setMaxWriteBufferNumber(4)
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2)
+            .setTableFormatConfig(
+                new BlockBasedTableConfig().setBlockCache(blockCache).setFilterPolicy(filter));
+    try {
+      database = RocksDB.open(options, directory.toString());
+    } catch (RocksDBException failure) {
+      throw wrapFailure(failure);
+    }
+  }
+
+  byte @Nullable [] get(byte[] key) {
+    try {
+      return database.get(key);
+    } catch (RocksDBException failure) {
+      throw wrapFailure(failure);
+    }
+  }
+
+  /** A new value for a key; null deletes it. */
+  record Change(byte[] key, byte @Nullable [] value) {}
+
+  void write(List<Change> changes) {
+    try (WriteBatch batch = new WriteBatch()) {
+      for (Change change : changes) {
+        if (change.value() == null) {
+          batch.delete(change.key());
+        } else {
+          batch.put(change.key(), change.value());
+        }
+      }
+      database.write(writeOptions, batch);
+    } catch (RocksDBException failure) {
+      throw wrapFailure(failure);
+    }
+  }
+
+  void sync() {
+    try {
+      database.syncWal();
+    } catch (RocksDBException failure) {
+      throw wrapFailure(failure);
+    }
+  }
+
+  /**
+   * Visits the keys from {@code start} that share its first {@code prefixLength} bytes, until
+   * {@code visitor} returns false.
+   */
+  void scan(byte[] start, int prefixLength, BiPredicate<byte[], byte[]> visitor) {
+    byte[] end = new ObjectKey(Arrays.copyOf(start, prefixLength)).getPrefixEnd().bytes();
+    try (org.rocksdb.Slice bound = new org.rocksdb.Slice(end);
+        org.rocksdb.ReadOptions readOptions =
+            new org.rocksdb.ReadOptions().setIterateUpperBound(bound).setFillCache(false);
+        RocksIterator iterator = database.newIterator(readOptions)) {
+      iterator.seek(start);
+      while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {
+        iterator.next();
+      }
+      iterator.status();
+    } catch (RocksDBException failure) {
+      throw wrapFailure(failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    database.close();
+    writeOptions.close();
+    options.close();
+    filter.close();
+    blockCache.close();
+  }
+
+  private static UncheckedIOException wrapFailure(RocksDBException failure) {
+    return new UncheckedIOException(
+        new IOException("Blob index failed: " + failure.getMessage(), failure));
+  }
+}

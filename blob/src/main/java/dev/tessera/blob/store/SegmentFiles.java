@@ -1,0 +1,120 @@
+package dev.tessera.blob.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The directory of segment files. Every access to them passes through this class. */
+public class SegmentFiles {
+  private static final String SUFFIX = ".segment";
+  private static final OpenOption DIRECT = loadDirectOption();
+
+  private final Path directory;
+  private final java.nio.file.FileStore fileSystem;
+
+  public SegmentFiles(Path directory) throws IOException {
+    this.directory = Files.createDirectories(directory).toAbsolutePath();
+    fileSystem = Files.getFileStore(directory);
+    Path parent = this.directory.getParent();
+    for (int depth = 0; depth < 2 && parent != null; depth++, parent = parent.getParent()) {
+      syncPath(parent);
+    }
+  }
+
+  public Path getPath(int segmentId) {
+    return directory.resolve("%010d%s".formatted(segmentId, SUFFIX));
+  }
+
+  List<Integer> listSegmentIds() throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths
+          .map(path -> path.getFileName().toString())
+          .filter(name -> name.matches("\\d{10}\\" + SUFFIX))
+          .map(name -> Integer.valueOf(name.replace(SUFFIX, "")))
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** Creates a segment durably, and opens it for writes that bypass the page cache. */
+  FileChannel createSegment(int segmentId) throws IOException {
+    Files.createFile(getPath(segmentId));
+    syncPath(directory);
+    return FileChannel.open(getPath(segmentId), StandardOpenOption.WRITE, DIRECT);
+  }
+
+  /** Writes the remaining bytes of {@code data}, which are aligned in memory and in the file. */
+  protected void writeBlocks(FileChannel segment, ByteBuffer data, int offset) throws IOException {
+    while (data.hasRemaining()) {
+      segment.write(data, offset + data.position());
+    }
+  }
+
+  protected void syncBlocks(FileChannel segment) throws IOException {
+    segment.force(false);
+  }
+
+  /** Opens a segment for reads through the page cache. */
+  FileChannel openCached(int segmentId) throws IOException {
+    return FileChannel.open(getPath(segmentId));
+  }
+
+  /** Opens a segment for aligned reads that neither use nor fill the page cache. */
+  FileChannel openUncached(int segmentId) throws IOException {
+    return FileChannel.open(getPath(segmentId), StandardOpenOption.READ, DIRECT);
+  }
+
+  /** Fills the remaining bytes of {@code output}, or fails if the segment ends before. */
+  static void readFully(FileChannel segment, ByteBuffer output, long offset) throws IOException {
+    long position = offset;
+    while (output.hasRemaining()) {
+      int count = segment.read(output, position);
+      if (count < 0) {
+        throw new java.io.EOFException("Segment ends at offset=" + position);
+      }
+      position += count;
+    }
+  }
+
+  /** Returns a buffer of at least {@code capacity} bytes that suits uncached reads and writes. */
+  static ByteBuffer allocateAligned(int capacity) {
+    return ByteBuffer.allocateDirect(SegmentFormat.alignUp(capacity) + SegmentFormat.ALIGNMENT)
+        .alignedSlice(SegmentFormat.ALIGNMENT);
+  }
+
+  /** Deletes a segment durably, so that recovery never replays one that the index has forgotten. */
+  void deleteSegment(int segmentId) throws IOException {
+    Files.deleteIfExists(getPath(segmentId));
+    syncPath(directory);
+  }
+
+  protected long getUsableBytes() throws IOException {
+    return fileSystem.getUsableSpace();
+  }
+
+  protected long getTotalBytes() throws IOException {
+    return fileSystem.getTotalSpace();
+  }
+
+  /** Returns O_DIRECT. Naming its class in the source is a warning that javac cannot suppress. */
+  private static OpenOption loadDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException failure) {
+      throw new LinkageError("The runtime lacks module=jdk.unsupported", failure);
+    }
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,259 @@
+package dev.tessera.blob.store;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.blob.store.BlobIndex.NewRecord;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.rpc.RpcException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Appends records to one segment after another, on its own thread. All appends that arrive during a
+ * commit share the next one: one write, one fdatasync and one index update.
+ *
+ * <p>After a failed fdatasync the state of the file is unknown, and a retry could falsely succeed.
+ * The log then acknowledges nothing more, and its thread ends with the exception, which halts a
+ * node.
+ */
+public final class SegmentLog implements AutoCloseable {
+  /**
+   * One blob to append.
+   *
+   * @param encodedBlob the verified {@link BlobRange} encoding, valid until the append completes
+   * @param replaced the location to replace, or null to add the blob if it is absent
+   */
+  public record Entry(BlobRef blob, ByteBuffer encodedBlob, @Nullable BlobLocation replaced) {}
+
+  private enum Kind {
+    APPEND,
+    SEAL,
+    STOP
+  }
+
+  private record Request(
+      Kind kind, List<Entry> entries, int length, CompletableFuture<Boolean> result) {}
+
+  /** The most bytes of records in one append. */
+  static final int MAX_APPEND_BYTES = BlobRef.MAX_LENGTH + (64 << 10);
+
+  private static final long MAX_QUEUED_BYTES = 96 << 20;
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
+
+  private final SegmentFiles files;
+  private final BlobIndex index;
+  private final DiskSpace space;
+  private final AtomicInteger nextSegmentId;
+  private final int segmentBytes;
+  private final Counter commitCounter;
+  private final Counter byteCounter;
+  private final Thread thread;
+  private final LinkedBlockingQueue<Request> queue = new LinkedBlockingQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final ByteBuffer buffer = SegmentFiles.allocateAligned(MAX_APPEND_BYTES);
+  private volatile boolean stopped;
+  private @Nullable FileChannel segment;
+  private volatile int segmentId;
+  private int segmentLength;
+
+  SegmentLog(
+      String name,
+      SegmentFiles files,
+      BlobIndex index,
+      DiskSpace space,
+      AtomicInteger nextSegmentId,
+      int segmentBytes,
+      MeterRegistry metrics) {
+    this.files = files;
+    this.index = index;
+    this.space = space;
+    this.nextSegmentId = nextSegmentId;
+    this.segmentBytes = segmentBytes;
+    commitCounter = metrics.counter("tessera.blob.commits", "log", name);
+    byteCounter = metrics.counter("tessera.blob.written.bytes", "log", name);
+    metrics.gauge(
+        "tessera.blob.queued.bytes",
+        io.micrometer.core.instrument.Tags.of("log", name),
+        queuedBytes);
+    thread = Thread.ofPlatform().name("blob-log-" + name).daemon().start(this::runLog);
+  }
+
+  /**
+   * Stores {@code entries} durably and indexes them. The result is false if the disk is full, and
+   * fails with {@link RpcException} if the queue is full or the log has stopped.
+   */
+  public CompletableFuture<Boolean> append(List<Entry> entries) {
+    // One more byte, so that an empty append, which probes the disk, counts in the queue too.
+    int length = 1;
+    for (Entry entry : entries) {
+      length += SegmentFormat.computeRecordLength(entry.blob().length());
+    }
+    if (length > MAX_APPEND_BYTES) {
+      throw new IllegalArgumentException(
+          "Append length=%d exceeds %d".formatted(length, MAX_APPEND_BYTES));
+    }
+    if (queuedBytes.get() > MAX_QUEUED_BYTES) {
+      return failedFuture(
+          new RpcException(
+              RpcException.Code.OVERLOADED, "Blob log has queuedBytes=" + queuedBytes));
+    }
+    return submitRequest(Kind.APPEND, entries, length);
+  }
+
+  /** Seals the current segment if it has {@code id}, so that it can be compacted. */
+  void sealSegment(int id) {
+    if (id == segmentId) {
+      submitRequest(Kind.SEAL, List.of(), 0).join();
+    }
+  }
+
+  private CompletableFuture<Boolean> submitRequest(Kind kind, List<Entry> entries, int length) {
+    Request request = new Request(kind, entries, length, new CompletableFuture<>());
+    queuedBytes.addAndGet(length);
+    queue.add(request);
+    if (stopped) {
+      rejectQueuedRequests();
+    }
+    return request.result();
+  }
+
+  private void runLog() {
+    List<Request> group = new ArrayList<>();
+    try {
+      Request first;
+      do {
+        first = queue.take();
+        group.add(first);
+        boolean stored = true;
+        if (first.kind() == Kind.APPEND) {
+          gatherAppends(group);
+          stored = commitGroup(group);
+        } else {
+          closeSegment();
+        }
+        for (Request request : group) {
+          queuedBytes.addAndGet(-request.length());
+          request.result().complete(stored);
+        }
+        group.clear();
+      } while (first.kind() != Kind.STOP);
+    } catch (IOException failure) {
+      throw new UncheckedIOException("Blob log failed in segmentId=" + segmentId, failure);
+    } catch (InterruptedException interruption) {
+      throw new IllegalStateException("Blob log was interrupted", interruption);
+    } finally {
+      stopped = true;
+      queue.addAll(group);
+      rejectQueuedRequests();
+    }
+  }
+
+  private void gatherAppends(List<Request> group) {
+    int length = group.getFirst().length();
+    for (Request next = queue.peek();
+        next != null && next.kind() == Kind.APPEND && length + next.length() <= MAX_APPEND_BYTES;
+        next = queue.peek()) {
+      length += next.length();
+      group.add(queue.remove());
+    }
+  }
+
+  /** Returns false, and stores nothing, if the disk is full. */
+  private boolean commitGroup(List<Request> group) throws IOException {
+    space.refreshUsableBytes();
+    if (space.getFreeBytes() == 0 && !(space.hasRoomForCompaction() && replacesOnly(group))) {
+      return false;
+    }
+    if (segment == null) {
+      segmentId = nextSegmentId.getAndIncrement();
+      segmentLength = 0;
+      segment = files.createSegment(segmentId);
+    }
+    List<NewRecord> records = fillBuffer(group);
+    try {
+      files.writeBlocks(segment, buffer, segmentLength);
+    } catch (IOException failure) {
+      space.refreshUsableBytes();
+      if (space.getFreeBytes() > 0) {
+        throw failure;
+      }
+      LOG.warn("Disk filled during a write to segmentId={}", segmentId, failure);
+      closeSegment();
+      return false;
+    }
+    files.syncBlocks(segment);
+    segmentLength += buffer.limit();
+    index.addRecords(segmentId, segmentLength, false, records);
+    commitCounter.increment();
+    byteCounter.increment(buffer.limit());
+    if (segmentLength >= segmentBytes) {
+      closeSegment();
+    }
+    return true;
+  }
+
+  private static boolean replacesOnly(List<Request> group) {
+    return group.stream()
+        .map(Request::entries)
+        .allMatch(entries -> !entries.isEmpty() && entries.getFirst().replaced() != null);
+  }
+
+  private List<NewRecord> fillBuffer(List<Request> group) {
+    List<NewRecord> records = new ArrayList<>();
+    buffer.clear();
+    for (Request request : group) {
+      for (Entry entry : request.entries()) {
+        BlobRef blob = entry.blob();
+        int offset = segmentLength + buffer.position();
+        records.add(
+            new NewRecord(
+                blob, new BlobLocation(segmentId, offset, blob.length()), entry.replaced()));
+        SegmentFormat.writeRecord(blob, entry.encodedBlob(), buffer);
+      }
+    }
+    SegmentFormat.writePadding(buffer);
+    buffer.flip();
+    return records;
+  }
+
+  private void closeSegment() throws IOException {
+    if (segment != null) {
+      segment.close();
+      segment = null;
+      index.addRecords(segmentId, segmentLength, true, List.of());
+    }
+  }
+
+  private void rejectQueuedRequests() {
+    for (Request request = queue.poll(); request != null; request = queue.poll()) {
+      request
+          .result()
+          .completeExceptionally(
+              new RpcException(RpcException.Code.UNAVAILABLE, "Blob log has stopped"));
+    }
+  }
+
+  /** Commits what is queued, seals the segment and waits for the thread. */
+  @Override
+  public void close() {
+    submitRequest(Kind.STOP, List.of(), 0);
+    try {
+      thread.join();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.tessera.blob.store;
+
+import dev.tessera.protocol.blob.BlobRange;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads and verifies the live records of whole segments for one background thread. It bypasses the
+ * page cache, so it checks what is on the disk and evicts nothing.
+ */
+final class SegmentReader {
+  /** Receives the intact records of one read, whose buffers are valid until it returns. */
+  interface Visitor {
+    /** Returns whether to continue. */
+    boolean visitRecords(List<SegmentLog.Entry> records, int byteCount) throws InterruptedException;
+  }
+
+  /** Reading a gap of this length costs less than another request. */
+  private static final int MAX_GAP_BYTES = 128 << 10;
+
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentReader.class);
+
+  private final BlobStore store;
+  private final ByteBuffer buffer = SegmentFiles.allocateAligned(SegmentLog.MAX_APPEND_BYTES);
+
+  SegmentReader(BlobStore store) {
+    this.store = store;
+  }
+
+  /** Passes a segment's intact records to {@code visitor}, and reports the others as corrupt. */
+  void readSegment(int segmentId, Visitor visitor) throws InterruptedException {
+    List<LocatedBlob> records = store.getIndex().listSegmentBlobs(segmentId);
+    int next = 0;
+    while (next < records.size()) {
+      int first = next++;
+      int start =
+          records.get(first).location().offset()
+              / SegmentFormat.ALIGNMENT
+              * SegmentFormat.ALIGNMENT;
+      while (next < records.size()
+          && getEnd(records.get(next)) - start < SegmentLog.MAX_APPEND_BYTES
+          && records.get(next).location().offset() - getEnd(records.get(next - 1))
+              <= MAX_GAP_BYTES) {
+        next++;
+      }
+      int length = SegmentFormat.alignUp(getEnd(records.get(next - 1))) - start;
+      readBlocks(segmentId, start, length);
+      if (!visitor.visitRecords(verifyRecords(records.subList(first, next), start), length)) {
+        return;
+      }
+    }
+  }
+
+  /** Reads as much as possible; the buffer's position tells how much that was. */
+  private void readBlocks(int segmentId, int start, int length) {
+    buffer.clear().limit(length);
+    try (FileChannel segment = store.getFiles().openUncached(segmentId)) {
+      SegmentFiles.readFully(segment, buffer, start);
+    } catch (IOException failure) {
+      LOG.debug("Cannot read segmentId={} from offset={}", segmentId, start, failure);
+    }
+  }
+
+  private List<SegmentLog.Entry> verifyRecords(List<LocatedBlob> records, int start) {
+    List<SegmentLog.Entry> entries = new ArrayList<>();
+    for (LocatedBlob record : records) {
+      BlobRange range = BlobRange.ofBlob(record.blob());
+      int offset = record.location().offset() - start + SegmentFormat.HEADER_LENGTH;
+      ByteBuffer encoded = buffer.slice(offset, range.getEncodedLength());
+      if (getEnd(record) - start <= buffer.position() && range.verify(encoded)) {
+        entries.add(new SegmentLog.Entry(record.blob(), encoded, record.location()));
+      } else if (record.location().equals(store.getIndex().findLocation(record.blob()))) {
+        store.reportCorruption(record);
+      }
+    }
+    return entries;
+  }
+
+  private static int getEnd(LocatedBlob record) {
+    return record.location().offset() + record.location().getRecordLength();
+  }
+}

@@ -1,0 +1,364 @@
+package dev.tessera.blob.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessera.protocol.blob.BlobMethods.ReadStatus;
+import dev.tessera.protocol.blob.BlobRange;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.rpc.RpcException;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BlobStoreTest {
+  private static final int SEGMENT_BYTES = 256 << 10;
+
+  @TempDir Path directory;
+  private final MeterRegistry metrics = new SimpleMeterRegistry();
+  private TrackedFiles files;
+  private BlobStore store;
+  private long nextId;
+
+  /** Knows how much of each segment is durable, and can fail. */
+  private static final class TrackedFiles extends SegmentFiles {
+    final Map<FileChannel, Integer> segmentIds = new ConcurrentHashMap<>();
+    final Map<Integer, Long> syncedLengths = new ConcurrentHashMap<>();
+    volatile boolean failSync;
+    volatile boolean fillDuringWrite;
+    volatile long usableBytes = 1L << 40;
+
+    TrackedFiles(Path directory) throws IOException {
+      super(directory);
+    }
+
+    @Override
+    FileChannel createSegment(int segmentId) throws IOException {
+      FileChannel segment = super.createSegment(segmentId);
+      segmentIds.put(segment, segmentId);
+      syncedLengths.put(segmentId, 0L);
+      return segment;
+    }
+
+    @Override
+    protected void writeBlocks(FileChannel segment, ByteBuffer data, int offset)
+        throws IOException {
+      if (fillDuringWrite) {
+        usableBytes = 0;
+        throw new IOException("No space left on device");
+      }
+      super.writeBlocks(segment, data, offset);
+    }
+
+    @Override
+    protected void syncBlocks(FileChannel segment) throws IOException {
+      if (failSync) {
+        throw new IOException("Injected fdatasync failure");
+      }
+      if (segmentIds.containsKey(segment)) {
+        syncedLengths.put(segmentIds.get(segment), segment.size());
+      }
+    }
+
+    @Override
+    protected long getUsableBytes() {
+      return usableBytes;
+    }
+  }
+
+  @BeforeEach
+  void openStore() throws IOException {
+    files = new TrackedFiles(directory.resolve("segments"));
+    store =
+        new BlobStore(directory.resolve("index"), files, SEGMENT_BYTES, Long.MAX_VALUE, new SimpleMeterRegistry());
+  }
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  private static ByteBuffer encodeBlob(BlobRef blob) {
+    byte[] content = new byte[blob.length()];
+    new SplittableRandom(blob.id()).nextBytes(content);
+    ByteBuf encoded = Unpooled.buffer();
+    BlobRange.ofBlob(blob).encode(Unpooled.wrappedBuffer(content), encoded);
+    return encoded.nioBuffer();
+  }
+
+  private CompletableFuture<Boolean> appendBlobs(List<BlobRef> blobs) {
+    return store
+        .getWriteLog(true)
+        .append(
+            blobs.stream()
+                .map(blob -> new SegmentLog.Entry(blob, encodeBlob(blob), null))
+                .toList());
+  }
+
+  private List<BlobRef> createBlobs(int count, int length) {
+    return Stream.generate(() -> new BlobRef(1, 0, nextId++, length)).limit(count).toList();
+  }
+
+  private List<BlobRef> writeBlobs(int count, int length) {
+    List<BlobRef> blobs = createBlobs(count, length);
+    assertThat(appendBlobs(blobs).join()).isTrue();
+    return blobs;
+  }
+
+  private ReadStatus readBlob(BlobRef blob) {
+    ByteBuffer output = ByteBuffer.allocate(BlobRange.computeEncodedLength(blob.length()));
+    ReadStatus status = store.read(BlobRange.ofBlob(blob), output);
+    assertThat(status != ReadStatus.FOUND || output.equals(encodeBlob(blob))).isTrue();
+    return status;
+  }
+
+  private void assertStatus(List<BlobRef> blobs, ReadStatus expected) {
+    assertThat(blobs)
+        .isNotEmpty()
+        .allSatisfy(blob -> assertThat(readBlob(blob)).isEqualTo(expected));
+  }
+
+  private static void copyFiles(Path source, Path target) throws IOException {
+    Files.createDirectories(target);
+    try (Stream<Path> paths = Files.list(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(path.getFileName()));
+      }
+    }
+  }
+
+  /**
+   * Continues with the index in {@code image}, and with only the synchronized bytes of segments.
+   */
+  private void cutPower(Path image) throws IOException {
+    copyFiles(directory.resolve("segments"), image.resolve("segments"));
+    for (int segmentId : files.listSegmentIds()) {
+      Path copy = image.resolve("segments").resolve(files.getPath(segmentId).getFileName());
+      try (FileChannel segment = FileChannel.open(copy, StandardOpenOption.WRITE)) {
+        segment.truncate(files.syncedLengths.getOrDefault(segmentId, Long.MAX_VALUE));
+      }
+    }
+    store.close();
+    directory = image;
+    openStore();
+  }
+
+  private Path copyIndex() throws IOException {
+    Path image = Files.createTempDirectory(directory, "image");
+    copyFiles(directory.resolve("index"), image.resolve("index"));
+    return image;
+  }
+
+  private void compactSegments() throws Exception {
+    Compactor compactor = new Compactor(store, () -> 0, 0, metrics);
+    int roundCount = 0;
+    while (compactor.compactSegments()) {
+      assertThat(++roundCount).isLessThan(100);
+    }
+  }
+
+  @Test
+  void recoversAcknowledgedBlobsThatIndexLost() throws IOException {
+    Random random = new Random(1);
+    List<BlobRef> live = new ArrayList<>();
+    List<BlobRef> deleted = new ArrayList<>();
+    for (int round = 0; round < 4; round++) {
+      List<BlobRef> blobs = writeBlobs(20, 3_000);
+      store.getIndex().deleteBlobs(blobs.subList(0, 5), _ -> false);
+      store.getIndex().sync();
+      deleted.addAll(blobs.subList(0, 5));
+      live.addAll(blobs.subList(5, 20));
+      Path image = copyIndex();
+      for (int commit = 0; commit < 30; commit++) {
+        // Records of these lengths end on, just before and just after a block boundary.
+        live.addAll(
+            writeBlobs(1, SegmentFormat.ALIGNMENT - SegmentFormat.HEADER_LENGTH - 5 + commit % 3));
+        live.addAll(writeBlobs(random.nextInt(4), 1 + random.nextInt(20_000)));
+      }
+      cutPower(image);
+      assertStatus(live, ReadStatus.FOUND);
+      assertStatus(deleted, ReadStatus.DELETED);
+      assertThat(store.getIndex().getVolume(1).blobCount()).isEqualTo(live.size());
+    }
+  }
+
+  @Test
+  void ignoresTornTail() throws IOException {
+    List<BlobRef> acknowledged = writeBlobs(3, 5_000);
+    int acknowledgedLength = (int) Files.size(files.getPath(1));
+    List<BlobRef> torn = writeBlobs(3, 5_000);
+    byte[] segment = Files.readAllBytes(files.getPath(1));
+    for (int offset = acknowledgedLength; offset < acknowledgedLength + 15_000; offset += 512) {
+      byte[] withHole = segment.clone();
+      Arrays.fill(withHole, offset, offset + 512, (byte) 0);
+      for (byte[] damaged : List.of(withHole, Arrays.copyOf(segment, offset))) {
+        List<BlobRef> parsed =
+            SegmentFormat.parseRecords(1, 0, ByteBuffer.wrap(damaged)).stream()
+                .map(LocatedBlob::blob)
+                .toList();
+        assertThat(parsed)
+            .containsAll(acknowledged)
+            .doesNotContain(torn.get((offset - acknowledgedLength) / 5_029));
+      }
+    }
+    files.syncedLengths.put(1, acknowledgedLength + 7_000L);
+    cutPower(Files.createTempDirectory(directory, "image"));
+    assertStatus(acknowledged, ReadStatus.FOUND);
+    assertStatus(torn.subList(1, 3), ReadStatus.ABSENT);
+    assertStatus(writeBlobs(3, 5_000), ReadStatus.FOUND);
+  }
+
+  @Test
+  void verifiesOnlyBlocksOfRange() throws IOException {
+    BlobRef blob = writeBlobs(1, 200_000).getFirst();
+    try (FileChannel segment = FileChannel.open(files.getPath(1), StandardOpenOption.WRITE)) {
+      segment.write(ByteBuffer.allocate(8), 100_000);
+    }
+    for (int block = 0; block < 4; block++) {
+      BlobRange range = new BlobRange(blob, block, 1);
+      assertThat(store.read(range, ByteBuffer.allocate(range.getEncodedLength())))
+          .isEqualTo(block == 1 ? ReadStatus.CORRUPT : ReadStatus.FOUND);
+    }
+    assertThat(store.getCorruptBlobs()).extracting(LocatedBlob::blob).containsExactly(blob);
+  }
+
+  @Test
+  void rejectsIntactBytesOfAnotherBlob() {
+    List<BlobRef> blobs = createBlobs(2, 100);
+    assertThat(BlobRange.ofBlob(blobs.get(0)).verify(encodeBlob(blobs.get(0)))).isTrue();
+    assertThat(BlobRange.ofBlob(blobs.get(1)).verify(encodeBlob(blobs.get(0)))).isFalse();
+  }
+
+  @Test
+  void lateWriteDoesNotResurrectDeletedBlob() {
+    List<BlobRef> blobs = createBlobs(2, 100);
+    store.getIndex().deleteBlobs(blobs, _ -> false);
+    appendBlobs(blobs).join();
+    assertStatus(blobs, ReadStatus.DELETED);
+    assertThat(store.getIndex().computeLiveBytes()).isZero();
+  }
+
+  @Test
+  void reclaimsRetainedBlobsAfterRestartAndExpiry() throws Exception {
+    List<BlobRef> blobs = writeBlobs(40, 10_000);
+    store.getIndex().deleteBlobs(blobs, _ -> true);
+    cutPower(copyIndex());
+    store.getIndex().reclaimDeferred(_ -> true);
+    compactSegments();
+    assertStatus(blobs, ReadStatus.FOUND);
+    store.getIndex().reclaimDeferred(_ -> false);
+    compactSegments();
+    assertStatus(blobs, ReadStatus.DELETED);
+    assertThat(files.listSegmentIds()).isEmpty();
+  }
+
+  @Test
+  void compactionRacesWithReadsAndDeletes() throws Exception {
+    List<BlobRef> live = new ArrayList<>();
+    List<BlobRef> garbage = new ArrayList<>();
+    for (int commit = 0; commit < 40; commit++) {
+      List<BlobRef> blobs = writeBlobs(30, 10_000);
+      live.addAll(blobs.subList(0, 3));
+      garbage.addAll(blobs.subList(3, 15));
+      store.getIndex().deleteBlobs(blobs.subList(15, 30), _ -> false);
+    }
+    AtomicBoolean compacted = new AtomicBoolean();
+    var reads =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!compacted.get()) {
+                assertStatus(live, ReadStatus.FOUND);
+              }
+            },
+            Thread.ofPlatform()::start);
+    var deletes =
+        CompletableFuture.runAsync(
+            () -> garbage.forEach(blob -> store.getIndex().deleteBlobs(List.of(blob), _ -> false)),
+            Thread.ofPlatform()::start);
+    try {
+      compactSegments();
+      deletes.get();
+      compactSegments();
+    } finally {
+      compacted.set(true);
+    }
+    reads.get();
+    cutPower(copyIndex());
+    assertStatus(live, ReadStatus.FOUND);
+    assertStatus(garbage, ReadStatus.DELETED);
+    assertThat(store.getIndex().getDiskBytes()).isLessThan(2 * 10_000L * live.size());
+  }
+
+  @Test
+  void compactionKeepsSegmentWithCorruptRecord() throws Exception {
+    List<BlobRef> blobs = writeBlobs(30, 10_000);
+    store.getIndex().deleteBlobs(blobs.subList(2, 30), _ -> false);
+    try (FileChannel segment = FileChannel.open(files.getPath(1), StandardOpenOption.WRITE)) {
+      segment.write(ByteBuffer.allocate(8), 100);
+    }
+    compactSegments();
+    assertThat(files.getPath(1)).exists();
+    assertThat(store.getCorruptBlobs()).extracting(LocatedBlob::blob).containsExactly(blobs.get(0));
+    assertStatus(blobs.subList(1, 2), ReadStatus.FOUND);
+  }
+
+  @Test
+  void survivesDiskThatFillsDuringWrite() {
+    List<BlobRef> blobs = writeBlobs(2, 100);
+    files.fillDuringWrite = true;
+    assertThat(appendBlobs(createBlobs(1, 100)).join()).isFalse();
+    files.fillDuringWrite = false;
+    files.usableBytes = 1L << 40;
+    assertStatus(writeBlobs(2, 100), ReadStatus.FOUND);
+    assertStatus(blobs, ReadStatus.FOUND);
+  }
+
+  @Test
+  void failedSyncStopsLogAndReachesUncaughtExceptionHandler() throws Exception {
+    CompletableFuture<Throwable> defect = new CompletableFuture<>();
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> defect.complete(failure));
+    try {
+      files.failSync = true;
+      List<BlobRef> blobs = createBlobs(1, 100);
+      assertThatThrownBy(() -> appendBlobs(blobs).join()).hasCauseInstanceOf(RpcException.class);
+      assertThat(defect.get(60, TimeUnit.SECONDS))
+          .hasRootCauseMessage("Injected fdatasync failure");
+      files.failSync = false;
+      assertThatThrownBy(() -> appendBlobs(blobs).join()).hasCauseInstanceOf(RpcException.class);
+      assertStatus(blobs, ReadStatus.ABSENT);
+    } finally {
+      Thread.setDefaultUncaughtExceptionHandler(null);
+    }
+  }
+
+  @Test
+  void refusesNewerFormat() throws IOException {
+    Path other = directory.resolve("other");
+    try (BlobIndex index = new BlobIndex(other)) {
+      index.setProperty(BlobIndex.Property.FORMAT_VERSION, 2);
+    }
+    assertThatThrownBy(() -> new BlobIndex(other)).hasMessageContaining("formatVersion=2");
+  }
+}

@@ -1,0 +1,203 @@
+package dev.tessera.gateway.blob;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.protocol.blob.BlobMethods;
+import dev.tessera.protocol.blob.BlobMethods.ReadStatus;
+import dev.tessera.protocol.blob.BlobRange;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.Scheduler;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads ranges of one size class from whichever replica has them. Confined to one scheduler. */
+final class BlobReader {
+  private static final long MIN_SMALL_HEDGE_MILLIS = 25;
+  private static final long MIN_LARGE_HEDGE_MILLIS = 150;
+  private static final long READ_TIMEOUT_MILLIS = 10_000;
+  private static final long RETRY_DELAY_MILLIS = 100;
+  private static final int MAX_PENDING_READS = 32_768;
+
+  private final Scheduler scheduler;
+  private final RpcClient client;
+  private final VolumeDirectory directory;
+  private final NodeHealth health;
+  private final boolean small;
+  private final ReadQueue.Latency latency;
+  private final Counter hedgeCounter;
+  private final Map<NodeRef, ReadQueue> queues = new HashMap<>();
+  private int pendingCount;
+
+  BlobReader(
+      Scheduler scheduler,
+      RpcClient client,
+      VolumeDirectory directory,
+      NodeHealth health,
+      boolean small,
+      MeterRegistry metrics) {
+    this.scheduler = scheduler;
+    this.client = client;
+    this.directory = directory;
+    this.health = health;
+    this.small = small;
+    latency = new ReadQueue.Latency(small ? MIN_SMALL_HEDGE_MILLIS : MIN_LARGE_HEDGE_MILLIS);
+    hedgeCounter = metrics.counter("tessera.blob.hedged.reads");
+  }
+
+  /** Returns the verified bytes of {@code range}, which the caller releases. */
+  CompletableFuture<ByteBuf> read(BlobRange range) {
+    if (pendingCount >= MAX_PENDING_READS) {
+      return failedFuture(
+          new RpcException(
+              RpcException.Code.OVERLOADED, "Blob read queue has pendingCount=" + pendingCount));
+    }
+    pendingCount++;
+    PendingRead read = new PendingRead(range);
+    read.tryNextReplica();
+    return read.future;
+  }
+
+  private ReadQueue getQueue(NodeRef node) {
+    ReadQueue queue = queues.get(node);
+    if (queue == null) {
+      var method = small ? BlobMethods.READ_SMALL_BLOBS : BlobMethods.READ_LARGE_BLOBS;
+      queue = new ReadQueue(scheduler, client, node, method, latency);
+      queues.put(node, queue);
+    }
+    return queue;
+  }
+
+  /** Asks each replica once per round, until one has the bytes or all lack them. */
+  private final class PendingRead implements ReadQueue.Read {
+    private final BlobRange range;
+    private final CompletableFuture<ByteBuf> future = new CompletableFuture<>();
+    private final long deadlineMillis = scheduler.getMillis() + READ_TIMEOUT_MILLIS;
+    private final List<NodeRef> askedNodes = new ArrayList<>(2);
+    private int outstandingCount;
+    private boolean unanswered;
+    private boolean deleted;
+
+    PendingRead(BlobRange range) {
+      this.range = range;
+    }
+
+    @Override
+    public BlobRange getRange() {
+      return range;
+    }
+
+    @Override
+    public void handleData(ByteBuf data) {
+      if (future.isDone()) {
+        data.release();
+      } else {
+        pendingCount--;
+        future.complete(data);
+      }
+    }
+
+    @Override
+    public void handleMiss(@Nullable ReadStatus status) {
+      outstandingCount--;
+      unanswered |= status == null;
+      deleted |= status == ReadStatus.DELETED;
+      tryNextReplica();
+    }
+
+    @Override
+    public void hedge() {
+      if (future.isDone()) {
+        return;
+      }
+      NodeRef node = selectReplica();
+      if (node != null && !getQueue(node).isSuspect(scheduler.getMillis())) {
+        hedgeCounter.increment();
+        askReplica(node);
+      } else if (node == null && deleted && outstandingCount == 1) {
+        // The other replicas have answered, and a deletion is final.
+        failRead(new BlobMissingException(range.blob()));
+      }
+    }
+
+    @Override
+    public void reroute(NodeRef node) {
+      outstandingCount--;
+      askedNodes.remove(node);
+      if (deleted && outstandingCount == 0) {
+        finishRound();
+      } else {
+        tryNextReplica();
+      }
+    }
+
+    void tryNextReplica() {
+      if (future.isDone()) {
+        return;
+      }
+      NodeRef node = scheduler.getMillis() > deadlineMillis ? null : selectReplica();
+      if (node != null) {
+        askReplica(node);
+      } else if (outstandingCount == 0) {
+        finishRound();
+      }
+    }
+
+    private void askReplica(NodeRef node) {
+      askedNodes.add(node);
+      outstandingCount++;
+      getQueue(node).addRead(this);
+    }
+
+    private @Nullable NodeRef selectReplica() {
+      List<NodeRef> replicas = directory.getReplicas(range.blob().volumeId());
+      NodeRef best = null;
+      int lowestCost = Integer.MAX_VALUE;
+      for (int step = 0; step < replicas.size() && lowestCost > 0; step++) {
+        NodeRef node =
+            replicas.get(
+                VolumeDirectory.getPreferredIndex(range.blob().getBatchId() + step, replicas));
+        int cost =
+            (getQueue(node).isSuspect(scheduler.getMillis()) ? 2 : 0)
+                + (health.isLagging(node) || directory.isReportedDead(node) ? 1 : 0);
+        if (cost < lowestCost && !askedNodes.contains(node)) {
+          best = node;
+          lowestCost = cost;
+        }
+      }
+      return best;
+    }
+
+    private void finishRound() {
+      boolean allAnswered = !unanswered && !askedNodes.isEmpty() && selectReplica() == null;
+      if (deleted || allAnswered) {
+        failRead(new BlobMissingException(range.blob()));
+      } else if (scheduler.getMillis() > deadlineMillis) {
+        failRead(
+            new RpcException(
+                RpcException.Code.UNAVAILABLE,
+                "No replica returned blob=%s within timeoutMillis=%d"
+                    .formatted(range.blob(), READ_TIMEOUT_MILLIS)));
+      } else {
+        askedNodes.clear();
+        unanswered = false;
+        scheduler.schedule(RETRY_DELAY_MILLIS, this::tryNextReplica);
+      }
+    }
+
+    private void failRead(RuntimeException failure) {
+      if (!future.isDone()) {
+        pendingCount--;
+        future.completeExceptionally(failure);
+      }
+    }
+  }
+}

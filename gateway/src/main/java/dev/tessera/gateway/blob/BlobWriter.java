@@ -1,0 +1,171 @@
+package dev.tessera.gateway.blob;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.gateway.blob.VolumeSelector.Target;
+import dev.tessera.protocol.blob.BlobCache;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * Groups one event loop's blobs of one size class into batches, and retries each batch until it is
+ * stored. An idle writer sends at the end of the current loop iteration; while a batch is in flight
+ * the next one grows. Every attempt has new blob IDs, and what a failed one leaves is an orphan.
+ */
+final class BlobWriter {
+  private static final int MAX_BATCH_BYTES = 512 << 10;
+  private static final int MAX_BATCHES_IN_FLIGHT = 8;
+  private static final long MAX_PENDING_BYTES = 256 << 20;
+  private static final long WRITE_TIMEOUT_MILLIS = 15_000;
+  private static final long RETRY_DELAY_MILLIS = 50;
+  private static final int MAX_IMMEDIATE_ATTEMPTS = 4;
+
+  private final WriteContext context;
+  private final BlobCache cache;
+  private final int maxBlobsPerBatch;
+  private final Counter retryCounter;
+  private final Counter twoCopyCounter;
+  private final ArrayDeque<Batch> queue = new ArrayDeque<>();
+  private long nextBatchId;
+  private long pendingBytes;
+  private int inFlightCount;
+  private boolean flushScheduled;
+
+  BlobWriter(
+      WriteContext context,
+      BlobCache cache,
+      int maxBlobsPerBatch,
+      RandomGenerator random,
+      MeterRegistry metrics) {
+    this.context = context;
+    this.cache = cache;
+    this.maxBlobsPerBatch = maxBlobsPerBatch;
+    // Writers count up from random points among 2^57, so their ranges practically never meet.
+    nextBatchId = random.nextLong() >>> (BlobRef.SLOT_BITS + 1);
+    retryCounter = metrics.counter("tessera.blob.write.retries");
+    twoCopyCounter = metrics.counter("tessera.blob.two.copy.writes");
+  }
+
+  CompletableFuture<BlobRef> write(ByteBuf data) {
+    if (pendingBytes > MAX_PENDING_BYTES) {
+      data.release();
+      return failedFuture(
+          new RpcException(
+              RpcException.Code.OVERLOADED, "Blob write queue has pendingBytes=" + pendingBytes));
+    }
+    if (queue.isEmpty() || queue.getLast().isFull()) {
+      queue.add(new Batch());
+    }
+    if (!flushScheduled && canSend()) {
+      flushScheduled = true;
+      context
+          .scheduler()
+          .execute(() -> {
+            flushScheduled = false;
+            sendBatches();
+          });
+    }
+    return queue.getLast().addBlob(data);
+  }
+
+  private boolean canSend() {
+    boolean firstIsFull = queue.size() > 1 || maxBlobsPerBatch == 1;
+    return !queue.isEmpty() && inFlightCount < (firstIsFull ? MAX_BATCHES_IN_FLIGHT : 1);
+  }
+
+  private void sendBatches() {
+    while (canSend()) {
+      inFlightCount++;
+      queue.remove().startAttempt();
+    }
+  }
+
+  private final class Batch {
+    private final List<ByteBuf> contents = new ArrayList<>();
+    private final List<CompletableFuture<BlobRef>> futures = new ArrayList<>();
+    private final long deadlineMillis = context.scheduler().getMillis() + WRITE_TIMEOUT_MILLIS;
+    private int byteCount;
+    private int attemptCount;
+
+    boolean isFull() {
+      return contents.size() == maxBlobsPerBatch || byteCount >= MAX_BATCH_BYTES;
+    }
+
+    CompletableFuture<BlobRef> addBlob(ByteBuf data) {
+      contents.add(data);
+      byteCount += data.readableBytes();
+      pendingBytes += data.readableBytes();
+      futures.add(new CompletableFuture<>());
+      return futures.getLast();
+    }
+
+    void startAttempt() {
+      Target target = context.selector().selectTarget();
+      if (context.selector().isFull()) {
+        failBatch(new StorageFullException("Every volume has a replica whose disk is full"));
+      } else if (context.scheduler().getMillis() > deadlineMillis) {
+        failBatch(
+            new RpcException(
+                RpcException.Code.UNAVAILABLE,
+                "No volume stored two copies within timeoutMillis=" + WRITE_TIMEOUT_MILLIS));
+      } else if (target == null) {
+        context.scheduler().schedule(RETRY_DELAY_MILLIS, this::startAttempt);
+      } else {
+        WriteAttempt attempt = new WriteAttempt(context, target, nextBatchId++, contents);
+        Futures.onComplete(
+            attempt.start(),
+            stored -> {
+              if (stored) {
+                completeBatch(target, attempt.getBlobs());
+              } else {
+                retryBatch();
+              }
+            },
+            this::failBatch);
+      }
+    }
+
+    private void retryBatch() {
+      retryCounter.increment();
+      long delayMillis = ++attemptCount < MAX_IMMEDIATE_ATTEMPTS ? 0 : RETRY_DELAY_MILLIS;
+      context.scheduler().schedule(delayMillis, this::startAttempt);
+    }
+
+    private void completeBatch(Target target, List<BlobRef> blobs) {
+      if (target.skippedNodeId() != 0) {
+        twoCopyCounter.increment(blobs.size());
+      }
+      for (int slot = 0; slot < blobs.size(); slot++) {
+        if (blobs.get(slot).isSmall()) {
+          cache.put(blobs.get(slot), contents.get(slot).nioBuffer());
+        }
+      }
+      releaseBatch();
+      sendBatches();
+      for (int slot = 0; slot < blobs.size(); slot++) {
+        futures.get(slot).complete(blobs.get(slot));
+      }
+    }
+
+    private void failBatch(Throwable failure) {
+      releaseBatch();
+      context.scheduler().execute(BlobWriter.this::sendBatches);
+      futures.forEach(future -> future.completeExceptionally(failure));
+    }
+
+    private void releaseBatch() {
+      contents.forEach(ByteBuf::release);
+      pendingBytes -= byteCount;
+      inFlightCount--;
+    }
+  }
+}

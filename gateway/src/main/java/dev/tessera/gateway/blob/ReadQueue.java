@@ -1,0 +1,198 @@
+package dev.tessera.gateway.blob;
+
+import dev.tessera.protocol.blob.BlobMethods.ReadBlobs;
+import dev.tessera.protocol.blob.BlobMethods.ReadResult;
+import dev.tessera.protocol.blob.BlobMethods.ReadStatus;
+import dev.tessera.protocol.blob.BlobRange;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.Scheduler;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches one event loop's reads of one size class from one storage node, and hedges them when the
+ * node takes several times longer than reads usually do.
+ */
+final class ReadQueue {
+  /** One range to read, and the receiver of what becomes of it at this node. */
+  interface Read {
+    BlobRange getRange();
+
+    /** Receives the verified bytes of the range, and releases them. */
+    void handleData(ByteBuf data);
+
+    /** Receives the reason for which there are no bytes; null if the node did not answer. */
+    void handleMiss(@Nullable ReadStatus status);
+
+    /** Called repeatedly while the request is overdue. */
+    void hedge();
+
+    /** Called when the read leaves the queue of an overdue {@code node} without being sent. */
+    void reroute(NodeRef node);
+  }
+
+  /** The usual latency of one size class over all nodes. */
+  static final class Latency {
+    private final long minHedgeMillis;
+    private double averageMillis;
+
+    Latency(long minHedgeMillis) {
+      this.minHedgeMillis = minHedgeMillis;
+    }
+
+    private long getHedgeMillis() {
+      return Math.clamp(Math.round(4 * averageMillis), minHedgeMillis, MAX_HEDGE_MILLIS);
+    }
+
+    private void addSample(long millis) {
+      averageMillis += (Math.min(millis, MAX_HEDGE_MILLIS) - averageMillis) / 16;
+    }
+  }
+
+  private static final long MAX_HEDGE_MILLIS = 400;
+  private static final long RPC_TIMEOUT_MILLIS = 5_000;
+  private static final long AVOID_AFTER_FAILURE_MILLIS = 1_000;
+  private static final int MAX_BATCH_READS = 128;
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+  private static final int MAX_PARTIAL_BATCHES_IN_FLIGHT = 1;
+  private static final int MAX_BATCHES_IN_FLIGHT = 4;
+
+  private final Scheduler scheduler;
+  private final RpcClient client;
+  private final NodeRef node;
+  private final RpcMethod<ReadBlobs, ReadResult> method;
+  private final Latency latency;
+  private final ArrayDeque<Read> queue = new ArrayDeque<>();
+  private long queuedBytes;
+  private int inFlightCount;
+  private int overdueCount;
+  private long avoidUntilMillis = Long.MIN_VALUE;
+  private boolean flushScheduled;
+
+  ReadQueue(
+      Scheduler scheduler,
+      RpcClient client,
+      NodeRef node,
+      RpcMethod<ReadBlobs, ReadResult> method,
+      Latency latency) {
+    this.scheduler = scheduler;
+    this.client = client;
+    this.node = node;
+    this.method = method;
+    this.latency = latency;
+  }
+
+  /** Returns whether a request is overdue, or one failed recently. */
+  boolean isSuspect(long nowMillis) {
+    return overdueCount > 0 || nowMillis < avoidUntilMillis;
+  }
+
+  void addRead(Read read) {
+    queue.add(read);
+    queuedBytes += read.getRange().getEncodedLength();
+    if (!flushScheduled && canSend()) {
+      flushScheduled = true;
+      scheduler.execute(() -> {
+        flushScheduled = false;
+        sendBatches();
+      });
+    }
+  }
+
+  private boolean canSend() {
+    boolean full = queue.size() >= MAX_BATCH_READS || queuedBytes >= MAX_BATCH_BYTES;
+    return !queue.isEmpty()
+        && inFlightCount < (full ? MAX_BATCHES_IN_FLIGHT : MAX_PARTIAL_BATCHES_IN_FLIGHT);
+  }
+
+  private void sendBatches() {
+    while (canSend()) {
+      List<Read> reads = new ArrayList<>();
+      int byteCount = 0;
+      while (!queue.isEmpty() && reads.size() < MAX_BATCH_READS) {
+        int length = queue.element().getRange().getEncodedLength();
+        if (!reads.isEmpty() && byteCount + length > 2 * MAX_BATCH_BYTES) {
+          break;
+        }
+        byteCount += length;
+        reads.add(queue.remove());
+      }
+      queuedBytes -= byteCount;
+      inFlightCount++;
+      new Batch(reads).sendRequest();
+    }
+  }
+
+  private final class Batch {
+    private final List<Read> reads;
+    private final long startMillis = scheduler.getMillis();
+    private Scheduler.Timer hedgeTimer;
+    private boolean overdue;
+
+    Batch(List<Read> reads) {
+      this.reads = reads;
+      hedgeTimer = scheduler.schedule(latency.getHedgeMillis(), this::hedgeReads);
+    }
+
+    void sendRequest() {
+      List<BlobRange> ranges = new ArrayList<>(reads.size());
+      reads.forEach(read -> ranges.add(read.getRange()));
+      Futures.onComplete(
+          client.call(node.address(), method, new ReadBlobs(ranges), RPC_TIMEOUT_MILLIS),
+          this::handleResult,
+          _ -> {
+            avoidUntilMillis = scheduler.getMillis() + AVOID_AFTER_FAILURE_MILLIS;
+            finishBatch();
+            reads.forEach(read -> read.handleMiss(null));
+          });
+    }
+
+    private void hedgeReads() {
+      if (!overdue) {
+        overdue = true;
+        overdueCount++;
+      }
+      hedgeTimer = scheduler.schedule(latency.getHedgeMillis(), this::hedgeReads);
+      reads.forEach(Read::hedge);
+      List<Read> unsent = List.copyOf(queue);
+      queue.clear();
+      queuedBytes = 0;
+      unsent.forEach(read -> read.reroute(node));
+    }
+
+    private void handleResult(ReadResult result) {
+      latency.addSample(scheduler.getMillis() - startMillis);
+      finishBatch();
+      ByteBuf payload = result.payload();
+      for (int index = 0; index < reads.size(); index++) {
+        Read read = reads.get(index);
+        BlobRange range = read.getRange();
+        ByteBuf encoded = payload.readSlice(range.getEncodedLength());
+        ReadStatus status = result.statuses().get(index);
+        if (status != ReadStatus.FOUND) {
+          read.handleMiss(status);
+        } else if (range.verify(encoded.nioBuffer())) {
+          read.handleData(encoded.retainedSlice(range.getChecksumsLength(), range.getDataLength()));
+        } else {
+          read.handleMiss(ReadStatus.CORRUPT);
+        }
+      }
+      payload.release();
+    }
+
+    private void finishBatch() {
+      hedgeTimer.cancel();
+      inFlightCount--;
+      if (overdue) {
+        overdueCount--;
+      }
+      sendBatches();
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package dev.tessera.gateway.blob;
+
+import dev.tessera.gateway.blob.NodeHealth.State;
+import dev.tessera.gateway.blob.VolumeSelector.Target;
+import dev.tessera.protocol.blob.BlobMethods;
+import dev.tessera.protocol.blob.BlobMethods.WriteBlobs;
+import dev.tessera.protocol.blob.BlobMethods.WriteResult;
+import dev.tessera.protocol.blob.BlobRange;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.Scheduler;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to store a batch on every node of a target. A replica counts as slow only in
+ * comparison with one that has answered, so overload, which delays all of them, is no failure.
+ */
+final class WriteAttempt {
+  private static final long RPC_TIMEOUT_MILLIS = 5_000;
+  private static final long MIN_SLOW_MILLIS = 400;
+  private static final int SLOW_LATENCY_FACTOR = 3;
+  private static final long RECHECK_MILLIS = 100;
+
+  private final WriteContext context;
+  private final Target target;
+  private final long batchId;
+  private final int generation;
+  private final int[] lengths;
+  private final ByteBuf payload;
+  private final List<BlobRef> blobs = new ArrayList<>();
+  private final List<NodeRef> waitingNodes;
+  private final long startMillis;
+  private final CompletableFuture<Boolean> stored = new CompletableFuture<>();
+  private Scheduler.@Nullable Timer slowTimer;
+
+  WriteAttempt(WriteContext context, Target target, long batchId, List<ByteBuf> contents) {
+    this.context = context;
+    this.target = target;
+    this.batchId = batchId;
+    generation = context.generations().getCurrent();
+    waitingNodes = new ArrayList<>(target.nodes());
+    startMillis = context.scheduler().getMillis();
+    lengths = new int[contents.size()];
+    int payloadLength = 0;
+    for (int slot = 0; slot < lengths.length; slot++) {
+      lengths[slot] = contents.get(slot).readableBytes();
+      payloadLength += BlobRange.computeEncodedLength(lengths[slot]);
+      blobs.add(BlobRef.of(target.volume().id(), generation, batchId, slot, lengths[slot]));
+    }
+    payload = io.netty.buffer.ByteBufAllocator.DEFAULT.directBuffer(payloadLength);
+    for (int slot = 0; slot < lengths.length; slot++) {
+      BlobRange.ofBlob(blobs.get(slot)).encode(contents.get(slot), payload);
+    }
+  }
+
+  List<BlobRef> getBlobs() {
+    return blobs;
+  }
+
+  /** Sends the batch. The result is false if another attempt is needed. */
+  CompletableFuture<Boolean> start() {
+    target.nodes().forEach(node -> sendRequest(node, true));
+    return stored;
+  }
+
+  private void sendRequest(NodeRef node, boolean firstRequest) {
+    if (stored.isDone()) {
+      return;
+    }
+    Volume volume = target.volume();
+    boolean small = blobs.getFirst().isSmall();
+    NodeRef preferred =
+        volume.replicas().get(VolumeDirectory.getPreferredIndex(batchId, volume.replicas()));
+    WriteBlobs request =
+        new WriteBlobs(
+            node.id(),
+            volume.id(),
+            volume.membershipVersion(),
+            target.skippedNodeId(),
+            small && node.equals(preferred),
+            generation,
+            batchId,
+            lengths,
+            payload);
+    var method = small ? BlobMethods.WRITE_SMALL_BLOBS : BlobMethods.WRITE_LARGE_BLOBS;
+    Futures.onComplete(
+        context.client().call(node.address(), method, request, RPC_TIMEOUT_MILLIS),
+        result -> handleResult(node, result),
+        failure -> handleFailure(node, failure, firstRequest));
+  }
+
+  private void handleResult(NodeRef node, WriteResult result) {
+    context.generations().advanceTo(result.generation());
+    if (stored.isDone()) {
+      return;
+    }
+    switch (result.status()) {
+      case STORED -> handleAcknowledgement(node);
+      case DISK_FULL -> abandonNode(node, State.FULL);
+      case STALE_GENERATION -> finishAttempt(false);
+      case STALE_MEMBERSHIP -> {
+        context.selector().rejectMembership(target.volume());
+        finishAttempt(false);
+      }
+    }
+  }
+
+  private void handleAcknowledgement(NodeRef node) {
+    waitingNodes.remove(node);
+    if (waitingNodes.isEmpty()) {
+      finishAttempt(true);
+    } else {
+      long elapsedMillis = getElapsedMillis();
+      scheduleSlowCheck(
+          Math.max(MIN_SLOW_MILLIS, SLOW_LATENCY_FACTOR * elapsedMillis) - elapsedMillis);
+    }
+  }
+
+  private void handleFailure(NodeRef node, Throwable failure, boolean firstRequest) {
+    if (stored.isDone()) {
+      return;
+    }
+    if (RpcException.hasCode(failure, RpcException.Code.OVERLOADED)) {
+      if (getElapsedMillis() < RPC_TIMEOUT_MILLIS) {
+        context.scheduler().schedule(RECHECK_MILLIS, () -> sendRequest(node, false));
+      } else {
+        finishAttempt(false);
+      }
+    } else if (firstRequest && RpcException.hasCode(failure, RpcException.Code.DISCONNECTED)) {
+      // An idle connection may have closed while the node is healthy.
+      sendRequest(node, false);
+    } else {
+      abandonNode(node, State.DOWN);
+    }
+  }
+
+  private void scheduleSlowCheck(long delayMillis) {
+    if (slowTimer != null) {
+      slowTimer.cancel();
+    }
+    slowTimer = context.scheduler().schedule(delayMillis, this::checkSlowNodes);
+  }
+
+  /** Gives up on the nodes that have not answered, if the batch can be stored without them. */
+  private void checkSlowNodes() {
+    if (waitingNodes.size() == 1 || context.selector().canAvoid(waitingNodes)) {
+      waitingNodes.stream()
+          .filter(node -> context.health().getState(node).compareTo(State.SLOW) < 0)
+          .forEach(node -> context.health().reportFailure(node, State.SLOW));
+      Target next = context.selector().selectTarget();
+      if (next != null && Collections.disjoint(next.nodes(), waitingNodes)) {
+        finishAttempt(false);
+        return;
+      }
+    }
+    scheduleSlowCheck(RECHECK_MILLIS);
+  }
+
+  private void abandonNode(NodeRef node, State state) {
+    context.health().reportFailure(node, state);
+    finishAttempt(false);
+  }
+
+  private void finishAttempt(boolean success) {
+    if (slowTimer != null) {
+      slowTimer.cancel();
+    }
+    payload.release();
+    stored.complete(success);
+  }
+
+  private long getElapsedMillis() {
+    return context.scheduler().getMillis() - startMillis;
+  }
+}

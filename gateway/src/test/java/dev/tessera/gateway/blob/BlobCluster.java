@@ -1,0 +1,243 @@
+package dev.tessera.gateway.blob;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tessera.blob.BlobSettings;
+import dev.tessera.protocol.blob.BlobCache;
+import dev.tessera.protocol.blob.BlobMethods;
+import dev.tessera.protocol.blob.BlobMethods.DeleteBlobs;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.netty.ClusterCredentials;
+import dev.tessera.rpc.netty.EventLoops;
+import dev.tessera.rpc.netty.NettyRpcClient;
+import dev.tessera.rpc.netty.NettyRpcServer;
+import dev.tessera.rpc.netty.NettyScheduler;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Storage nodes and blob clients in one process. The test takes the coordinator's role. */
+final class BlobCluster implements AutoCloseable {
+  static final long NEVER_MILLIS = Duration.ofDays(1).toMillis();
+  private static final ClusterCredentials CREDENTIALS = generateCredentials();
+
+  final BlobSettings settings;
+  final List<FaultyNode> nodes = new ArrayList<>();
+  private final EventLoopGroup loops = EventLoops.createGroup("blob-test", 2);
+  private final List<AutoCloseable> resources = new java.util.concurrent.CopyOnWriteArrayList<>();
+  private final Map<Integer, Volume> volumes = new TreeMap<>();
+  private List<GroupPlacement> groups = List.of();
+  private volatile ClusterMap map = ClusterMap.EMPTY;
+
+  BlobCluster(Path directory, int nodeCount, BlobSettings settings) throws IOException {
+    this.settings = settings;
+    
+    for (int id = 1; id <= nodeCount; id++) {
+      nodes.add(new FaultyNode(this, id, directory.resolve("node-" + id)));
+    }
+  }
+
+  private static ClusterCredentials generateCredentials() {
+ try { return ClusterCredentials.generate(); } catch (IOException failure) { throw new UncheckedIOException(failure); } }
+
+/** Returns settings with small segments and a short grace period. */
+  static BlobSettings createSettings(long scrubIntervalMillis, long orphanIntervalMillis) {
+    return new BlobSettings(
+        0,
+        Long.MAX_VALUE,
+        1 << 20,
+        1 << 30,
+        1 << 30,
+        scrubIntervalMillis,
+        orphanIntervalMillis,
+        200);
+  }
+
+  FaultyNode getNode(int id) {
+    return nodes.get(id - 1);
+  }
+
+  ClusterMap getMap() {
+    return map;
+  }
+
+  /** Publishes the next membership of a volume. */
+  void setVolume(int volumeId, int... nodeIds) {
+    int version = volumes.containsKey(volumeId) ? volumes.get(volumeId).membershipVersion() + 1 : 1;
+    List<NodeRef> replicas = Arrays.stream(nodeIds).mapToObj(id -> getNode(id).ref).toList();
+    volumes.put(volumeId, new Volume(volumeId, version, replicas, true));
+    publishMap();
+  }
+
+  void setGroups(List<GroupPlacement> newGroups) {
+    groups = newGroups;
+    publishMap();
+  }
+
+  private void publishMap() {
+    List<NodeInfo> infos =
+        nodes.stream()
+            .map(node ->
+                new NodeInfo(node.ref, "storage", NodeInfo.Role.STORAGE, "", "", true, false))
+            .toList();
+    map = new ClusterMap(map.version() + 1, infos, groups, List.copyOf(volumes.values()));
+  }
+
+  NettyRpcServer listen(String address) throws IOException {
+    NettyRpcServer server = new NettyRpcServer(loops, address, CREDENTIALS);
+    resources.add(server);
+    return server;
+  }
+
+  NettyScheduler createScheduler() {
+    return new NettyScheduler(loops.next());
+  }
+
+  RpcClient createRpcClient(NettyScheduler scheduler) {
+    return new NettyRpcClient(scheduler, CREDENTIALS);
+  }
+
+  /** Returns a client with an empty cache. */
+  Client createClient() {
+    return new Client(this::getMap);
+  }
+
+  /** A blob client that the test's thread can call. */
+  final class Client {
+    final MeterRegistry metrics = new SimpleMeterRegistry();
+    private final NettyScheduler scheduler = createScheduler();
+    private final RpcClient rpcClient = createRpcClient(scheduler);
+    private final BlobClient blobs;
+    private final Random random = new Random(resources.size());
+
+    Client(Supplier<ClusterMap> mapSupplier) {
+      BlobCache cache = new BlobCache(0);
+      resources.add(cache);
+      blobs =
+          new ReplicatedBlobClient(
+              scheduler,
+              rpcClient,
+              new SplittableRandom(random.nextLong()),
+              mapSupplier,
+              cache,
+              metrics);
+    }
+
+    <T> T runOnLoop(Function<BlobClient, CompletableFuture<T>> action) {
+      return CompletableFuture.supplyAsync(() -> action.apply(blobs), scheduler)
+          .thenCompose(result -> result)
+          .orTimeout(60, TimeUnit.SECONDS)
+          .join();
+    }
+
+    /** Writes random blobs concurrently, and returns their contents. */
+    Map<BlobRef, byte[]> writeBlobs(int... lengths) {
+      return runOnLoop(client -> {
+        Map<BlobRef, byte[]> contents = new LinkedHashMap<>();
+        List<CompletableFuture<?>> writes = new ArrayList<>();
+        for (int length : lengths) {
+          byte[] content = new byte[length];
+          random.nextBytes(content);
+          writes.add(
+              client
+                  .write(Unpooled.wrappedBuffer(content))
+                  .thenAccept(blob -> contents.put(blob, content)));
+        }
+        return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new))
+            .thenApply(_ -> contents);
+      });
+    }
+
+    /** Writes {@code smallCount} small blobs and a large one. */
+    Map<BlobRef, byte[]> writeMix(int smallCount) {
+      return writeBlobs(
+          IntStream.concat(random.ints(smallCount, 1, 20_000), IntStream.of(700_000)).toArray());
+    }
+
+    byte[] readBytes(BlobRef blob, int offset, int length) {
+      return runOnLoop(client ->
+          client
+              .read(blob, offset, length)
+              .thenApply(data -> {
+                byte[] bytes = ByteBufUtil.getBytes(data);
+                data.release();
+                return bytes;
+              }));
+    }
+
+    void assertReadable(Map<BlobRef, byte[]> contents) {
+      assertThat(contents).isNotEmpty();
+      contents.forEach((blob, expected) ->
+          assertThat(Arrays.mismatch(readBytes(blob, 0, blob.length()), expected))
+              .as("%s", blob)
+              .isEqualTo(-1));
+    }
+
+    <Q, R> R callNode(FaultyNode node, RpcMethod<Q, R> method, Q request) {
+      return runOnLoop(_ -> rpcClient.call(node.ref.address(), method, request, 30_000));
+    }
+
+    void deleteBlobs(Collection<BlobRef> deleted, int... nodeIds) {
+      for (int id : nodeIds) {
+        callNode(getNode(id), BlobMethods.DELETE_BLOBS, new DeleteBlobs(List.copyOf(deleted)));
+      }
+    }
+
+    double getTwoCopyCount() {
+      return metrics.counter("tessera.blob.two.copy.writes").count();
+    }
+  }
+
+  /** Asserts that {@code node} by itself can serve {@code contents}. */
+  void assertStoredOn(FaultyNode node, Map<BlobRef, byte[]> contents) {
+    List<Volume> onlyNode =
+        volumes.keySet().stream().map(id -> new Volume(id, 1, List.of(node.ref), false)).toList();
+    new Client(() -> new ClusterMap(1, List.of(), List.of(), onlyNode)).assertReadable(contents);
+  }
+
+  static long sumLengths(Collection<BlobRef> blobs) {
+    return blobs.stream().mapToLong(BlobRef::length).sum();
+  }
+
+  static void waitUntil(java.util.concurrent.Callable<Boolean> condition) {
+    await().pollInterval(Duration.ofMillis(20)).atMost(Duration.ofSeconds(60)).until(condition);
+  }
+
+  @Override
+  public void close() throws Exception {
+    nodes.forEach(FaultyNode::stop);
+    loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    for (AutoCloseable resource : resources) {
+      if (resource instanceof BlobCache) {
+        resource.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package dev.tessera.gateway.blob;
+
+import static dev.tessera.gateway.blob.BlobCluster.sumLengths;
+import static dev.tessera.gateway.blob.BlobCluster.waitUntil;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.blob.BlobSettings;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.MetadataRpc.GroupStatuses;
+import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
+import dev.tessera.protocol.metadata.OwnedRange;
+import dev.tessera.protocol.witness.WitnessIdentity;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.netty.NettyRpcServer;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** Deleted and orphaned blobs are reclaimed, and nothing else is. */
+class BlobCollectionTest extends BlobClusterFixture {
+  private static final ObjectKey BOUNDARY = ObjectKey.of(1, "m");
+
+  /** The one metadata group of these tests. It has its references in the second of two pages. */
+  private final class FakeGroup {
+    final Set<BlobRef> references = ConcurrentHashMap.newKeySet();
+    final AtomicInteger minGeneration = new AtomicInteger();
+    final AtomicInteger failedScanCount = new AtomicInteger();
+    volatile boolean failing;
+
+    FakeGroup() throws IOException {
+      NettyRpcServer server = cluster.listen("127.0.0.1:0");
+      NodeRef node = new NodeRef(99, server.getAddress());
+      EpochRecord record =
+          new EpochRecord(
+              1,
+              false,
+              1,
+              node,
+              List.of(new OwnedRange(KeyRange.ALL, 0)),
+              new WitnessIdentity(node, 0),
+              List.of(node));
+      GroupStatus status =
+          new GroupStatus(1, record, 0, 0, true, true, List.of(node), false, 0, 0, 0);
+      server.register(
+          MetadataRpc.DESCRIBE_GROUPS, _ -> completedFuture(new GroupStatuses(List.of(status))));
+      server.register(
+          MetadataRpc.RAISE_GENERATION,
+          request -> {
+            synchronized (this) {
+              minGeneration.accumulateAndGet(request.minGeneration(), Math::max);
+            }
+            return completedFuture(Empty.INSTANCE);
+          });
+      server.register(
+          MetadataRpc.SCAN_RANGE, request -> completedFuture(scanPage(request.range())));
+      cluster.setGroups(
+          List.of(new GroupPlacement(1, List.of(node), List.of(KeyRange.ALL), List.of(node), 0)));
+    }
+
+    private ScanPage scanPage(KeyRange range) {
+      if (range.start().isBefore(BOUNDARY)) {
+        return new ScanPage(BOUNDARY, minGeneration.get(), 0, 0, List.of());
+      }
+      if (failing) {
+        failedScanCount.incrementAndGet();
+        throw new RpcException(RpcException.Code.UNAVAILABLE, "Injected scan failure");
+      }
+      return new ScanPage(range.end(), minGeneration.get(), 0, 0, List.copyOf(references));
+    }
+
+    synchronized boolean commitBlobs(Set<BlobRef> blobs) {
+      return blobs.stream().allMatch(blob -> blob.generation() >= minGeneration.get())
+          && references.addAll(blobs);
+    }
+
+    /** Writes and commits blobs, again whenever the fence has passed them. */
+    Map<BlobRef, byte[]> uploadMix(int smallCount) {
+      while (true) {
+        var contents = client.writeMix(smallCount);
+        if (commitBlobs(contents.keySet())) {
+          return contents;
+        }
+      }
+    }
+  }
+
+  private FakeGroup startClusterWithCollector(long graceMillis) throws IOException {
+    startCluster(
+        3,
+        new BlobSettings(
+            0,
+            Long.MAX_VALUE,
+            1 << 20,
+            1 << 30,
+            1 << 30,
+            BlobCluster.NEVER_MILLIS,
+            100,
+            graceMillis));
+    return new FakeGroup();
+  }
+
+  @Test
+  void diskUseReturnsToZeroWhileLiveBlobsStayReadable() throws IOException {
+    startCluster(3);
+    var contents = client.writeMix(1_000);
+    List<BlobRef> deleted =
+        contents.keySet().stream().filter(blob -> blob.getSlot() % 4 != 1).toList();
+    client.deleteBlobs(deleted, 1, 2, 3);
+    deleted.forEach(contents::remove);
+    FaultyNode node = cluster.getNode(1);
+    waitUntil(() -> {
+      cluster.assertStoredOn(node, contents);
+      return node.getReport().diskBytes() < sumLengths(contents.keySet()) * 4 / 3;
+    });
+    node.stop();
+    node.start();
+    cluster.assertStoredOn(node, contents);
+
+    client.deleteBlobs(contents.keySet(), 1, 2, 3);
+    for (FaultyNode each : cluster.nodes) {
+      waitUntil(() -> each.listSegments().isEmpty() && each.getReport().diskBytes() == 0);
+    }
+  }
+
+  @Test
+  void retainedBlobsSurviveDeletion() throws IOException {
+    startCluster(3);
+    var retained = client.writeBlobs(700_000, 700_000);
+    var other = client.writeMix(10);
+    client.runOnLoop(blobs -> completedFuture(blobs.retain(List.copyOf(retained.keySet()))));
+    waitUntil(() ->
+        cluster.nodes.stream().allMatch(node -> node.getCount("tessera.blob.lease.renewals") > 0));
+
+    client.deleteBlobs(retained.keySet(), 1, 2, 3);
+    client.deleteBlobs(other.keySet(), 1, 2, 3);
+    for (FaultyNode node : cluster.nodes) {
+      waitUntil(() -> node.getReport().diskBytes() < 1_500_000);
+      cluster.assertStoredOn(node, retained);
+    }
+  }
+
+  @Test
+  void collectsOrphansButNoReferencedBlob() throws IOException {
+    FakeGroup group = startClusterWithCollector(200);
+    var contents = group.uploadMix(200);
+    client.writeMix(200);
+    waitUntil(() -> group.minGeneration.get() > 0);
+    // A new client knows no generation, and must not write below the fence.
+    int fence = group.minGeneration.get();
+    assertThat(cluster.createClient().writeBlobs(10).keySet())
+        .allMatch(blob -> blob.generation() >= fence);
+    contents.putAll(group.uploadMix(20));
+
+    for (FaultyNode node : cluster.nodes) {
+      waitUntil(() -> node.getLiveBytes() <= sumLengths(contents.keySet()));
+      cluster.assertStoredOn(node, contents);
+    }
+  }
+
+  @Test
+  void failedScanSweepsNothing() throws IOException {
+    FakeGroup group = startClusterWithCollector(200);
+    group.failing = true;
+    var contents = group.uploadMix(20);
+    waitUntil(() -> group.failedScanCount.get() > 5);
+    cluster.nodes.forEach(node -> cluster.assertStoredOn(node, contents));
+    assertThat(cluster.getNode(1).getCount("tessera.blob.orphans")).isZero();
+  }
+
+  @Test
+  void longUploadIsNotFenced() throws IOException {
+    startCluster(
+        3,
+        new BlobSettings(
+            0, Long.MAX_VALUE, 1 << 20, 1 << 30, 1 << 30, BlobCluster.NEVER_MILLIS, 100, 200));
+    client.runOnLoop(blobs -> completedFuture(blobs.beginUpload()));
+    var contents = client.writeMix(5);
+    waitUntil(() -> cluster.getNode(1).getCount("tessera.blob.lease.renewals") > 0);
+    // The grace period is shorter than the first lease takes, so the group appears only now.
+    int generation = contents.keySet().stream().mapToInt(BlobRef::generation).max().orElseThrow();
+    int leasedGeneration = client.writeBlobs(1).keySet().iterator().next().generation();
+    waitUntil(
+        () -> client.writeBlobs(1).keySet().iterator().next().generation() > leasedGeneration + 1);
+    FakeGroup group = new FakeGroup();
+    waitUntil(() ->
+        client.writeBlobs(1).keySet().iterator().next().generation()
+            > Math.max(generation, leasedGeneration) + 6);
+
+    assertThat(group.commitBlobs(contents.keySet())).isTrue();
+    cluster.createClient().assertReadable(contents);
+  }
+}

@@ -1,0 +1,184 @@
+package dev.tessera.gateway.blob;
+
+import static dev.tessera.gateway.blob.BlobCluster.sumLengths;
+import static dev.tessera.gateway.blob.BlobCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tessera.protocol.blob.BlobMethods;
+import dev.tessera.protocol.blob.BlobMethods.ReadBlobs;
+import dev.tessera.protocol.blob.BlobMethods.ReadResult;
+import dev.tessera.protocol.blob.BlobMethods.ReadStatus;
+import dev.tessera.protocol.blob.BlobRange;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.cluster.ClusterMap;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+
+/** Replicas become complete again after missed writes, membership changes and corruption. */
+class BlobRepairTest extends BlobClusterFixture {
+  @Test
+  void returningReplicaGetsMissedWritesAndSpreadsNoGarbage() throws IOException {
+    startCluster(3);
+    var deleted = client.writeMix(100);
+    cluster.getNode(3).stop();
+    client.deleteBlobs(deleted.keySet(), 1, 2);
+    var contents = client.writeMix(100);
+    assertThat(client.getTwoCopyCount()).isEqualTo(101);
+
+    cluster.getNode(3).start();
+    waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.isSynced(1)));
+    cluster.assertStoredOn(cluster.getNode(3), contents);
+    // Only the orphans of the attempts that found node 3 down are stored beside the contents.
+    waitUntil(() -> cluster.getNode(3).getLiveBytes() == cluster.getNode(1).getLiveBytes());
+    assertThat(cluster.getNode(1).getReport().repairedBytes()).isZero();
+    for (BlobRef blob : deleted.keySet()) {
+      ReadResult result =
+          client.callNode(
+              cluster.getNode(3),
+              BlobMethods.READ_LARGE_BLOBS,
+              new ReadBlobs(List.of(new BlobRange(blob, 0, 1))));
+      result.payload().release();
+      assertThat(result.statuses()).containsExactly(ReadStatus.DELETED);
+    }
+  }
+
+  @Test
+  void missedWritesAreRepairedAlthoughTheirHoldersRestart() throws IOException {
+    startCluster(3);
+    waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.isSynced(1)));
+    cluster.getNode(3).pause();
+    var contents = client.writeMix(20);
+    for (int id = 1; id <= 2; id++) {
+      cluster.getNode(id).stop();
+      cluster.getNode(id).start();
+    }
+    cluster.getNode(3).resume();
+    await()
+        .ignoreExceptions()
+        .atMost(Duration.ofSeconds(60))
+        .untilAsserted(() -> cluster.assertStoredOn(cluster.getNode(3), contents));
+  }
+
+  @Test
+  void replacementCopiesUnionOfSurvivors() throws IOException {
+    startCluster(4);
+    var contents = client.writeMix(2_000);
+    // Nodes 1 and 2 never run together again, so each has blobs that the other lacks.
+    cluster.getNode(1).stop();
+    contents.putAll(cluster.createClient().writeMix(50));
+    cluster.getNode(2).stop();
+    cluster.getNode(1).mapSupplier = () -> ClusterMap.EMPTY;
+    cluster.getNode(2).mapSupplier = () -> ClusterMap.EMPTY;
+    cluster.getNode(1).start();
+    contents.putAll(cluster.createClient().writeMix(50));
+    cluster.getNode(3).stop();
+
+    cluster.setVolume(1, 1, 2, 3, 4);
+    FaultyNode replacement = cluster.getNode(4);
+    waitUntil(() -> listUnsyncedPeers(replacement).equals(List.of(2, 3)));
+    cluster.getNode(2).start();
+    waitUntil(() -> listUnsyncedPeers(replacement).equals(List.of(3)));
+    cluster.assertStoredOn(replacement, contents);
+    assertThat(replacement.getReport().repairedBytes()).isEqualTo(replacement.getLiveBytes());
+  }
+
+  @Test
+  void writeInProgressIsFencedByRepair() throws Exception {
+    startCluster(4);
+    ClusterMap oldMap = cluster.getMap();
+    AtomicReference<ClusterMap> gatewayMap = new AtomicReference<>(oldMap);
+    BlobCluster.Client writer = cluster.new Client(gatewayMap::get);
+    writer.writeBlobs(1);
+    for (int id = 1; id <= 3; id++) {
+      cluster.getNode(id).mapSupplier = () -> oldMap;
+      cluster.getNode(id).syncDelayMillis = 2_000;
+    }
+    var write =
+        CompletableFuture.supplyAsync(() -> writer.writeBlobs(100), Thread::startVirtualThread);
+    waitUntil(() ->
+        cluster
+                .getNode(1)
+                .metrics
+                .get("tessera.blob.queued.bytes")
+                .tag("log", "small")
+                .gauge()
+                .value()
+            > 0);
+
+    cluster.setVolume(1, 1, 2, 3, 4);
+    waitUntil(() -> cluster.getNode(4).isSynced(2));
+    cluster.nodes.forEach(node -> node.syncDelayMillis = 0);
+    cluster.getNode(4).mapSupplier = () -> oldMap;
+    cluster.setVolume(1, 2, 3, 4);
+    gatewayMap.set(cluster.getMap());
+
+    cluster.assertStoredOn(cluster.getNode(4), write.get());
+  }
+
+  @Test
+  void removedReplicaDiscardsOnlyItsOwnCopy() throws IOException {
+    startCluster(4);
+    var contents = client.writeMix(100);
+    cluster.setVolume(1, 1, 2, 3, 4);
+    waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.isSynced(2)));
+    cluster.setVolume(1, 2, 3, 4);
+    waitUntil(() -> cluster.getNode(1).listSegments().isEmpty());
+    assertThat(cluster.getNode(1).getReport().volumes()).isEmpty();
+
+    cluster.setVolume(1, 2, 3, 4, 1);
+    waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.isSynced(4)));
+    cluster.nodes.forEach(node -> cluster.assertStoredOn(node, contents));
+  }
+
+  @Test
+  void readSkipsCorruptReplicasAndRepairsThem() throws IOException {
+    startCluster(3);
+    var contents = client.writeBlobs(700_000, 700_000, 700_000);
+    corruptSegments(cluster.getNode(1));
+    corruptSegments(cluster.getNode(2));
+    cluster.createClient().assertReadable(contents);
+    assertThat(cluster.getNode(1).getCount("tessera.blob.corruptions")).isPositive();
+    await()
+        .ignoreExceptions()
+        .atMost(Duration.ofSeconds(60))
+        .untilAsserted(() -> cluster.assertStoredOn(cluster.getNode(1), contents));
+  }
+
+  @Test
+  void scrubberRepairsCorruptAndLostSegmentsWithoutAnyRead() throws IOException {
+    startCluster(3, BlobCluster.createSettings(200, BlobCluster.NEVER_MILLIS));
+    var contents = client.writeMix(300);
+    FaultyNode node = cluster.getNode(1);
+    node.stop();
+    corruptSegments(node);
+    Files.delete(node.listSegments().getFirst());
+    node.start();
+
+    waitUntil(() -> node.getReport().repairedBytes() >= sumLengths(contents.keySet()));
+    waitUntil(() -> node.getReport().corruptBlobCount() == 0);
+    cluster.assertStoredOn(node, contents);
+  }
+
+  private static List<Integer> listUnsyncedPeers(FaultyNode node) {
+    return node.getReport().volumes().stream()
+        .flatMap(volume -> volume.unsyncedPeers().stream())
+        .toList();
+  }
+
+  private static void corruptSegments(FaultyNode node) throws IOException {
+    for (Path segment : node.listSegments()) {
+      byte[] noise = new byte[(int) Files.size(segment)];
+      new Random(1).nextBytes(noise);
+      Files.write(segment, noise, StandardOpenOption.WRITE);
+    }
+  }
+}
