@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +41,7 @@ public final class NodeIdentity implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
   private static final long GENERATION_PERIOD_MILLIS = 1000;
   private static final int MAX_REMEMBERED_CONTACTS = 32;
+  private static final String LATER_GENERATION_SEEN = "another node has seen a later generation";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   record Stored(int nodeId, long generation, List<PeerLedger.Entry> peers) {}
@@ -61,6 +63,7 @@ public final class NodeIdentity implements AutoCloseable {
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("node-generation").daemon().factory());
+  private final AtomicBoolean retiring = new AtomicBoolean();
   private volatile State state;
   private volatile @Nullable String address;
   private volatile Supplier<Set<String>> peerAddresses = Set::of;
@@ -113,7 +116,7 @@ public final class NodeIdentity implements AutoCloseable {
       throws IOException {
     address = ownAddress;
     GenerationExchange exchange =
-        new GenerationExchange(this::createReport, ledger, server, scheduler, client);
+        new GenerationExchange(this::createExchangeReport, ledger, server, scheduler, client);
     Set<String> contacts = new HashSet<>(coordinatorAddresses);
     ledger.trimEntries().stream()
         .map(entry -> entry.node().address())
@@ -122,7 +125,7 @@ public final class NodeIdentity implements AutoCloseable {
         .forEach(contacts::add);
     GenerationExchange.Verdict verdict = exchange.sendReports(contacts).join();
     if (verdict == GenerationExchange.Verdict.ROLLED_BACK) {
-      state = State.startRun(storeNewId("another node has seen a later generation"), 0);
+      state = State.startRun(storeNewId(LATER_GENERATION_SEEN), 0);
     }
     DurableFiles.createDirectories(getDataDirectory());
     confirmed = verdict != GenerationExchange.Verdict.NO_ANSWER;
@@ -157,6 +160,23 @@ public final class NodeIdentity implements AutoCloseable {
     return ledger;
   }
 
+  /** Returns the generation report that accompanies a message to {@code receiverId}. */
+  public DiskReport createReport(int receiverId) {
+    return new DiskReport(
+        state.progress(), ledger.getObservation(receiverId, PeerLedger.NODE_SCOPE));
+  }
+
+  /**
+   * Returns whether neither node has rolled back, and retires this one if it has. Does not block.
+   */
+  public boolean admitReport(NodeRef sender, DiskReport report) {
+    if (state.progress().isRolledBackFrom(report.ofReceiver())) {
+      retire(LATER_GENERATION_SEEN);
+    }
+    return !retiring.get()
+        && ledger.recordProgress(sender, PeerLedger.NODE_SCOPE, report.progress());
+  }
+
   /** Sets the source of the Raft peers that receive this node's generation. */
   public void setPeerAddresses(Supplier<Set<String>> addresses) {
     peerAddresses = addresses;
@@ -172,11 +192,12 @@ public final class NodeIdentity implements AutoCloseable {
 
   /** Gives up the ID, because the disk has lost state that other nodes rely on. Does not block. */
   public void retire(String reason) {
+    if (retiring.getAndSet(true)) {
+      return;
+    }
     executor.execute(() -> {
       try {
-        if (!retirement.isDone()) {
-          storeNewId(reason);
-        }
+        storeNewId(reason);
       } catch (IOException failure) {
         LOG.error("Cannot store a new node ID in directory={}", directory, failure);
       }
@@ -189,14 +210,14 @@ public final class NodeIdentity implements AutoCloseable {
   public void close() throws IOException {
     executor.close();
     try (lockFile) {
-      if (lockFile.isOpen() && !retirement.isDone()) {
+      if (lockFile.isOpen() && !retiring.get()) {
         storeIdentity(state.nodeId(), getGeneration());
       }
     }
   }
 
   private void advanceGeneration(GenerationExchange exchange, Set<String> addresses) {
-    if (retirement.isDone()) {
+    if (retiring.get()) {
       return;
     }
     State previous = state;
@@ -214,14 +235,14 @@ public final class NodeIdentity implements AutoCloseable {
         .sendReports(addresses)
         .thenAccept(verdict -> {
           if (verdict == GenerationExchange.Verdict.ROLLED_BACK) {
-            retire("another node has seen a later generation");
+            retire(LATER_GENERATION_SEEN);
           } else if (verdict == GenerationExchange.Verdict.ACCEPTED) {
             confirmed = true;
           }
         });
   }
 
-  private GenerationExchange.Report createReport() {
+  private GenerationExchange.Report createExchangeReport() {
     State current = state;
     return new GenerationExchange.Report(
         new NodeRef(current.nodeId(), requireNonNull(address)), current.progress(), null);

@@ -16,26 +16,25 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
-import dev.tessera.raft.identity.Observation;
-import dev.tessera.raft.identity.Progress;
+import dev.tessera.raft.identity.DiskReport;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One JRaft request or response, with the facts that detect a rolled-back or slow disk.
  *
- * @param ofReceiver what the sender has recorded about the receiving replica
+ * @param generation the report about the two nodes
+ * @param replica the report about the two replicas
  * @param diskSlow whether the sender should not be made leader
  */
 record Envelope(
     String groupName,
     NodeRef sender,
     int receiverId,
-    Progress progress,
-    @Nullable Observation ofReceiver,
+    DiskReport generation,
+    DiskReport replica,
     boolean diskSlow,
     Payload payload) {
   /** One connection carries all of a group's requests to a peer, which keeps them in order. */

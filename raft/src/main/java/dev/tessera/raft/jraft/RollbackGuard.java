@@ -2,6 +2,7 @@ package dev.tessera.raft.jraft;
 
 import com.google.protobuf.Message;
 import dev.tessera.raft.disk.CorruptDataException;
+import dev.tessera.raft.identity.DiskReport;
 import dev.tessera.raft.identity.NodeIdentity;
 import dev.tessera.raft.identity.Observation;
 import dev.tessera.raft.identity.Progress;
@@ -35,8 +36,9 @@ final class RollbackGuard {
         groupName,
         self,
         receiverId,
-        disk.getProgress(),
-        identity.getLedger().getObservation(receiverId, groupName),
+        identity.createReport(receiverId),
+        new DiskReport(
+            disk.getProgress(), identity.getLedger().getObservation(receiverId, groupName)),
         latency.isSlow(),
         Envelope.Payload.of(message));
   }
@@ -44,7 +46,7 @@ final class RollbackGuard {
   /** Returns whether both disks are as new as the other side remembers. Does not block. */
   boolean admitMessage(Envelope envelope) {
     Progress own = disk.getProgress();
-    Observation seen = envelope.ofReceiver();
+    Observation seen = envelope.replica().ofReceiver();
     if (seen != null && own.isRolledBackFrom(seen) && !failure.hasFailed()) {
       String reason =
           "group=%s started at %s, but nodeId=%d has seen %s"
@@ -56,7 +58,10 @@ final class RollbackGuard {
         failure.report(new CorruptDataException("The end of the log is missing: " + reason));
       }
     }
-    return !failure.hasFailed()
-        && identity.getLedger().recordProgress(envelope.sender(), groupName, envelope.progress());
+    return identity.admitReport(envelope.sender(), envelope.generation())
+        && !failure.hasFailed()
+        && identity
+            .getLedger()
+            .recordProgress(envelope.sender(), groupName, envelope.replica().progress());
   }
 }

@@ -1,13 +1,8 @@
 package dev.tessera.raft.jraft;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
 import dev.tessera.raft.RaftReplica;
 import dev.tessera.raft.identity.NodeIdentity;
 import dev.tessera.rpc.NodeRef;
-import dev.tessera.rpc.RpcClient;
-import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import dev.tessera.rpc.netty.EventLoops;
 import dev.tessera.rpc.netty.NettyRpcClient;
@@ -33,13 +28,14 @@ final class TestNode {
   final Path directory;
   RaftSettings settings = new RaftSettings(32 << 20, 256 << 10, 64 << 20, Duration.ofHours(1));
   List<String> coordinatorAddresses = List.of();
-  volatile boolean dropsGenerationReports;
+
   String address;
   NodeRef self;
   NodeIdentity identity;
   JraftHost host;
   RaftReplica<Long> replica;
   RowStateMachine state;
+  CompletableFuture<Throwable> failure;
 
   private EventLoopGroup loops;
   private NettyRpcServer server;
@@ -67,20 +63,7 @@ final class TestNode {
     server = new NettyRpcServer(loops, address, CREDENTIALS);
     address = server.getAddress();
     identity = NodeIdentity.open(directory);
-    identity.verify(
-        address,
-        coordinatorAddresses,
-        server,
-        scheduler,
-        new RpcClient() {
-          @Override
-          public <Q, R> CompletableFuture<R> call(
-              String target, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
-            return dropsGenerationReports
-                ? failedFuture(new RpcException(RpcException.Code.DISCONNECTED, "Dropped"))
-                : client.call(target, method, request, timeoutMillis);
-          }
-        });
+    identity.verify(address, coordinatorAddresses, server, scheduler, client);
     self = identity.getSelf();
     host = new JraftHost(identity, server, scheduler, client, settings, new SimpleMeterRegistry());
   }
@@ -88,6 +71,7 @@ final class TestNode {
   void openReplica(List<NodeRef> founders) {
     state = new RowStateMachine();
     replica = host.openReplica(GROUP, founders, state);
+    failure = replica.getFailure();
   }
 
   boolean isLeader() {
