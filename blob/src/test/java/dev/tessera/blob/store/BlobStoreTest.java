@@ -92,7 +92,12 @@ class BlobStoreTest {
   void openStore() throws IOException {
     files = new TrackedFiles(directory.resolve("segments"));
     store =
-        new BlobStore(directory.resolve("index"), files, SEGMENT_BYTES, Long.MAX_VALUE, new SimpleMeterRegistry());
+        new BlobStore(
+            directory.resolve("index"),
+            files,
+            SEGMENT_BYTES,
+            Long.MAX_VALUE,
+            new SimpleMeterRegistry());
   }
 
   @AfterEach

@@ -58,16 +58,21 @@ final class BlobCluster implements AutoCloseable {
 
   BlobCluster(Path directory, int nodeCount, BlobSettings settings) throws IOException {
     this.settings = settings;
-    
+
     for (int id = 1; id <= nodeCount; id++) {
       nodes.add(new FaultyNode(this, id, directory.resolve("node-" + id)));
     }
   }
 
   private static ClusterCredentials generateCredentials() {
- try { return ClusterCredentials.generate(); } catch (IOException failure) { throw new UncheckedIOException(failure); } }
+    try {
+      return ClusterCredentials.generate();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
 
-/** Returns settings with small segments and a short grace period. */
+  /** Returns settings with small segments and a short grace period. */
   static BlobSettings createSettings(long scrubIntervalMillis, long orphanIntervalMillis) {
     return new BlobSettings(
         0,
