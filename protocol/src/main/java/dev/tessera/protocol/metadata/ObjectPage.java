@@ -17,4 +17,13 @@ public record ObjectPage(List<Entry> entries, @Nullable ObjectKey next) {
    * @param name the UTF-8 bytes of the whole key or common prefix
    */
   public record Entry(byte[] name, @Nullable ObjectSummary summary) {}
+
+  /** Returns the position after the last of {@code entries}, or {@code start} if there is none. */
+  public static ObjectKey getPositionAfter(List<Entry> entries, ObjectKey start) {
+    if (entries.isEmpty()) {
+      return start;
+    }
+    ObjectKey last = ObjectKey.of(start.getBucketId(), entries.getLast().name());
+    return entries.getLast().summary() == null ? last.getPrefixEnd() : last.getSuccessor();
+  }
 }

@@ -1,0 +1,125 @@
+package dev.tessera.metadata;
+
+import dev.tessera.metadata.leader.NodeContext;
+import dev.tessera.metadata.state.ApplyResult;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.raft.RaftHost;
+import dev.tessera.raft.RaftReplica;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens the Raft replicas that a storage node should host, and destroys those that have left. */
+public final class GroupHost {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupHost.class);
+  private static final String NAME_PREFIX = "metadata-";
+  private static final long CHECK_PERIOD_MILLIS = 1_000;
+  private static final long DESCRIBE_TIMEOUT_MILLIS = 500;
+
+  private final MetadataService service;
+  private final NodeContext node;
+  private final RaftHost raftHost;
+  private final Executor executor;
+
+  /** Confined to {@link #executor}. */
+  private final Map<Integer, RaftReplica<ApplyResult>> openReplicas = new HashMap<>();
+
+  /** {@code executor} has one thread, which may block. */
+  public GroupHost(MetadataService service, RaftHost raftHost, Executor executor) {
+    this.service = service;
+    this.node = service.getNode();
+    this.raftHost = raftHost;
+    this.executor = executor;
+    node.scheduler()
+        .scheduleRepeating(
+            CHECK_PERIOD_MILLIS,
+            () -> {
+              updatePlacement(node.clusterMap().get());
+              service.describeGroups().forEach(this::destroyIfRemoved);
+            });
+  }
+
+  /** Opens the replicas that are on disk or placed here. Callable from any thread. */
+  public void updatePlacement(ClusterMap map) {
+    executor.execute(() -> {
+      List<String> groupsOnDisk = raftHost.listGroups();
+      for (GroupPlacement group : map.groups()) {
+        if (!openReplicas.containsKey(group.id())
+            && (group.replicas().contains(node.self())
+                || groupsOnDisk.contains(NAME_PREFIX + group.id()))) {
+          openReplica(group);
+        }
+      }
+    });
+  }
+
+  private void openReplica(GroupPlacement group) {
+    GroupReplica replica = service.addReplica(group.id());
+    RaftReplica<ApplyResult> raftReplica =
+        raftHost.openReplica(NAME_PREFIX + group.id(), group.founders(), replica.getStateMachine());
+    openReplicas.put(group.id(), raftReplica);
+    replica.start(raftReplica);
+    // The next periodic check opens a failed replica again.
+    raftReplica
+        .getFailure()
+        .thenAcceptAsync(
+            failure -> {
+              LOGGER.error("The replica of groupId={} has stopped", group.id(), failure);
+              if (openReplicas.remove(group.id(), raftReplica)) {
+                service.removeReplica(group.id());
+                raftReplica.close();
+              }
+            },
+            executor);
+  }
+
+  /** Destroys a replica once a leader that is not behind it has committed its removal. */
+  private void destroyIfRemoved(GroupStatus local) {
+    GroupPlacement placement = node.findPlacement(local.groupId());
+    if (placement == null || placement.replicas().contains(node.self())) {
+      return;
+    }
+    for (NodeRef replica : placement.replicas()) {
+      node.rpc()
+          .call(
+              replica.address(),
+              MetadataRpc.DESCRIBE_GROUPS,
+              Empty.INSTANCE,
+              DESCRIBE_TIMEOUT_MILLIS)
+          .thenAccept(statuses -> {
+            if (statuses.groups().stream().anyMatch(remote -> hasRemovedSelf(remote, local))) {
+              executor.execute(() -> destroyReplica(local.groupId()));
+            }
+          });
+    }
+  }
+
+  private boolean hasRemovedSelf(GroupStatus remote, GroupStatus local) {
+    return remote.groupId() == local.groupId()
+        && remote.leading()
+        && remote.record().epoch() >= local.record().epoch()
+        && !remote.record().fenceSet().contains(node.self())
+        && !remote.voters().contains(node.self());
+  }
+
+  private void destroyReplica(int groupId) {
+    GroupPlacement placement = node.findPlacement(groupId);
+    RaftReplica<ApplyResult> raftReplica =
+        placement == null || placement.replicas().contains(node.self())
+            ? null
+            : openReplicas.remove(groupId);
+    if (raftReplica != null) {
+      LOGGER.info("Destroying the replica of groupId={}, which has moved to other nodes", groupId);
+      service.removeReplica(groupId);
+      raftReplica.destroy();
+    }
+  }
+}

@@ -1,0 +1,198 @@
+package dev.tessera.metadata;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.metadata.leader.GroupLeader;
+import dev.tessera.metadata.leader.LeaderTerm;
+import dev.tessera.metadata.leader.NodeContext;
+import dev.tessera.metadata.state.ApplyResult;
+import dev.tessera.metadata.state.GroupState;
+import dev.tessera.metadata.state.GroupStateMachine;
+import dev.tessera.metadata.state.RangeRows;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.MetadataRpc.EpochVerdict;
+import dev.tessera.raft.KeyValueStore;
+import dev.tessera.raft.KeyValueView;
+import dev.tessera.raft.ReplicatedLog;
+import dev.tessera.raft.StateMachine;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a group: it serves reads, confirms epochs to the witness, and runs a {@link
+ * GroupLeader} while Raft makes it the leader. Its methods are callable from any thread.
+ */
+public final class GroupReplica {
+  private static final long VERSION_TIMEOUT_MILLIS = 300;
+  private static final long CATCH_UP_RETRY_MILLIS = 50;
+
+  private final int groupId;
+  private final NodeContext node;
+  private final GroupStateMachine stateMachine = new GroupStateMachine(new Events());
+  private final VersionWaiters versionWaiters = new VersionWaiters();
+  private final AtomicInteger fencedEpoch = new AtomicInteger();
+  private volatile @Nullable ReplicatedLog<ApplyResult> log;
+  private volatile @Nullable GroupLeader leader;
+  private volatile boolean caughtUp;
+  private volatile long sizeBytes;
+
+  // Confined to the scheduler. Raft may elect this replica before the log is attached.
+  private long leaderTerm;
+  private boolean stopped;
+
+  GroupReplica(int groupId, NodeContext node) {
+    this.groupId = groupId;
+    this.node = node;
+  }
+
+  public StateMachine<ApplyResult> getStateMachine() {
+    return stateMachine;
+  }
+
+  /** Attaches the log that drives {@link #getStateMachine}. */
+  public void start(ReplicatedLog<ApplyResult> replicatedLog) {
+    node.scheduler()
+        .execute(() -> {
+          log = replicatedLog;
+          catchUp(replicatedLog);
+          updateLeader(leaderTerm);
+        });
+  }
+
+  void stop() {
+    node.scheduler()
+        .execute(() -> {
+          stopped = true;
+          updateLeader(0);
+          versionWaiters.expireWaiters(Long.MAX_VALUE);
+        });
+  }
+
+  EpochRecord getRecord() {
+    return stateMachine.getState().record();
+  }
+
+  /**
+   * Returns the leader, whose methods need the scheduler, or throws if this replica does not lead.
+   */
+  GroupLeader getLeader() {
+    GroupLeader current = leader;
+    if (current == null) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE, "This node does not lead groupId=" + groupId);
+    }
+    return current;
+  }
+
+  void fenceEpoch(int epoch) {
+    fencedEpoch.accumulateAndGet(epoch, Math::max);
+  }
+
+  EpochVerdict confirmEpoch(int epoch) {
+    // A fence is kept in memory only. After a restart, the log must first bring back its seal.
+    if (!caughtUp) {
+      return EpochVerdict.UNKNOWN;
+    }
+    EpochRecord record = getRecord();
+    int sealedEpoch =
+        Math.max(fencedEpoch.get(), record.sealed() ? record.epoch() : record.epoch() - 1);
+    return epoch > sealedEpoch ? EpochVerdict.OPEN : EpochVerdict.SEALED;
+  }
+
+  /** Runs {@code reader} on the read executor, with a snapshot at {@code minVersion} or later. */
+  <T> CompletableFuture<T> readSnapshot(
+      long minVersion, BiFunction<KeyValueView, GroupState, T> reader) {
+    return versionWaiters
+        .awaitVersion(minVersion, node.scheduler().getMillis())
+        .thenApplyAsync(
+            _ -> {
+              try (KeyValueStore.Snapshot snapshot = stateMachine.getStore().openSnapshot()) {
+                return reader.apply(snapshot, GroupState.readFrom(snapshot));
+              }
+            },
+            node.readExecutor());
+  }
+
+  void expireReads() {
+    versionWaiters.expireWaiters(node.scheduler().getMillis() - VERSION_TIMEOUT_MILLIS);
+  }
+
+  void measureSize() {
+    completedFuture(getRecord())
+        .thenAcceptAsync(
+            record ->
+                sizeBytes =
+                    record.ranges().stream()
+                        .mapToLong(
+                            owned -> RangeRows.estimateSize(stateMachine.getStore(), owned.range()))
+                        .sum(),
+            node.readExecutor());
+  }
+
+  GroupStatus getStatus() {
+    GroupState state = stateMachine.getState();
+    GroupLeader currentLeader = leader;
+    ReplicatedLog<ApplyResult> currentLog = log;
+    return new GroupStatus(
+        groupId,
+        state.record(),
+        state.version(),
+        state.clockMillis(),
+        currentLeader != null,
+        caughtUp,
+        currentLog == null ? List.of() : currentLog.getVoters(),
+        state.moves().isMoving(),
+        sizeBytes,
+        currentLeader == null ? 0 : currentLeader.getWritesPerSecond(),
+        currentLeader == null ? 0 : currentLeader.getReadsPerSecond());
+  }
+
+  private void catchUp(ReplicatedLog<ApplyResult> replicatedLog) {
+    if (!stopped) {
+      Futures.onComplete(
+          replicatedLog.awaitReadIndex(),
+          _ -> caughtUp = true,
+          _ -> node.scheduler().schedule(CATCH_UP_RETRY_MILLIS, () -> catchUp(replicatedLog)));
+    }
+  }
+
+  /** Stops the current leader, and starts one for {@code term} unless that is 0. */
+  private void updateLeader(long term) {
+    leaderTerm = term;
+    GroupLeader previous = leader;
+    leader = null;
+    if (previous != null) {
+      previous.stop();
+    }
+    ReplicatedLog<ApplyResult> currentLog = log;
+    if (term != 0 && currentLog != null && !stopped) {
+      GroupLeader started =
+          new GroupLeader(new LeaderTerm(groupId, term, node, currentLog, stateMachine));
+      leader = started;
+      started.start();
+    }
+  }
+
+  private final class Events implements GroupStateMachine.Listener {
+    @Override
+    public void onApplied(GroupState state) {
+      versionWaiters.advanceTo(state.version());
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+      node.scheduler().execute(() -> updateLeader(term));
+    }
+
+    @Override
+    public void onLeaderStop() {
+      node.scheduler().execute(() -> updateLeader(0));
+    }
+  }
+}

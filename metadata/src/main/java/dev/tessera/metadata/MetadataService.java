@@ -1,0 +1,210 @@
+package dev.tessera.metadata;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.metadata.leader.GroupLeader;
+import dev.tessera.metadata.leader.MoveRpc;
+import dev.tessera.metadata.leader.NodeContext;
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.QueryEvaluator;
+import dev.tessera.metadata.state.RangeRows;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.MetadataRpc.ConfirmRequest;
+import dev.tessera.protocol.metadata.MetadataRpc.ConfirmResponse;
+import dev.tessera.protocol.metadata.MetadataRpc.EpochVerdict;
+import dev.tessera.protocol.metadata.MetadataRpc.FenceRequest;
+import dev.tessera.protocol.metadata.MetadataRpc.GroupEpoch;
+import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
+import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
+import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
+import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
+import dev.tessera.protocol.witness.WitnessRpc;
+import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
+import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcServer;
+import dev.tessera.rpc.Scheduler;
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Routes a storage node's metadata requests to its replicas. Confirmations and fences are answered
+ * on the connection's event loop, so they never queue behind reads or writes.
+ */
+public final class MetadataService {
+  private static final long READ_EXPIRY_PERIOD_MILLIS = 100;
+  private static final long SIZE_PERIOD_MILLIS = 2_000;
+  private static final long RELAY_TIMEOUT_MILLIS = 500;
+
+  private final NodeContext node;
+  private final Counter metadataReads;
+  private final Map<Integer, GroupReplica> replicas = new ConcurrentHashMap<>();
+
+  public MetadataService(NodeContext node) {
+    this.node = node;
+    this.metadataReads = node.metrics().counter("tessera.metadata.reads");
+    // Registered here, so that a node that has never led reports 0.
+    node.metrics().counter("tessera.epoch.changes");
+  }
+
+  public void start(RpcServer server) {
+    Scheduler scheduler = node.scheduler();
+    server.register(
+        MetadataRpc.DESCRIBE_GROUPS,
+        _ -> completedFuture(new MetadataRpc.GroupStatuses(describeGroups())));
+    server.register(MetadataRpc.CONFIRM, request -> completedFuture(confirmEpochs(request)));
+    server.register(MetadataRpc.FENCE, request -> completedFuture(fenceEpoch(request)));
+    server.register(MetadataRpc.READ, this::evaluateQueries);
+    server.register(MetadataRpc.SCAN_RANGE, this::scanRange);
+    server.register(
+        MetadataRpc.READ_CHANGE_LOG,
+        request ->
+            getReplica(request.groupId())
+                .readSnapshot(
+                    request.minVersion(),
+                    (view, state) -> state.changeLog().readPage(view, request.endIndex())));
+    server.register(MetadataRpc.RELAY_VALIDATE, scheduler, this::relayValidation);
+    server.register(
+        MetadataRpc.WRITE, scheduler, request -> getLeader(request.groupId()).write(request));
+    server.register(
+        MetadataRpc.REPORT_CORRUPT_WITNESS,
+        scheduler,
+        request -> getLeader(request.groupId()).replaceCorruptWitness(request.epoch()));
+    server.register(
+        MetadataRpc.RAISE_GENERATION,
+        scheduler,
+        request ->
+            getLeader(request.groupId())
+                .commitCommand(new GroupCommand.RaiseGeneration(request.minGeneration())));
+    server.register(
+        MoveRpc.MOVE_RANGE,
+        scheduler,
+        request ->
+            getLeader(request.groupId()).moveRange(request.range(), request.destinationGroupId()));
+    server.register(
+        MoveRpc.IMPORT,
+        scheduler,
+        request -> getLeader(request.groupId()).commitCommand(request.command()));
+    server.register(
+        MoveRpc.ADOPT,
+        scheduler,
+        request -> getLeader(request.groupId()).adoptRange(request.adoption()));
+    scheduler.scheduleRepeating(
+        READ_EXPIRY_PERIOD_MILLIS, () -> replicas.values().forEach(GroupReplica::expireReads));
+    scheduler.scheduleRepeating(
+        SIZE_PERIOD_MILLIS, () -> replicas.values().forEach(GroupReplica::measureSize));
+  }
+
+  /**
+   * Adds a replica, which the caller then starts. It receives fences from now on, and its catch-up
+   * covers every seal whose fence came earlier.
+   */
+  public GroupReplica addReplica(int groupId) {
+    GroupReplica replica = new GroupReplica(groupId, node);
+    replicas.put(groupId, replica);
+    return replica;
+  }
+
+  public void removeReplica(int groupId) {
+    GroupReplica replica = replicas.remove(groupId);
+    if (replica != null) {
+      replica.stop();
+    }
+  }
+
+  /** Callable from any thread. */
+  public List<GroupStatus> describeGroups() {
+    return replicas.values().stream().map(GroupReplica::getStatus).toList();
+  }
+
+  NodeContext getNode() {
+    return node;
+  }
+
+  private ConfirmResponse confirmEpochs(ConfirmRequest request) {
+    checkNodeId(request.nodeId());
+    List<EpochVerdict> verdicts = new ArrayList<>(request.epochs().size());
+    for (GroupEpoch epoch : request.epochs()) {
+      GroupReplica replica = replicas.get(epoch.groupId());
+      verdicts.add(replica == null ? EpochVerdict.UNKNOWN : replica.confirmEpoch(epoch.epoch()));
+    }
+    return new ConfirmResponse(verdicts);
+  }
+
+  /** A node that does not host the group acknowledges too, because it confirms nothing. */
+  private Empty fenceEpoch(FenceRequest request) {
+    checkNodeId(request.nodeId());
+    GroupReplica replica = replicas.get(request.groupId());
+    if (replica != null) {
+      replica.fenceEpoch(request.epoch());
+    }
+    return Empty.INSTANCE;
+  }
+
+  private void checkNodeId(int expectedNodeId) {
+    if (expectedNodeId != node.self().id()) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE,
+          "nodeId=" + node.self().id() + " has replaced expectedNodeId=" + expectedNodeId);
+    }
+  }
+
+  private CompletableFuture<ReadResponse> evaluateQueries(ReadRequest request) {
+    return getReplica(request.groupId())
+        .readSnapshot(
+            request.minVersion(),
+            (view, state) -> {
+              metadataReads.increment(request.queries().size());
+              return new ReadResponse(
+                  state.version(),
+                  new QueryEvaluator(view, state.record()).evaluateAll(request.queries()));
+            });
+  }
+
+  private CompletableFuture<ScanPage> scanRange(ScanRequest request) {
+    return getReplica(request.groupId())
+        .readSnapshot(
+            0,
+            (view, state) -> {
+              if (!state.record().owns(request.range())) {
+                throw new RpcException(
+                    RpcException.Code.UNAVAILABLE,
+                    "groupId=" + request.groupId() + " does not own range=" + request.range());
+              }
+              return RangeRows.scanPage(
+                  view, request.range(), state.minGeneration(), request.includeBlobs());
+            });
+  }
+
+  private CompletableFuture<ValidateResponse> relayValidation(ValidateRequest request) {
+    EpochRecord record = getReplica(request.groupId()).getRecord();
+    if (record.epoch() != request.epoch()) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE,
+          "groupId=" + request.groupId() + " is not in epoch=" + request.epoch());
+    }
+    return node.rpc()
+        .call(
+            record.witness().node().address(), WitnessRpc.VALIDATE, request, RELAY_TIMEOUT_MILLIS);
+  }
+
+  private GroupLeader getLeader(int groupId) {
+    return getReplica(groupId).getLeader();
+  }
+
+  private GroupReplica getReplica(int groupId) {
+    GroupReplica replica = replicas.get(groupId);
+    if (replica == null) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE, "This node does not host groupId=" + groupId);
+    }
+    return replica;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.tessera.metadata.leader;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.RangeChange;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.MetadataRpc.FenceRequest;
+import dev.tessera.protocol.witness.WitnessIdentity;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * One attempt at seal, fence, open: the only way in which a group's witness, leader, ranges or
+ * fence set change. The old witness is never asked. It cannot validate once a majority of its fence
+ * set knows of the seal, and the new epoch accepts no write before that.
+ */
+final class EpochChange {
+  private static final long FENCE_TIMEOUT_MILLIS = 500;
+
+  private final LeaderTerm term;
+  private final Supplier<CompletableFuture<RangeChange>> whileSealed;
+
+  /** {@code whileSealed} runs when no write can commit any more, and decides the new ranges. */
+  EpochChange(LeaderTerm term, Supplier<CompletableFuture<RangeChange>> whileSealed) {
+    this.term = term;
+    this.whileSealed = whileSealed;
+  }
+
+  /** Returns the record of the opened epoch. */
+  CompletableFuture<EpochRecord> run(CompletableFuture<WitnessIdentity> witness) {
+    return term.propose(new GroupCommand.Seal())
+        .thenCompose(sealResult -> {
+          EpochRecord sealed = sealResult.state().record();
+          CompletableFuture<Empty> fenced = fenceEpoch(sealed);
+          return decideRanges(sealed)
+              .thenCombine(
+                  witness,
+                  (rangeChange, identity) ->
+                      new GroupCommand.Open(
+                          sealed.epoch() + 1,
+                          term.getNode().self(),
+                          identity,
+                          ReplicaReconciler.selectFenceSet(term),
+                          rangeChange))
+              .thenCompose(open -> fenced.thenCompose(_ -> term.propose(open)));
+        })
+        .thenApply(openResult -> openResult.state().record());
+  }
+
+  private CompletableFuture<RangeChange> decideRanges(EpochRecord sealed) {
+    if (sealed.epoch() > 0) {
+      return whileSealed.get();
+    }
+    GroupPlacement placement = term.getNode().findPlacement(term.getGroupId());
+    return placement == null
+        ? failedFuture(
+            new RpcException(RpcException.Code.UNAVAILABLE, "The cluster map lacks the group"))
+        : completedFuture(new RangeChange.Initialize(placement.initialRanges()));
+  }
+
+  /** Completes when a majority of the sealed epoch's fence set will never confirm it again. */
+  private CompletableFuture<Empty> fenceEpoch(EpochRecord sealed) {
+    if (sealed.epoch() == 0) {
+      return completedFuture(Empty.INSTANCE);
+    }
+    CompletableFuture<Empty> fenced = new CompletableFuture<>();
+    List<NodeRef> acknowledged = new ArrayList<>();
+    List<NodeRef> failed = new ArrayList<>();
+    for (NodeRef member : sealed.fenceSet()) {
+      Futures.onComplete(
+          term.call(
+              member.address(),
+              MetadataRpc.FENCE,
+              new FenceRequest(member.id(), term.getGroupId(), sealed.epoch()),
+              FENCE_TIMEOUT_MILLIS),
+          _ -> {
+            acknowledged.add(member);
+            if (acknowledged.size() >= sealed.getMajority()) {
+              fenced.complete(Empty.INSTANCE);
+            }
+          },
+          failure -> {
+            failed.add(member);
+            if (sealed.fenceSet().size() - failed.size() < sealed.getMajority()) {
+              fenced.completeExceptionally(failure);
+            }
+          });
+    }
+    return fenced;
+  }
+}

@@ -1,0 +1,160 @@
+package dev.tessera.metadata.leader;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.metadata.state.RangeChange;
+import dev.tessera.protocol.Versions;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.witness.WitnessRpc;
+import dev.tessera.protocol.witness.WitnessRpc.GrantRequest;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.NodeRef;
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps an epoch open with a working witness, and runs the requested epoch changes one at a time.
+ */
+final class EpochSupervisor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EpochSupervisor.class);
+  private static final long RETRY_DELAY_MILLIS = 20;
+
+  /** Receives the start and end of each period in which writes may be ordered. */
+  interface Listener {
+    void onEpochOpened(EpochRecord record);
+
+    void onEpochEnding();
+  }
+
+  private record Request(
+      String reason,
+      Supplier<CompletableFuture<RangeChange>> whileSealed,
+      CompletableFuture<Empty> done) {}
+
+  private final LeaderTerm term;
+  private final Listener listener;
+  private final WitnessSelector witnesses;
+  private final Counter epochChanges;
+  private final Queue<Request> requests = new ArrayDeque<>();
+
+  /** Stays set until an epoch has opened that invalidates what a corrupt witness validated. */
+  private boolean witnessCorrupt;
+
+  EpochSupervisor(LeaderTerm term, Listener listener) {
+    this.term = term;
+    this.listener = listener;
+    this.witnesses = new WitnessSelector(term);
+    this.epochChanges = term.getNode().metrics().counter("tessera.epoch.changes");
+  }
+
+  boolean isChanging() {
+    return !requests.isEmpty();
+  }
+
+  CompletableFuture<Empty> changeEpoch(String reason) {
+    return changeEpoch(reason, this::keepRanges);
+  }
+
+  /**
+   * Completes when a new epoch is open. {@code whileSealed} runs at most once, and its change may
+   * be lost to a failure, so the caller reads the outcome from the group's state.
+   */
+  CompletableFuture<Empty> changeEpoch(
+      String reason, Supplier<CompletableFuture<RangeChange>> whileSealed) {
+    Request request = new Request(reason, whileSealed, new CompletableFuture<>());
+    requests.add(request);
+    if (requests.size() == 1) {
+      startAttempt(whileSealed);
+    }
+    return request.done();
+  }
+
+  void replaceWitness(String reason) {
+    witnesses.suspectWitness(getWitness());
+    changeEpoch(reason);
+  }
+
+  CompletableFuture<Empty> replaceCorruptWitness() {
+    witnessCorrupt = true;
+    witnesses.suspectWitness(getWitness());
+    return changeEpoch("an audit found a stale validation");
+  }
+
+  /** Leaves the leader's own node, or a substitute, for a better witness. */
+  CompletableFuture<?> improveWitness() {
+    int epoch = term.getState().record().epoch();
+    return witnesses
+        .hasBetterWitness(getWitness())
+        .thenCompose(found ->
+            found && !isChanging() && term.getState().record().epoch() == epoch
+                ? changeEpoch("a better witness is available")
+                : completedFuture(Empty.INSTANCE));
+  }
+
+  private CompletableFuture<RangeChange> keepRanges() {
+    return completedFuture(witnessCorrupt ? new RangeChange.Invalidate() : new RangeChange.Keep());
+  }
+
+  private NodeRef getWitness() {
+    return term.getState().record().witness().node();
+  }
+
+  private void startAttempt(Supplier<CompletableFuture<RangeChange>> whileSealed) {
+    listener.onEpochEnding();
+    long startMillis = term.getMillis();
+    Futures.onComplete(
+        new EpochChange(term, whileSealed)
+            .run(witnesses.selectWitness(getWitness()))
+            .thenCompose(this::grantShard),
+        record -> finishChange(record, startMillis),
+        failure -> {
+          term.logFailure("The epoch change", failure);
+          term.schedule(RETRY_DELAY_MILLIS, () -> startAttempt(this::keepRanges));
+        });
+  }
+
+  private CompletableFuture<EpochRecord> grantShard(EpochRecord record) {
+    NodeRef witness = record.witness().node();
+    return term.call(
+            witness.address(),
+            WitnessRpc.GRANT,
+            new GrantRequest(term.getGroupId(), record, witnessCorrupt),
+            WritePipeline.WITNESS_TIMEOUT_MILLIS)
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            witnesses.suspectWitness(witness);
+          }
+        })
+        .thenApply(_ -> record);
+  }
+
+  private void finishChange(EpochRecord record, long startMillis) {
+    if (!term.isActive()) {
+      return;
+    }
+    long openVersion = Versions.getOpenVersion(record.epoch());
+    witnessCorrupt &=
+        record.ranges().stream().anyMatch(owned -> owned.arrivalVersion() < openVersion);
+    Request finished = requests.remove();
+    epochChanges.increment();
+    LOGGER.info(
+        "Opened groupId={} epoch={} witness={} in {} ms, because {}",
+        term.getGroupId(),
+        record.epoch(),
+        record.witness().node().address(),
+        term.getMillis() - startMillis,
+        finished.reason());
+    if (requests.isEmpty()) {
+      listener.onEpochOpened(record);
+    } else {
+      startAttempt(requests.element().whileSealed());
+    }
+    finished.done().complete(Empty.INSTANCE);
+  }
+}

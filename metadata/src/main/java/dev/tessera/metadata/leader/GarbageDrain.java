@@ -1,0 +1,93 @@
+package dev.tessera.metadata.leader;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.metadata.state.GarbageQueue;
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.GroupState;
+import dev.tessera.protocol.blob.BlobMethods;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Deletes the blobs of the garbage queue from their volumes, and then trims the queue. */
+final class GarbageDrain {
+  /** Lets a download that has read its metadata reach the blobs, or retain them. */
+  private static final long GRACE_MILLIS = 10_000;
+
+  private static final long DELETE_TIMEOUT_MILLIS = 3_000;
+
+  private final LeaderTerm term;
+
+  GarbageDrain(LeaderTerm term) {
+    this.term = term;
+  }
+
+  /** Drains all blobs whose grace period has ended. */
+  CompletableFuture<Empty> drainQueue() {
+    if (term.getState().garbage().isEmpty()) {
+      return completedFuture(Empty.INSTANCE);
+    }
+    long maxClockMillis = term.getState().clockMillis() - GRACE_MILLIS;
+    return drainUpTo(maxClockMillis);
+  }
+
+  private CompletableFuture<Empty> drainUpTo(long maxClockMillis) {
+    return term.readSnapshot(
+            view -> GroupState.readFrom(view).garbage().readPage(view, maxClockMillis))
+        .thenCompose(page ->
+            page.blobs().isEmpty()
+                ? completedFuture(Empty.INSTANCE)
+                : deleteBlobs(page)
+                    .thenCompose(_ -> term.propose(new GroupCommand.TrimGarbage(page.endIndex())))
+                    .thenCompose(_ -> drainUpTo(maxClockMillis)));
+  }
+
+  /**
+   * Succeeds if a replica of each volume acknowledges. The others learn of the deletion from it.
+   */
+  private CompletableFuture<Void> deleteBlobs(GarbageQueue.Page page) {
+    Map<Integer, List<BlobRef>> blobsByVolume =
+        page.blobs().stream().collect(Collectors.groupingBy(BlobRef::volumeId));
+    Map<NodeRef, List<BlobRef>> blobsByNode = new LinkedHashMap<>();
+    for (Volume volume : term.getNode().clusterMap().get().volumes()) {
+      List<BlobRef> blobs = blobsByVolume.get(volume.id());
+      if (blobs != null) {
+        volume
+            .replicas()
+            .forEach(replica ->
+                blobsByNode.computeIfAbsent(replica, _ -> new ArrayList<>()).addAll(blobs));
+      }
+    }
+    Set<Integer> unacknowledgedVolumes = new TreeSet<>(blobsByVolume.keySet());
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    blobsByNode.forEach((node, blobs) ->
+        calls.add(
+            term.call(
+                    node.address(),
+                    BlobMethods.DELETE_BLOBS,
+                    new BlobMethods.DeleteBlobs(blobs),
+                    DELETE_TIMEOUT_MILLIS)
+                .thenRun(
+                    () -> blobs.forEach(blob -> unacknowledgedVolumes.remove(blob.volumeId())))));
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .exceptionally(_ -> null)
+        .thenRun(() -> {
+          if (!unacknowledgedVolumes.isEmpty()) {
+            throw new RpcException(
+                RpcException.Code.UNAVAILABLE,
+                "No replica deleted the blobs of volumeIds=" + unacknowledgedVolumes);
+          }
+        });
+  }
+}

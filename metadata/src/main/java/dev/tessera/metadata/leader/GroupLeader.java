@@ -1,0 +1,169 @@
+package dev.tessera.metadata.leader;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.RangeChange;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.Versions;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.rpc.Empty;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The leader of one group for one term. Confined to the node's scheduler, except where noted. */
+public final class GroupLeader {
+  /** The clock of an idle group advances in steps of up to twice this. */
+  private static final long TICK_PERIOD_MILLIS = 250;
+
+  private static final long MAINTENANCE_PERIOD_MILLIS = 500;
+  private static final long LOAD_WINDOW_MILLIS = 1_000;
+  private static final long UPLOAD_EXPIRY_PERIOD_MILLIS = 60_000;
+
+  private final LeaderTerm term;
+  private final WriteQueue queue = new WriteQueue();
+  private final EpochSupervisor epochs;
+  private final RangeMover mover;
+  private final LoadMeter load;
+  private @Nullable WritePipeline pipeline;
+
+  public GroupLeader(LeaderTerm term) {
+    this.term = term;
+    this.epochs = new EpochSupervisor(term, new Events());
+    this.mover = new RangeMover(term, epochs);
+    this.load = new LoadMeter(term.getNode().random(), term.getMillis());
+  }
+
+  public void start() {
+    epochs
+        .changeEpoch("a new leader started")
+        .thenRun(() -> {
+          mover.resumeMove();
+          term.repeatTask(MAINTENANCE_PERIOD_MILLIS, "The move completion", mover::resumeMove);
+        });
+    term.repeatTask(TICK_PERIOD_MILLIS, "The clock tick", this::stampClock);
+    term.repeatTask(MAINTENANCE_PERIOD_MILLIS, "The witness search", epochs::improveWitness);
+    term.repeatTask(
+        MAINTENANCE_PERIOD_MILLIS,
+        "The replica change",
+        new ReplicaReconciler(term, epochs)::runStep);
+    term.repeatTask(
+        MAINTENANCE_PERIOD_MILLIS, "The garbage drain", new GarbageDrain(term)::drainQueue);
+    term.repeatTask(
+        UPLOAD_EXPIRY_PERIOD_MILLIS,
+        "The upload expiry",
+        new UploadExpiry(term, this::write)::expireUploads);
+    term.repeatTask(
+        LOAD_WINDOW_MILLIS,
+        "The load measurement",
+        () -> {
+          load.closeWindow(term.getMillis());
+          return completedFuture(Empty.INSTANCE);
+        });
+  }
+
+  public void stop() {
+    term.end();
+    stopPipeline();
+    while (!queue.isEmpty()) {
+      WriteQueue.failWrites(
+          queue.takeBatch(), "The leader of groupId=" + term.getGroupId() + " stepped down");
+    }
+  }
+
+  /** Callable from any thread. */
+  public int getWritesPerSecond() {
+    return load.getLastWindow().writesPerSecond();
+  }
+
+  /** Callable from any thread. */
+  public int getReadsPerSecond() {
+    return load.getLastWindow().readsPerSecond();
+  }
+
+  public CompletableFuture<WriteResult> write(WriteRequest request) {
+    CompletableFuture<WriteResult> result = queue.addRequest(request);
+    if (pipeline != null) {
+      // Deferred, so that the batch also takes the other requests of this loop iteration.
+      term.getNode().scheduler().execute(pipeline::startBatch);
+    }
+    return result;
+  }
+
+  /**
+   * Replaces the witness, unless an epoch after {@code epoch} has already invalidated all entries.
+   */
+  public CompletableFuture<Empty> replaceCorruptWitness(int epoch) {
+    long openVersion = Versions.getOpenVersion(epoch);
+    boolean invalidated =
+        term.getState().record().ranges().stream()
+            .allMatch(owned -> owned.arrivalVersion() >= Versions.getOpenVersion(epoch + 1));
+    return invalidated || term.getState().version() < openVersion
+        ? completedFuture(Empty.INSTANCE)
+        : epochs.replaceCorruptWitness();
+  }
+
+  public CompletableFuture<Empty> commitCommand(GroupCommand command) {
+    return term.propose(command).thenApply(_ -> Empty.INSTANCE);
+  }
+
+  public CompletableFuture<Empty> moveRange(KeyRange range, int destinationGroupId) {
+    return mover.moveRange(range, destinationGroupId);
+  }
+
+  public CompletableFuture<Empty> adoptRange(RangeChange.Adopt adoption) {
+    return mover.adoptRange(adoption);
+  }
+
+  private CompletableFuture<?> stampClock() {
+    long clockMillis = term.readGroupClock();
+    return clockMillis - term.getState().clockMillis() > TICK_PERIOD_MILLIS * 3 / 2
+        ? term.propose(new GroupCommand.Tick(clockMillis))
+        : completedFuture(Empty.INSTANCE);
+  }
+
+  private void stopPipeline() {
+    if (pipeline != null) {
+      pipeline.stop();
+      pipeline = null;
+    }
+  }
+
+  private final class Events implements EpochSupervisor.Listener, WritePipeline.Listener {
+    @Override
+    public void onEpochOpened(EpochRecord record) {
+      WritePipeline opened = new WritePipeline(term, record, queue, this);
+      pipeline = opened;
+      opened.start();
+    }
+
+    @Override
+    public void onEpochEnding() {
+      stopPipeline();
+    }
+
+    @Override
+    public void onWitnessFailure(String reason) {
+      epochs.replaceWitness(reason);
+    }
+
+    @Override
+    public void onEpochExhausted(String reason) {
+      epochs.changeEpoch(reason);
+    }
+
+    @Override
+    public void onBatchFinished(List<WriteRequest> requests, boolean applied) {
+      mover.trackWrites(requests, applied);
+      load.recordWrites(requests);
+    }
+
+    @Override
+    public void onValidations(int count) {
+      load.recordReads(count);
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package dev.tessera.metadata.leader;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.metadata.state.ApplyResult;
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.GroupState;
+import dev.tessera.metadata.state.GroupStateMachine;
+import dev.tessera.raft.KeyValueStore;
+import dev.tessera.raft.KeyValueView;
+import dev.tessera.raft.ReplicatedLog;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcMethod;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One period in which this replica leads. Its futures complete on the node's scheduler. Once it has
+ * ended, its timers stop and its proposals fail.
+ */
+public final class LeaderTerm {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTerm.class);
+
+  /**
+   * A longer step of the local clock is a pause or a jump, and the group's clock ignores the rest.
+   */
+  private static final long MAX_CLOCK_STEP_MILLIS = 1_000;
+
+  private final int groupId;
+  private final long term;
+  private final NodeContext node;
+  private final ReplicatedLog<ApplyResult> log;
+  private final GroupStateMachine stateMachine;
+  private boolean active = true;
+  private long groupClockMillis;
+  private long localClockMillis;
+
+  public LeaderTerm(
+      int groupId,
+      long term,
+      NodeContext node,
+      ReplicatedLog<ApplyResult> log,
+      GroupStateMachine stateMachine) {
+    this.groupId = groupId;
+    this.term = term;
+    this.node = node;
+    this.log = log;
+    this.stateMachine = stateMachine;
+    this.groupClockMillis = stateMachine.getState().clockMillis();
+    this.localClockMillis = node.scheduler().getMillis();
+  }
+
+  int getGroupId() {
+    return groupId;
+  }
+
+  NodeContext getNode() {
+    return node;
+  }
+
+  ReplicatedLog<ApplyResult> getLog() {
+    return log;
+  }
+
+  GroupState getState() {
+    return stateMachine.getState();
+  }
+
+  long getMillis() {
+    return node.scheduler().getMillis();
+  }
+
+  boolean isActive() {
+    return active;
+  }
+
+  void end() {
+    active = false;
+  }
+
+  /** Returns the group's clock, which continues from the last stamp of the previous leader. */
+  long readGroupClock() {
+    long nowMillis = getMillis();
+    groupClockMillis += Math.clamp(nowMillis - localClockMillis, 0, MAX_CLOCK_STEP_MILLIS);
+    localClockMillis = nowMillis;
+    return groupClockMillis;
+  }
+
+  /** Commits {@code command}. The future also fails if the state machine rejects it. */
+  CompletableFuture<ApplyResult> propose(GroupCommand command) {
+    if (!active) {
+      return failedFuture(createEndedException());
+    }
+    return completeOnScheduler(log.propose(GroupCommand.CODEC.encode(command), term))
+        .thenApply(result -> {
+          if (!result.accepted()) {
+            throw new RpcException(
+                RpcException.Code.INVALID,
+                "groupId=" + groupId + " rejected " + command.getClass().getSimpleName());
+          }
+          return result;
+        });
+  }
+
+  <Q, R> CompletableFuture<R> call(
+      String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+    return active
+        ? node.rpc().call(address, method, request, timeoutMillis)
+        : failedFuture(createEndedException());
+  }
+
+  /** Runs {@code reader} on the read executor, with a snapshot of everything applied so far. */
+  <T> CompletableFuture<T> readSnapshot(Function<KeyValueView, T> reader) {
+    return readStore(store -> {
+      try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+        return reader.apply(snapshot);
+      }
+    });
+  }
+
+  <T> CompletableFuture<T> readStore(Function<KeyValueStore, T> reader) {
+    return completeOnScheduler(
+        completedFuture(stateMachine)
+            .thenApplyAsync(machine -> reader.apply(machine.getStore()), node.readExecutor()));
+  }
+
+  <T> CompletableFuture<T> completeOnScheduler(CompletableFuture<T> future) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Futures.onCompleteAsync(
+        future, node.scheduler(), result::complete, result::completeExceptionally);
+    return result;
+  }
+
+  void schedule(long delayMillis, Runnable task) {
+    node.scheduler()
+        .schedule(
+            delayMillis,
+            () -> {
+              if (active) {
+                task.run();
+              }
+            });
+  }
+
+  /**
+   * Runs {@code task} for the rest of the term, {@code delayMillis} after each run has finished.
+   */
+  void repeatTask(long delayMillis, String name, Supplier<CompletableFuture<?>> task) {
+    schedule(
+        delayMillis,
+        () ->
+            Futures.onComplete(
+                task.get().thenApply(_ -> Empty.INSTANCE),
+                _ -> repeatTask(delayMillis, name, task),
+                failure -> {
+                  logFailure(name, failure);
+                  repeatTask(delayMillis, name, task);
+                }));
+  }
+
+  /** Logs a failed step. An RPC failure is routine; anything else gets its stack trace. */
+  void logFailure(String step, Throwable failure) {
+    if (!(failure instanceof RpcException)) {
+      LOGGER.warn("{} of groupId={} failed", step, groupId, failure);
+    } else if (active) {
+      LOGGER.info("{} of groupId={} failed: {}", step, groupId, failure.getMessage());
+    }
+  }
+
+  RpcException createEndedException() {
+    return new RpcException(
+        RpcException.Code.UNAVAILABLE, "This node no longer leads groupId=" + groupId);
+  }
+}

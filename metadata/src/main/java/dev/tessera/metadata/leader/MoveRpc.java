@@ -1,0 +1,35 @@
+package dev.tessera.metadata.leader;
+
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.RangeChange;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.RpcMethod;
+
+/** The procedures of range moves. Each goes to a group's leader. */
+public final class MoveRpc {
+  /** To the source: moves a range, and completes when the destination owns it. */
+  public static final RpcMethod<MoveRequest, Empty> MOVE_RANGE =
+      RpcMethod.of(60, "moveRange", MoveRequest.class, Empty.class);
+
+  /**
+   * To the destination: commits a {@code BeginImport}, {@code ImportChunk} or {@code AbortImport}.
+   */
+  public static final RpcMethod<ImportRequest, Empty> IMPORT =
+      RpcMethod.of(61, "import", ImportRequest.class, Empty.class).onBulkLane();
+
+  /** To the destination, after the handoff: completes when it has adopted the range. */
+  public static final RpcMethod<AdoptRequest, Empty> ADOPT =
+      RpcMethod.of(62, "adopt", AdoptRequest.class, Empty.class);
+
+  private MoveRpc() {}
+
+  /** A range of {@code groupId}, and where it should go. */
+  public record MoveRequest(int groupId, KeyRange range, int destinationGroupId) {}
+
+  /** A command for the destination's log. */
+  public record ImportRequest(int groupId, GroupCommand command) {}
+
+  /** A handoff for the destination. */
+  public record AdoptRequest(int groupId, RangeChange.Adopt adoption) {}
+}

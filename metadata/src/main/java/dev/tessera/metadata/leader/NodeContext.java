@@ -1,0 +1,46 @@
+package dev.tessera.metadata.leader;
+
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.Scheduler;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.InstantSource;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the metadata groups of one node need from their process.
+ *
+ * @param scheduler runs the leaders of all groups
+ * @param rpc a client on {@code scheduler}
+ * @param readExecutor runs reads of the store, which may block; its queue is bounded
+ * @param wallClock only ages multipart uploads
+ * @param random used on {@code scheduler} only
+ */
+public record NodeContext(
+    NodeRef self,
+    Scheduler scheduler,
+    RpcClient rpc,
+    Executor readExecutor,
+    Supplier<ClusterMap> clusterMap,
+    InstantSource wallClock,
+    RandomGenerator random,
+    MeterRegistry metrics) {
+  /** Returns where the coordinator wants a group, or null if the local map does not have it yet. */
+  public @Nullable GroupPlacement findPlacement(int groupId) {
+    return clusterMap.get().groups().stream()
+        .filter(group -> group.id() == groupId)
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Returns whether the coordinator has recently heard from {@code node}. */
+  boolean isLive(NodeRef node) {
+    return clusterMap.get().nodes().stream()
+        .anyMatch(info -> info.live() && info.ref().id() == node.id());
+  }
+}

@@ -1,0 +1,119 @@
+package dev.tessera.metadata.leader;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.MoveState;
+import dev.tessera.metadata.state.RangeRows;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Copies a range to another group while writes continue. It scans the range once, and then copies
+ * again each key that was written after the scan passed it.
+ */
+final class RangeCopy {
+  private static final int MAX_CHUNK_KEY_COUNT = 2_048;
+  private static final int MAX_DIRTY_KEY_COUNT = 1_000_000;
+
+  private final LeaderTerm term;
+  private final GroupCaller destination;
+  private final MoveState.MoveId id;
+  private final MoveState.Outgoing move;
+  private final NavigableSet<ObjectKey> dirtyKeys = new TreeSet<>();
+  private int chunkIndex;
+
+  /** Set when {@link #dirtyKeys} may be incomplete, which fails the copy. */
+  private boolean trackingLost;
+
+  RangeCopy(LeaderTerm term, GroupCaller destination, MoveState.Outgoing move) {
+    this.term = term;
+    this.destination = destination;
+    this.id = new MoveState.MoveId(term.getGroupId(), move.number());
+    this.move = move;
+  }
+
+  /** Records a finished proposal. One that failed may still commit, at a time that is unknown. */
+  void trackWrites(List<WriteRequest> requests, boolean applied) {
+    trackingLost |= !applied || dirtyKeys.size() > MAX_DIRTY_KEY_COUNT;
+    if (trackingLost) {
+      return;
+    }
+    for (WriteRequest request : requests) {
+      for (Mutation mutation : request.mutations()) {
+        if (move.range().contains(mutation.key())) {
+          dirtyKeys.add(mutation.key());
+        }
+      }
+    }
+  }
+
+  /** Completes when one more chunk can hold the keys that remain. */
+  CompletableFuture<Empty> copyInBackground() {
+    CompletableFuture<Empty> copied = new CompletableFuture<>();
+    Futures.onComplete(
+        sendCommand(new GroupCommand.BeginImport(id, move.range())),
+        _ -> copyNextChunk(move.range(), copied),
+        copied::completeExceptionally);
+    return copied;
+  }
+
+  /**
+   * Copies the remaining keys. No write may commit during this call, and none may be unreported.
+   */
+  CompletableFuture<Empty> copyTail() {
+    return copyDirtyKeys()
+        .thenCompose(_ -> dirtyKeys.isEmpty() ? completedFuture(Empty.INSTANCE) : copyTail());
+  }
+
+  private void copyNextChunk(KeyRange unscanned, CompletableFuture<Empty> copied) {
+    if (!unscanned.isEmpty()) {
+      // These keys are already applied, so the snapshots of this page and of later ones have them.
+      dirtyKeys.tailSet(unscanned.start()).clear();
+      Futures.onComplete(
+          term.readSnapshot(view -> RangeRows.readPage(view, unscanned))
+              .thenCompose(page -> sendChunk(page.chunk()).thenApply(_ -> page.end())),
+          pageEnd -> copyNextChunk(new KeyRange(pageEnd, unscanned.end()), copied),
+          copied::completeExceptionally);
+    } else if (dirtyKeys.size() > MAX_CHUNK_KEY_COUNT / 2) {
+      Futures.onComplete(
+          copyDirtyKeys(), _ -> copyNextChunk(unscanned, copied), copied::completeExceptionally);
+    } else {
+      copied.complete(Empty.INSTANCE);
+    }
+  }
+
+  private CompletableFuture<Empty> copyDirtyKeys() {
+    List<ObjectKey> keys = new ArrayList<>();
+    while (!dirtyKeys.isEmpty() && keys.size() < MAX_CHUNK_KEY_COUNT) {
+      keys.add(dirtyKeys.removeFirst());
+    }
+    return term.readSnapshot(view -> RangeRows.readKeys(view, move.range(), keys))
+        .thenCompose(this::sendChunk);
+  }
+
+  private CompletableFuture<Empty> sendChunk(RangeRows.Chunk chunk) {
+    if (trackingLost) {
+      return failedFuture(
+          new RpcException(
+              RpcException.Code.UNAVAILABLE, "The writes during the copy are not all known"));
+    }
+    return sendCommand(new GroupCommand.ImportChunk(id, chunkIndex++, chunk));
+  }
+
+  private CompletableFuture<Empty> sendCommand(GroupCommand command) {
+    return destination.callLeader(
+        MoveRpc.IMPORT, new MoveRpc.ImportRequest(move.destinationGroupId(), command));
+  }
+}

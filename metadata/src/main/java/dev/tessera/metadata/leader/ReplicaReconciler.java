@@ -1,0 +1,101 @@
+package dev.tessera.metadata.leader;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Moves a group's replicas toward the coordinator's placement, one step at a time: add a voter,
+ * open an epoch whose fence set is the target, and only then remove the old voter.
+ */
+final class ReplicaReconciler {
+  /**
+   * A leader that took over keeps the group this long, so that a flapping node causes few
+   * handovers.
+   */
+  private static final long MIN_TENURE_MILLIS = 60_000;
+
+  private static final long MAX_HANDOVER_LAG_MILLIS = 20;
+
+  private final LeaderTerm term;
+  private final EpochSupervisor epochs;
+  private final long startMillis;
+
+  ReplicaReconciler(LeaderTerm term, EpochSupervisor epochs) {
+    this.term = term;
+    this.epochs = epochs;
+    this.startMillis = term.getMillis();
+  }
+
+  /** Returns the fence set of the next epoch: the target replicas, once all of them are voters. */
+  static List<NodeRef> selectFenceSet(LeaderTerm term) {
+    GroupPlacement placement = term.getNode().findPlacement(term.getGroupId());
+    List<NodeRef> voters = term.getLog().getVoters();
+    if (placement != null && voters.containsAll(placement.replicas())) {
+      return placement.replicas();
+    }
+    List<NodeRef> current = term.getState().record().fenceSet();
+    return current.isEmpty() ? voters : current;
+  }
+
+  CompletableFuture<?> runStep() {
+    GroupPlacement placement = term.getNode().findPlacement(term.getGroupId());
+    EpochRecord record = term.getState().record();
+    if (placement == null || epochs.isChanging()) {
+      return completedFuture(Empty.INSTANCE);
+    }
+    List<NodeRef> target = placement.replicas();
+    List<NodeRef> voters = term.getLog().getVoters();
+    for (NodeRef replica : target) {
+      if (!voters.contains(replica)) {
+        return term.completeOnScheduler(term.getLog().addVoter(replica));
+      }
+    }
+    if (!Set.copyOf(record.fenceSet()).equals(Set.copyOf(target))) {
+      return epochs.changeEpoch("the replicas changed");
+    }
+    NodeRef self = term.getNode().self();
+    for (NodeRef voter : voters) {
+      if (!target.contains(voter) && !voter.equals(self)) {
+        return term.completeOnScheduler(term.getLog().removeReplica(voter));
+      }
+    }
+    if (!target.contains(self)) {
+      target.stream()
+          .filter(term.getNode()::isLive)
+          .findFirst()
+          .ifPresent(term.getLog()::transferLeadership);
+    } else if (!target.getFirst().equals(self)
+        && term.getMillis() - startMillis > MIN_TENURE_MILLIS) {
+      return handOverIfCaughtUp(target.getFirst());
+    }
+    return completedFuture(Empty.INSTANCE);
+  }
+
+  /** A transfer stops writes until the target has the whole log, so the target must be close. */
+  private CompletableFuture<?> handOverIfCaughtUp(NodeRef preferred) {
+    long clockMillis = term.getState().clockMillis();
+    return term.call(
+            preferred.address(),
+            MetadataRpc.DESCRIBE_GROUPS,
+            Empty.INSTANCE,
+            WritePipeline.WITNESS_TIMEOUT_MILLIS)
+        .thenAccept(statuses -> {
+          if (statuses.groups().stream()
+              .anyMatch(status ->
+                  status.groupId() == term.getGroupId()
+                      && status.confirming()
+                      && clockMillis - status.clockMillis() <= MAX_HANDOVER_LAG_MILLIS)) {
+            term.getLog().transferLeadership(preferred);
+          }
+        })
+        .exceptionally(_ -> null);
+  }
+}

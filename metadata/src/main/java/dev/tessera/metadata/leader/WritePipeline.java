@@ -1,0 +1,153 @@
+package dev.tessera.metadata.leader;
+
+import dev.tessera.metadata.leader.WriteQueue.PendingWrite;
+import dev.tessera.metadata.state.ApplyResult;
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.protocol.Versions;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.witness.WitnessRpc;
+import dev.tessera.protocol.witness.WitnessRpc.AdvanceRequest;
+import dev.tessera.rpc.Futures;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Orders the writes of one epoch. A batch gets the next version, advances the witness, and is
+ * proposed only after the witness has acknowledged, so whatever commits is already witnessed. One
+ * advance is in flight at a time, which rules out gaps. Any failure ends the epoch, because a
+ * marker whose batch never commits would block its readers.
+ */
+final class WritePipeline {
+  /** Batches grow while these are in flight, so the cost per write falls as the load rises. */
+  private static final int MAX_BATCHES_IN_FLIGHT = 2;
+
+  private static final long HEARTBEAT_PERIOD_MILLIS = 50;
+  static final long WITNESS_TIMEOUT_MILLIS = 500;
+
+  /** Receives the events of a pipeline. */
+  interface Listener {
+    void onWitnessFailure(String reason);
+
+    void onEpochExhausted(String reason);
+
+    /** Called when the proposal of {@code requests} has ended, in log order if it was applied. */
+    void onBatchFinished(List<WriteRequest> requests, boolean applied);
+
+    void onValidations(int count);
+  }
+
+  private final LeaderTerm term;
+  private final EpochRecord record;
+  private final WriteQueue queue;
+  private final Listener listener;
+  private long lastVersion;
+  private long lastAdvanceMillis;
+  private int batchesInFlight;
+  private boolean advancing;
+  private boolean stopped;
+
+  WritePipeline(LeaderTerm term, EpochRecord record, WriteQueue queue, Listener listener) {
+    this.term = term;
+    this.record = record;
+    this.queue = queue;
+    this.listener = listener;
+    this.lastVersion = Versions.getOpenVersion(record.epoch());
+  }
+
+  void start() {
+    startBatch();
+    sendHeartbeats();
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  /** Starts a batch if there are queued writes and the pipeline has room. */
+  void startBatch() {
+    if (stopped || advancing || batchesInFlight == MAX_BATCHES_IN_FLIGHT || queue.isEmpty()) {
+      return;
+    }
+    if (Versions.isLastOfEpoch(lastVersion)) {
+      listener.onEpochExhausted("no sequence number is left");
+      return;
+    }
+    List<PendingWrite> writes = queue.takeBatch();
+    List<WriteRequest> requests = writes.stream().map(PendingWrite::request).toList();
+    int[] hashes = BatchHashes.computeHashes(requests);
+    long version = lastVersion + 1;
+    batchesInFlight++;
+    advanceWitness(
+        version,
+        hashes,
+        () ->
+            proposeBatch(
+                new GroupCommand.Batch(version, term.readGroupClock(), hashes, requests), writes),
+        () ->
+            WriteQueue.failWrites(
+                writes, "epoch=" + record.epoch() + " ended before the proposal"));
+  }
+
+  private void sendHeartbeats() {
+    if (stopped) {
+      return;
+    }
+    if (!advancing && term.getMillis() - lastAdvanceMillis >= HEARTBEAT_PERIOD_MILLIS / 2) {
+      advanceWitness(lastVersion, new int[0], () -> {}, () -> {});
+    }
+    term.schedule(HEARTBEAT_PERIOD_MILLIS, this::sendHeartbeats);
+  }
+
+  private void advanceWitness(
+      long version, int[] hashes, Runnable onWitnessed, Runnable onAbandoned) {
+    AdvanceRequest request = new AdvanceRequest(term.getGroupId(), lastVersion, version, hashes);
+    lastVersion = version;
+    lastAdvanceMillis = term.getMillis();
+    advancing = true;
+    Consumer<String> abandon =
+        reason -> {
+          onAbandoned.run();
+          if (!stopped) {
+            listener.onWitnessFailure(reason);
+          }
+        };
+    Futures.onComplete(
+        term.call(
+            record.witness().node().address(), WitnessRpc.ADVANCE, request, WITNESS_TIMEOUT_MILLIS),
+        response -> {
+          if (stopped || !response.confirming()) {
+            abandon.accept("the witness gets no confirmations");
+            return;
+          }
+          advancing = false;
+          listener.onValidations(response.validationCount());
+          onWitnessed.run();
+          startBatch();
+        },
+        failure -> abandon.accept("advance failed: " + failure.getMessage()));
+  }
+
+  private void proposeBatch(GroupCommand.Batch batch, List<PendingWrite> writes) {
+    Futures.onComplete(
+        term.propose(batch),
+        result -> finishBatch(batch, writes, result),
+        failure -> {
+          listener.onBatchFinished(batch.requests(), false);
+          WriteQueue.failWrites(writes, "The proposal failed: " + failure.getMessage());
+          if (!stopped) {
+            listener.onEpochExhausted("a proposal failed: " + failure.getMessage());
+          }
+        });
+  }
+
+  private void finishBatch(
+      GroupCommand.Batch batch, List<PendingWrite> writes, ApplyResult result) {
+    batchesInFlight--;
+    listener.onBatchFinished(batch.requests(), true);
+    startBatch();
+    for (int index = 0; index < writes.size(); index++) {
+      writes.get(index).result().complete(result.writeResults().get(index));
+    }
+  }
+}

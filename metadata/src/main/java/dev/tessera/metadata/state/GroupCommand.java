@@ -1,0 +1,70 @@
+package dev.tessera.metadata.state;
+
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.witness.WitnessIdentity;
+import dev.tessera.rpc.Codec;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.Tag;
+import java.util.List;
+
+/** An entry of a group's Raft log. */
+public sealed interface GroupCommand {
+  Codec<GroupCommand> CODEC = Codec.of(GroupCommand.class);
+
+  /** Writes whose {@code hashes} the witness has already raised to {@code version}. */
+  @Tag(1)
+  record Batch(long version, long clockMillis, int[] hashes, List<WriteRequest> requests)
+      implements GroupCommand {}
+
+  /** Advances the clock of a group that has no writes. */
+  @Tag(2)
+  record Tick(long clockMillis) implements GroupCommand {}
+
+  /** Ends the current epoch. */
+  @Tag(3)
+  record Seal() implements GroupCommand {}
+
+  /** Starts {@code epoch}. Accepted only if the epoch before it is sealed. */
+  @Tag(4)
+  record Open(
+      int epoch,
+      NodeRef leader,
+      WitnessIdentity witness,
+      List<NodeRef> fenceSet,
+      RangeChange rangeChange)
+      implements GroupCommand {}
+
+  /** Removes the garbage rows before {@code endIndex}, whose blobs have been deleted. */
+  @Tag(5)
+  record TrimGarbage(long endIndex) implements GroupCommand {}
+
+  /** Refuses new references to blobs below {@code minGeneration}. */
+  @Tag(6)
+  record RaiseGeneration(int minGeneration) implements GroupCommand {}
+
+  /** Starts an outgoing move, if there is none and the group owns {@code range}. */
+  @Tag(7)
+  record StartMove(int destinationGroupId, KeyRange range) implements GroupCommand {}
+
+  /** Aborts an outgoing move, unless it was handed off. */
+  @Tag(8)
+  record AbortMove(long number) implements GroupCommand {}
+
+  /** Forgets an outgoing move whose decision the destination has acknowledged. */
+  @Tag(9)
+  record FinishMove(long number) implements GroupCommand {}
+
+  /** Clears {@code range} for an incoming move. */
+  @Tag(10)
+  record BeginImport(MoveState.MoveId id, KeyRange range) implements GroupCommand {}
+
+  /** Stores one chunk of an incoming move. Chunks apply once each, in order. */
+  @Tag(11)
+  record ImportChunk(MoveState.MoveId id, int chunkIndex, RangeRows.Chunk chunk)
+      implements GroupCommand {}
+
+  /** Discards the rows of an incoming move that its source has aborted. */
+  @Tag(12)
+  record AbortImport(MoveState.MoveId id) implements GroupCommand {}
+}

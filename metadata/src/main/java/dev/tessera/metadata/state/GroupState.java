@@ -1,0 +1,49 @@
+package dev.tessera.metadata.state;
+
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.raft.KeyValueView;
+import dev.tessera.rpc.Codec;
+
+/**
+ * The row that every log entry rewrites. A reader takes it from the snapshot that it reads.
+ *
+ * @param version the last applied batch or {@code Open}
+ * @param clockMillis the group's clock: time with a leader, as stamped in the log
+ * @param minGeneration the lowest upload generation that a new blob reference may have
+ */
+public record GroupState(
+    int formatVersion,
+    EpochRecord record,
+    long version,
+    long clockMillis,
+    int minGeneration,
+    ChangeLog changeLog,
+    GarbageQueue garbage,
+    MoveState moves) {
+  static final int FORMAT_VERSION = 1;
+  static final Codec<GroupState> CODEC = Codec.of(GroupState.class);
+
+  public static final GroupState INITIAL =
+      new GroupState(
+          FORMAT_VERSION,
+          EpochRecord.INITIAL,
+          0,
+          0,
+          0,
+          new ChangeLog(0, 0, 0),
+          new GarbageQueue(0, 0),
+          MoveState.NONE);
+
+  public static GroupState readFrom(KeyValueView view) {
+    byte[] row = view.get(RowKeys.STATE);
+    GroupState state = row == null ? INITIAL : CODEC.decode(row);
+    if (state.formatVersion != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "Metadata formatVersion="
+              + state.formatVersion
+              + " is not the supported "
+              + FORMAT_VERSION);
+    }
+    return state;
+  }
+}

@@ -1,0 +1,86 @@
+package dev.tessera.metadata.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.raft.KeyValueView;
+import dev.tessera.raft.WriteSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The objects that a batch names, read in one lookup, as its earlier mutations have left them. */
+final class ObjectChanges {
+  private final Map<ObjectKey, Slot> slots = new LinkedHashMap<>();
+
+  /** One key's object. */
+  static final class Slot {
+    private final byte[] row;
+    private @Nullable ObjectRecord object;
+    private @Nullable Mutation lastWriter;
+
+    private Slot(byte[] row) {
+      this.row = row;
+    }
+
+    @Nullable ObjectRecord getObject() {
+      return object;
+    }
+
+    void setObject(@Nullable ObjectRecord newObject, Mutation writer) {
+      object = newObject;
+      lastWriter = writer;
+    }
+
+    /** Returns whether a mutation other than this very instance wrote the object last. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isSuperseded(Mutation mutation) {
+      return lastWriter != null && lastWriter != mutation;
+    }
+  }
+
+  ObjectChanges(KeyValueView view, List<WriteRequest> requests) {
+    List<byte[]> rows = new ArrayList<>();
+    for (WriteRequest request : requests) {
+      for (Mutation mutation : request.mutations()) {
+        slots.computeIfAbsent(
+            mutation.key(),
+            key -> {
+              rows.add(RowKeys.getObjectRow(key));
+              return new Slot(rows.getLast());
+            });
+      }
+    }
+    List<byte @Nullable []> values = view.getAll(rows);
+    int index = 0;
+    for (Slot slot : slots.values()) {
+      byte[] value = values.get(index++);
+      slot.object = value == null ? null : RowCodecs.OBJECT.decode(value);
+    }
+  }
+
+  Slot getSlot(ObjectKey key) {
+    return requireNonNull(slots.get(key));
+  }
+
+  boolean hasObjectIn(KeyRange range) {
+    return slots.entrySet().stream()
+        .anyMatch(entry -> entry.getValue().object != null && range.contains(entry.getKey()));
+  }
+
+  void saveTo(WriteSet changes) {
+    for (Slot slot : slots.values()) {
+      if (slot.lastWriter != null && slot.object != null) {
+        changes.put(slot.row, RowCodecs.OBJECT.encode(slot.object));
+      } else if (slot.lastWriter != null) {
+        changes.delete(slot.row);
+      }
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package dev.tessera.metadata.state;
+
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.rpc.Tag;
+import java.util.List;
+
+/** What an {@code Open} does to the ranges of the previous epoch. */
+public sealed interface RangeChange {
+  /** Keeps the ranges. */
+  @Tag(1)
+  record Keep() implements RangeChange {}
+
+  /** Sets the ranges of the first epoch. */
+  @Tag(2)
+  record Initialize(List<KeyRange> ranges) implements RangeChange {}
+
+  /** Gives up the range of an outgoing move, unless that move was aborted. */
+  @Tag(3)
+  record HandOff(long moveNumber) implements RangeChange {}
+
+  /** Takes over the range of an incoming move, with the source's generation limit. */
+  @Tag(4)
+  record Adopt(MoveState.MoveId id, int minGeneration) implements RangeChange {}
+
+  /** Raises every arrival version, which invalidates the group's entries in all caches. */
+  @Tag(5)
+  record Invalidate() implements RangeChange {}
+}

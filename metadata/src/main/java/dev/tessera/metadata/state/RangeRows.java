@@ -1,0 +1,153 @@
+package dev.tessera.metadata.state;
+
+import dev.tessera.metadata.state.RowKeys.RowRange;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
+import dev.tessera.protocol.metadata.Upload;
+import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.raft.KeyValueStore;
+import dev.tessera.raft.KeyValueView;
+import dev.tessera.raft.WriteSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Bulk access to the rows of a key range, in pages that never divide the rows of one key. */
+public final class RangeRows {
+  private static final int MAX_PAGE_BYTES = 256 << 10;
+  private static final int MAX_PAGE_UPLOAD_COUNT = 16;
+
+  private RangeRows() {}
+
+  /** A stored row. */
+  public record Row(byte[] key, byte[] value) {}
+
+  /** Rows to store after all rows of {@code replacedKeys} have been removed. */
+  public record Chunk(List<ObjectKey> replacedKeys, List<Row> rows) {}
+
+  /** The rows from the start of a range to before {@code end}. */
+  public record Page(ObjectKey end, Chunk chunk) {}
+
+  public static Page readPage(KeyValueView view, KeyRange range) {
+    List<Row> rows = new ArrayList<>();
+    KeyRange page = readObjectRows(view, range, rows);
+    collectRows(view, RowKeys.getUploadRows(page), rows);
+    collectRows(view, RowKeys.getPartRows(page), rows);
+    return new Page(page.end(), new Chunk(List.of(), rows));
+  }
+
+  /** Returns the current rows of {@code keys}, and the fences of the buckets in {@code range}. */
+  public static Chunk readKeys(KeyValueView view, KeyRange range, List<ObjectKey> keys) {
+    List<Row> rows = new ArrayList<>();
+    List<byte[]> rowKeys = keys.stream().map(RowKeys::getObjectRow).toList();
+    List<byte @Nullable []> values = view.getAll(rowKeys);
+    for (int index = 0; index < keys.size(); index++) {
+      byte[] value = values.get(index);
+      if (value != null) {
+        rows.add(new Row(rowKeys.get(index), value));
+      }
+    }
+    rows.addAll(readUploadRows(view, range, keys));
+    collectRows(view, RowKeys.getBucketFenceRows(range), rows);
+    return new Chunk(keys, rows);
+  }
+
+  /** Counts the objects of one page, and collects the blob references of its objects and parts. */
+  public static ScanPage scanPage(
+      KeyValueView view, KeyRange range, int minGeneration, boolean includeBlobs) {
+    List<Row> objectRows = new ArrayList<>();
+    KeyRange page = readObjectRows(view, range, objectRows);
+    List<BlobRef> blobs = new ArrayList<>();
+    long objectBytes = 0;
+    for (Row row : objectRows) {
+      ObjectRecord object = RowCodecs.OBJECT.decode(row.value());
+      objectBytes += object.summary().size();
+      blobs.addAll(object.content().blobs());
+    }
+    RowKeys.getPartRows(page)
+        .forEachRow(view, (_, value) -> blobs.addAll(RowCodecs.PART.decode(value).blobs()));
+    return new ScanPage(
+        page.end(),
+        minGeneration,
+        objectRows.size(),
+        objectBytes,
+        includeBlobs ? blobs : List.of());
+  }
+
+  public static long estimateSize(KeyValueStore store, KeyRange range) {
+    RowRange rows = RowKeys.getObjectRows(range);
+    return store.estimateSize(rows.start(), rows.end());
+  }
+
+  /** Returns the first object key in {@code range}, or null if it has no object. */
+  public static @Nullable ObjectKey findFirstKey(KeyValueView view, KeyRange range) {
+    try (KeyValueView.Cursor cursor = RowKeys.getObjectRows(range).openCursor(view)) {
+      return cursor.isValid() ? RowKeys.getObjectKey(cursor.getKey()) : null;
+    }
+  }
+
+  static void writeChunk(Chunk chunk, KeyRange range, KeyValueView view, WriteSet changes) {
+    chunk.replacedKeys().forEach(key -> changes.delete(RowKeys.getObjectRow(key)));
+    readUploadRows(view, range, chunk.replacedKeys()).forEach(row -> changes.delete(row.key()));
+    for (Row row : chunk.rows()) {
+      if (row.key()[0] == RowKeys.BUCKET_FENCES) {
+        BucketFence merged =
+            BucketFence.readFrom(view, row.key()).merge(BucketFence.CODEC.decode(row.value()));
+        changes.put(row.key(), BucketFence.CODEC.encode(merged));
+      } else {
+        changes.put(row.key(), row.value());
+      }
+    }
+  }
+
+  /** Removes the rows of a range that the group does not own. Its blobs belong to the owner. */
+  static void clearRange(KeyRange range, WriteSet changes) {
+    for (RowRange rows :
+        List.of(
+            RowKeys.getObjectRows(range),
+            RowKeys.getUploadRows(range),
+            RowKeys.getPartRows(range))) {
+      changes.deleteRange(rows.start(), rows.end());
+    }
+  }
+
+  /**
+   * Adds the object rows of the first page of {@code range} to {@code rows}, and returns that page.
+   */
+  private static KeyRange readObjectRows(KeyValueView view, KeyRange range, List<Row> rows) {
+    List<Upload> uploads = QueryEvaluator.listUploads(view, range, "", MAX_PAGE_UPLOAD_COUNT);
+    KeyRange page =
+        uploads.size() < MAX_PAGE_UPLOAD_COUNT
+            ? range
+            : new KeyRange(range.start(), uploads.getLast().key().getSuccessor());
+    try (KeyValueView.Cursor cursor = RowKeys.getObjectRows(page).openCursor(view)) {
+      for (int byteCount = 0; cursor.isValid(); cursor.next()) {
+        if (byteCount >= MAX_PAGE_BYTES) {
+          return new KeyRange(page.start(), RowKeys.getObjectKey(cursor.getKey()));
+        }
+        Row row = new Row(cursor.getKey(), cursor.getValue());
+        rows.add(row);
+        byteCount += row.key().length + row.value().length;
+      }
+    }
+    return page;
+  }
+
+  private static List<Row> readUploadRows(KeyValueView view, KeyRange range, List<ObjectKey> keys) {
+    List<Row> rows = new ArrayList<>();
+    // Most ranges have no upload, and one seek for the range saves two for each key.
+    if (!keys.isEmpty() && RowKeys.getUploadRows(range).hasRows(view)) {
+      for (ObjectKey key : keys) {
+        collectRows(view, RowKeys.getUploadRows(KeyRange.ofKey(key)), rows);
+        collectRows(view, RowKeys.getPartRows(KeyRange.ofKey(key)), rows);
+      }
+    }
+    return rows;
+  }
+
+  private static void collectRows(KeyValueView view, RowRange range, List<Row> rows) {
+    range.forEachRow(view, (key, value) -> rows.add(new Row(key, value)));
+  }
+}

@@ -1,0 +1,70 @@
+package dev.tessera.metadata.state;
+
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.raft.KeyValueView;
+import dev.tessera.raft.WriteSet;
+import dev.tessera.rpc.Codec;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verdicts on recent write requests, which make a retry harmless. Each batch stores one row,
+ * and the row goes when every deadline in it has passed.
+ */
+final class RequestHistory {
+  private static final Codec<Row> CODEC = Codec.of(Row.class);
+
+  record Verdict(WriteRequest.Id id, List<MutationStatus> statuses) {}
+
+  record Row(long version, long lastDeadlineMillis, List<Verdict> verdicts) {}
+
+  private final Map<WriteRequest.Id, List<MutationStatus>> statusesById = new HashMap<>();
+  private final Queue<Row> rows = new ArrayDeque<>();
+  private final List<Verdict> unsavedVerdicts = new ArrayList<>();
+  private long unsavedDeadlineMillis;
+
+  void restore(KeyValueView view) {
+    statusesById.clear();
+    rows.clear();
+    RowKeys.getNumberedRows(RowKeys.REQUEST_HISTORY, 0, Long.MAX_VALUE)
+        .forEachRow(
+            view,
+            (_, value) -> {
+              Row row = CODEC.decode(value);
+              rows.add(row);
+              row.verdicts().forEach(verdict -> statusesById.put(verdict.id(), verdict.statuses()));
+            });
+  }
+
+  @Nullable List<MutationStatus> findVerdict(WriteRequest.Id id) {
+    return statusesById.get(id);
+  }
+
+  void addVerdict(WriteRequest request, List<MutationStatus> statuses) {
+    statusesById.put(request.id(), statuses);
+    unsavedVerdicts.add(new Verdict(request.id(), statuses));
+    unsavedDeadlineMillis = Math.max(unsavedDeadlineMillis, request.deadlineMillis());
+  }
+
+  /** Stores the verdicts of the batch with {@code version}, and drops the expired ones. */
+  void saveBatch(long version, long clockMillis, WriteSet changes) {
+    while (!rows.isEmpty() && rows.element().lastDeadlineMillis() < clockMillis) {
+      Row expired = rows.remove();
+      expired.verdicts().forEach(verdict -> statusesById.remove(verdict.id()));
+      changes.delete(RowKeys.getNumberedRow(RowKeys.REQUEST_HISTORY, expired.version()));
+    }
+    if (!unsavedVerdicts.isEmpty()) {
+      Row row = new Row(version, unsavedDeadlineMillis, List.copyOf(unsavedVerdicts));
+      rows.add(row);
+      changes.put(RowKeys.getNumberedRow(RowKeys.REQUEST_HISTORY, version), CODEC.encode(row));
+      unsavedVerdicts.clear();
+      unsavedDeadlineMillis = 0;
+    }
+  }
+}

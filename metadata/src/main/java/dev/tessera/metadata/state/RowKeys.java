@@ -1,0 +1,139 @@
+package dev.tessera.metadata.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.raft.KeyValueView;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+
+/**
+ * The layout of a group's rows. The first byte of a row key names its table. Objects, uploads and
+ * parts are ordered by position, so that a key range is one row range in each of those tables.
+ */
+final class RowKeys {
+  static final byte[] STATE = {'S'};
+  static final byte BUCKET_FENCES = 'B';
+  static final byte CHANGE_LOG = 'C';
+  static final byte GARBAGE = 'G';
+  static final byte REQUEST_HISTORY = 'H';
+
+  /** Current versions. Noncurrent versions would be a table of their own, laid out like uploads. */
+  private static final byte OBJECTS = 'O';
+
+  private static final byte PARTS = 'P';
+  private static final byte UPLOADS = 'U';
+
+  private RowKeys() {}
+
+  /** The row keys from {@code start}, inclusive, to {@code end}, exclusive. */
+  record RowRange(byte[] start, byte[] end) {
+    KeyValueView.Cursor openCursor(KeyValueView view) {
+      return view.openCursor(start, end);
+    }
+
+    void forEachRow(KeyValueView view, BiConsumer<byte[], byte[]> action) {
+      try (KeyValueView.Cursor cursor = openCursor(view)) {
+        for (; cursor.isValid(); cursor.next()) {
+          action.accept(cursor.getKey(), cursor.getValue());
+        }
+      }
+    }
+
+    boolean hasRows(KeyValueView view) {
+      try (KeyValueView.Cursor cursor = openCursor(view)) {
+        return cursor.isValid();
+      }
+    }
+  }
+
+  static byte[] getNumberedRow(byte table, long number) {
+    return ByteBuffer.allocate(1 + Long.BYTES).put(table).putLong(number).array();
+  }
+
+  static RowRange getNumberedRows(byte table, long start, long end) {
+    return new RowRange(getNumberedRow(table, start), getNumberedRow(table, end));
+  }
+
+  static byte[] getObjectRow(ObjectKey key) {
+    byte[] row = new byte[1 + key.bytes().length];
+    row[0] = OBJECTS;
+    System.arraycopy(key.bytes(), 0, row, 1, key.bytes().length);
+    return row;
+  }
+
+  static ObjectKey getObjectKey(byte[] objectRow) {
+    return new ObjectKey(Arrays.copyOfRange(objectRow, 1, objectRow.length));
+  }
+
+  static RowRange getObjectRows(KeyRange range) {
+    return new RowRange(getObjectRow(range.start()), getObjectRow(range.end()));
+  }
+
+  static RowRange getUploadRows(KeyRange range) {
+    return getEscapedRows(UPLOADS, range);
+  }
+
+  static RowRange getPartRows(KeyRange range) {
+    return getEscapedRows(PARTS, range);
+  }
+
+  static RowRange getPartRows(ObjectKey key, String uploadId) {
+    return new RowRange(getPartRow(key, uploadId, 0), getPartRow(key, uploadId, Integer.MAX_VALUE));
+  }
+
+  /** Returns the fence rows of every bucket that has a position in {@code range}. */
+  static RowRange getBucketFenceRows(KeyRange range) {
+    byte[] last = getBucketFenceBound(range.end());
+    return new RowRange(getBucketFenceBound(range.start()), Arrays.copyOf(last, last.length + 1));
+  }
+
+  static byte[] getUploadRow(ObjectKey key, String uploadId) {
+    return encodeUpload(UPLOADS, key, uploadId).toByteArray();
+  }
+
+  static byte[] getPartRow(ObjectKey key, String uploadId, int partNumber) {
+    ByteArrayOutputStream row = encodeUpload(PARTS, key, uploadId);
+    row.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(partNumber).array());
+    return row.toByteArray();
+  }
+
+  private static byte[] getBucketFenceBound(ObjectKey position) {
+    byte[] bucketId = Arrays.copyOf(position.bytes(), ObjectKey.BUCKET_ID_LENGTH);
+    return getNumberedRow(BUCKET_FENCES, ByteBuffer.wrap(bucketId).getLong());
+  }
+
+  private static RowRange getEscapedRows(byte table, KeyRange range) {
+    return new RowRange(
+        encodeKey(table, range.start().bytes()).toByteArray(),
+        encodeKey(table, range.end().bytes()).toByteArray());
+  }
+
+  private static ByteArrayOutputStream encodeUpload(byte table, ObjectKey key, String uploadId) {
+    ByteArrayOutputStream row = encodeKey(table, key.bytes());
+    writeTerminated(uploadId.getBytes(UTF_8), row);
+    return row;
+  }
+
+  private static ByteArrayOutputStream encodeKey(byte table, byte[] key) {
+    ByteArrayOutputStream row = new ByteArrayOutputStream(key.length + 64);
+    row.write(table);
+    writeTerminated(key, row);
+    return row;
+  }
+
+  /** Writes zero as (0, 255) and ends with (0, 0), which keeps the order whatever follows. */
+  private static void writeTerminated(byte[] bytes, ByteArrayOutputStream output) {
+    for (byte value : bytes) {
+      output.write(value);
+      if (value == 0) {
+        output.write(0xff);
+      }
+    }
+    output.write(0);
+    output.write(0);
+  }
+}

@@ -1,0 +1,234 @@
+package dev.tessera.metadata.state;
+
+import dev.tessera.metadata.state.MoveState.Incoming;
+import dev.tessera.metadata.state.MoveState.Outgoing;
+import dev.tessera.metadata.state.MoveState.Phase;
+import dev.tessera.protocol.Versions;
+import dev.tessera.protocol.metadata.ChangeRecord;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.OwnedRange;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.raft.KeyValueView;
+import dev.tessera.raft.WriteSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Applies one {@link GroupCommand} to a {@link GroupState}, and collects the changed rows. */
+final class StateTransition {
+  private final KeyValueView view;
+  private final RequestHistory history;
+  private final WriteSet changes;
+  private EpochRecord record;
+  private long version;
+  private long clockMillis;
+  private int minGeneration;
+  private ChangeLog changeLog;
+  private GarbageQueue garbage;
+  private MoveState moves;
+  private List<WriteResult> writeResults = List.of();
+
+  StateTransition(GroupState state, KeyValueView view, RequestHistory history, WriteSet changes) {
+    this.view = view;
+    this.history = history;
+    this.changes = changes;
+    this.record = state.record();
+    this.version = state.version();
+    this.clockMillis = state.clockMillis();
+    this.minGeneration = state.minGeneration();
+    this.changeLog = state.changeLog();
+    this.garbage = state.garbage();
+    this.moves = state.moves();
+  }
+
+  ApplyResult apply(GroupCommand command, long index, long term) {
+    boolean accepted = true;
+    switch (command) {
+      case GroupCommand.Batch batch -> accepted = applyBatch(batch, term);
+      case GroupCommand.Tick tick -> clockMillis = Math.max(clockMillis, tick.clockMillis());
+      case GroupCommand.Seal _ -> record = record.seal();
+      case GroupCommand.Open open -> accepted = openEpoch(open, term);
+      case GroupCommand.TrimGarbage trim ->
+          garbage = garbage.removeBefore(trim.endIndex(), changes);
+      case GroupCommand.RaiseGeneration raise ->
+          minGeneration = Math.max(minGeneration, raise.minGeneration());
+      case GroupCommand.StartMove start -> accepted = startMove(start, index);
+      case GroupCommand.AbortMove abort ->
+          moves = moves.decideOutgoing(abort.number(), Phase.ABORTED);
+      case GroupCommand.FinishMove finish -> finishMove(finish.number());
+      case GroupCommand.BeginImport begin -> accepted = beginImport(begin);
+      case GroupCommand.ImportChunk chunk -> accepted = importChunk(chunk);
+      case GroupCommand.AbortImport abort -> abortImport(abort.id());
+    }
+    GroupState state =
+        new GroupState(
+            GroupState.FORMAT_VERSION,
+            record,
+            version,
+            clockMillis,
+            minGeneration,
+            changeLog,
+            garbage,
+            moves);
+    changes.put(RowKeys.STATE, GroupState.CODEC.encode(state));
+    return new ApplyResult(accepted, state, writeResults);
+  }
+
+  private boolean applyBatch(GroupCommand.Batch batch, long term) {
+    // Only the witness of the open epoch can validate, so only a batch that it has seen may commit.
+    if (record.sealed()
+        || Versions.getEpoch(batch.version()) != record.epoch()
+        || term != record.term()
+        || batch.version() <= version) {
+      return false;
+    }
+    clockMillis = Math.max(clockMillis, batch.clockMillis());
+    advanceVersion(batch.version(), batch.hashes());
+    BatchTransaction transaction =
+        new BatchTransaction(view, record, minGeneration, batch.requests());
+    writeResults = new ArrayList<>(batch.requests().size());
+    for (WriteRequest request : batch.requests()) {
+      writeResults.add(applyRequest(request, transaction));
+    }
+    for (int index = 0; index < writeResults.size(); index++) {
+      markSuperseded(batch.requests().get(index), writeResults.get(index), transaction);
+    }
+    garbage = garbage.append(transaction.saveTo(changes), clockMillis, changes);
+    history.saveBatch(version, clockMillis, changes);
+    return true;
+  }
+
+  /**
+   * Checks the request ID before range ownership: the range may have moved since the first attempt.
+   */
+  private WriteResult applyRequest(WriteRequest request, BatchTransaction transaction) {
+    List<MutationStatus> earlierVerdict = history.findVerdict(request.id());
+    if (earlierVerdict != null) {
+      return new WriteResult.Applied(0, earlierVerdict, new ArrayList<>());
+    }
+    if (request.deadlineMillis() < clockMillis) {
+      return new WriteResult.Expired();
+    }
+    List<MutationStatus> statuses = new ArrayList<>(request.mutations().size());
+    for (Mutation mutation : request.mutations()) {
+      statuses.add(transaction.apply(mutation));
+    }
+    history.addVerdict(request, statuses);
+    return new WriteResult.Applied(version, statuses, new ArrayList<>());
+  }
+
+  private static void markSuperseded(
+      WriteRequest request, WriteResult result, BatchTransaction transaction) {
+    if (result instanceof WriteResult.Applied applied) {
+      for (int index = 0; index < request.mutations().size(); index++) {
+        if (transaction.isSuperseded(request.mutations().get(index))) {
+          applied.supersededIndexes().add(index);
+        }
+      }
+    }
+  }
+
+  private boolean openEpoch(GroupCommand.Open open, long term) {
+    if (!record.sealed() || open.epoch() != record.epoch() + 1) {
+      return false;
+    }
+    advanceVersion(Versions.getOpenVersion(open.epoch()), new int[0]);
+    // Merging before the change keeps a new arrival version away from the adjacent range's entries.
+    List<OwnedRange> ranges =
+        changeRanges(OwnedRanges.mergeAdjacent(record.ranges()), open.rangeChange());
+    record =
+        new EpochRecord(
+            open.epoch(), false, term, open.leader(), ranges, open.witness(), open.fenceSet());
+    return true;
+  }
+
+  private void advanceVersion(long newVersion, int[] hashes) {
+    changeLog = changeLog.append(new ChangeRecord(newVersion, version, hashes), view, changes);
+    version = newVersion;
+  }
+
+  private List<OwnedRange> changeRanges(List<OwnedRange> ranges, RangeChange change) {
+    return switch (change) {
+      case RangeChange.Keep _ -> ranges;
+      case RangeChange.Initialize initialize ->
+          initialize.ranges().stream().map(range -> new OwnedRange(range, version)).toList();
+      case RangeChange.Invalidate _ ->
+          ranges.stream().map(owned -> new OwnedRange(owned.range(), version)).toList();
+      case RangeChange.HandOff handOff -> handOffRange(ranges, handOff.moveNumber());
+      case RangeChange.Adopt adopt -> adoptRange(ranges, adopt);
+    };
+  }
+
+  private List<OwnedRange> handOffRange(List<OwnedRange> ranges, long moveNumber) {
+    Outgoing outgoing = moves.outgoing();
+    if (outgoing == null || outgoing.number() != moveNumber || outgoing.phase() != Phase.COPYING) {
+      return ranges;
+    }
+    moves = moves.decideOutgoing(moveNumber, Phase.HANDED_OFF);
+    RangeRows.clearRange(outgoing.range(), changes);
+    return OwnedRanges.removeRange(ranges, outgoing.range());
+  }
+
+  private List<OwnedRange> adoptRange(List<OwnedRange> ranges, RangeChange.Adopt adopt) {
+    Incoming incoming = moves.incoming();
+    if (incoming == null || !incoming.id().equals(adopt.id())) {
+      return ranges;
+    }
+    moves = moves.withIncoming(null);
+    minGeneration = Math.max(minGeneration, adopt.minGeneration());
+    return OwnedRanges.addRange(ranges, incoming.range(), version);
+  }
+
+  private boolean startMove(GroupCommand.StartMove start, long index) {
+    if (moves.outgoing() != null || start.range().isEmpty() || !record.owns(start.range())) {
+      return false;
+    }
+    moves =
+        moves.withOutgoing(
+            new Outgoing(index, start.destinationGroupId(), start.range(), Phase.COPYING));
+    return true;
+  }
+
+  private void finishMove(long number) {
+    Outgoing outgoing = moves.outgoing();
+    if (outgoing != null && outgoing.number() == number) {
+      moves = moves.withOutgoing(null);
+    }
+  }
+
+  private boolean beginImport(GroupCommand.BeginImport begin) {
+    if (moves.incoming() != null || moves.hasSeen(begin.id()) || record.overlaps(begin.range())) {
+      return moves.isImporting(begin.id());
+    }
+    moves = moves.markSeen(begin.id()).withIncoming(new Incoming(begin.id(), begin.range(), 0));
+    RangeRows.clearRange(begin.range(), changes);
+    return true;
+  }
+
+  private boolean importChunk(GroupCommand.ImportChunk command) {
+    Incoming incoming = moves.incoming();
+    if (incoming == null
+        || !incoming.id().equals(command.id())
+        || command.chunkIndex() > incoming.nextChunkIndex()) {
+      return false;
+    }
+    if (command.chunkIndex() == incoming.nextChunkIndex()) {
+      RangeRows.writeChunk(command.chunk(), incoming.range(), view, changes);
+      moves =
+          moves.withIncoming(
+              new Incoming(incoming.id(), incoming.range(), command.chunkIndex() + 1));
+    }
+    return true;
+  }
+
+  private void abortImport(MoveState.MoveId id) {
+    Incoming incoming = moves.incoming();
+    if (incoming != null && incoming.id().equals(id)) {
+      RangeRows.clearRange(incoming.range(), changes);
+      moves = moves.withIncoming(null);
+    }
+    moves = moves.markSeen(id);
+  }
+}
