@@ -10,7 +10,6 @@ import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import java.util.List;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,9 +38,7 @@ final class ChangeLogReplay {
     this.table = table;
     this.onFinished = onFinished;
     this.openVersion = Versions.getOpenVersion(record.epoch());
-    // The leader is first, because it has already applied the Open record.
-    this.replicas =
-        Stream.concat(Stream.of(record.leader()), record.fenceSet().stream()).distinct().toList();
+    this.replicas = record.getReplicasLeaderFirst();
   }
 
   void start() {

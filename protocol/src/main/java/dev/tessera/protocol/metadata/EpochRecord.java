@@ -4,6 +4,7 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.witness.WitnessIdentity;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The configuration of a group for one epoch. Only {@code sealed} changes within an epoch.
@@ -29,6 +30,11 @@ public record EpochRecord(
 
   public EpochRecord seal() {
     return new EpochRecord(epoch, true, term, leader, ranges, witness, fenceSet);
+  }
+
+  /** Returns the fence set, after the leader, which applies each entry before its followers do. */
+  public List<NodeRef> getReplicasLeaderFirst() {
+    return Stream.concat(Stream.of(leader), fenceSet.stream()).distinct().toList();
   }
 
   public int getMajority() {

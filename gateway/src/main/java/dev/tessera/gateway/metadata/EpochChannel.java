@@ -1,0 +1,202 @@
+package dev.tessera.gateway.metadata;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.protocol.KeyHashes;
+import dev.tessera.protocol.Versions;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
+import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
+import dev.tessera.protocol.metadata.Query;
+import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.protocol.witness.WitnessRpc;
+import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
+import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
+import dev.tessera.rpc.BatchQueue;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcMethod;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** One event loop's batches of validations and refills, for one epoch of one group. */
+final class EpochChannel {
+  private static final long VALIDATE_TIMEOUT_MILLIS = 700;
+  private static final long READ_TIMEOUT_MILLIS = 400;
+
+  /** How long an unreachable witness or replica is avoided. */
+  private static final long DETOUR_MILLIS = 2_000;
+
+  private static final int MAX_VALIDATION_BATCH_SIZE = 4_096;
+  private static final int MAX_REFILL_BATCHES_IN_FLIGHT = 2;
+  private static final int MAX_REFILL_BATCH_WEIGHT = 256;
+  private static final int SCAN_WEIGHT = 8;
+
+  /** A read that waits for the witness or for a replica. */
+  interface Reader {
+    Query getQuery();
+
+    /** Returns the version that a refill must reach. */
+    long getMinVersion();
+
+    void onValidated(long marker, long through);
+
+    void onRefilled(CacheEntry entry);
+
+    void onFailure();
+  }
+
+  private final int groupId;
+  private final EpochRecord record;
+  private final GroupCalls calls;
+  private final MetadataCache cache;
+  private final List<NodeRef> replicas;
+  private final BatchQueue<Reader> validations;
+  private final BatchQueue<Reader> immediateRefills;
+
+  /** Refills of writes that may not have committed yet. They would delay the others by a commit. */
+  private final BatchQueue<Reader> waitingRefills;
+
+  private long committedVersion;
+  private long relayEndMillis = Long.MIN_VALUE;
+  private long replicaDetourEndMillis = Long.MIN_VALUE;
+  private int detourReplicaIndex;
+
+  EpochChannel(int groupId, EpochRecord record, GroupCalls calls, MetadataCache cache) {
+    this.groupId = groupId;
+    this.record = record;
+    this.calls = calls;
+    this.cache = cache;
+    this.committedVersion = Versions.getOpenVersion(record.epoch());
+    this.replicas = record.getReplicasLeaderFirst();
+    this.validations =
+        new BatchQueue<>(
+            calls.getScheduler(), 1, MAX_VALIDATION_BATCH_SIZE, _ -> 1, this::sendValidations);
+    this.immediateRefills = createRefillQueue();
+    this.waitingRefills = createRefillQueue();
+  }
+
+  int getGroupId() {
+    return groupId;
+  }
+
+  int getEpoch() {
+    return record.epoch();
+  }
+
+  void validate(Reader reader) {
+    validations.add(reader);
+  }
+
+  void refill(Reader reader) {
+    (reader.getMinVersion() <= committedVersion ? immediateRefills : waitingRefills).add(reader);
+  }
+
+  void observeCommit(long version) {
+    committedVersion = Math.max(committedVersion, version);
+  }
+
+  private BatchQueue<Reader> createRefillQueue() {
+    return new BatchQueue<>(
+        calls.getScheduler(),
+        MAX_REFILL_BATCHES_IN_FLIGHT,
+        MAX_REFILL_BATCH_WEIGHT,
+        reader -> reader.getQuery() instanceof Query.GetObject ? 1 : SCAN_WEIGHT,
+        this::sendRefills);
+  }
+
+  private CompletableFuture<?> sendValidations(List<Reader> readers) {
+    int[] hashes = new int[readers.size() * ValidateRequest.HASHES_PER_READ];
+    int offset = 0;
+    for (Reader reader : readers) {
+      Query query = reader.getQuery();
+      hashes[offset++] = query.getPrimaryHash();
+      hashes[offset++] = query.getSecondaryHash();
+      hashes[offset++] = KeyHashes.hashBucketState(query.getStart().getBucketId());
+    }
+    boolean relayed = getMillis() < relayEndMillis;
+    ValidateRequest request = new ValidateRequest(groupId, record.epoch(), hashes);
+    CompletableFuture<ValidateResponse> call =
+        relayed
+            ? callNode(
+                record.leader(), MetadataRpc.RELAY_VALIDATE, request, VALIDATE_TIMEOUT_MILLIS)
+            : callNode(
+                record.witness().node(), WitnessRpc.VALIDATE, request, VALIDATE_TIMEOUT_MILLIS);
+    Futures.onComplete(
+        call,
+        response -> {
+          for (int index = 0; index < readers.size(); index++) {
+            readers.get(index).onValidated(response.markers()[index], response.through());
+          }
+        },
+        failure -> {
+          if (isUnreachable(failure)) {
+            relayEndMillis = relayed ? Long.MIN_VALUE : getMillis() + DETOUR_MILLIS;
+          }
+          readers.forEach(Reader::onFailure);
+        });
+    return call;
+  }
+
+  /**
+   * Readers of one query share a refill. It is sent after all of them arrived, with the highest
+   * bound.
+   */
+  private CompletableFuture<?> sendRefills(List<Reader> readers) {
+    Map<Query, List<Reader>> readersByQuery = new LinkedHashMap<>();
+    long minVersion = 0;
+    for (Reader reader : readers) {
+      readersByQuery.computeIfAbsent(reader.getQuery(), _ -> new ArrayList<>(1)).add(reader);
+      minVersion = Math.max(minVersion, reader.getMinVersion());
+    }
+    int replicaIndex = getMillis() < replicaDetourEndMillis ? detourReplicaIndex : 0;
+    CompletableFuture<ReadResponse> call =
+        callNode(
+            replicas.get(replicaIndex),
+            MetadataRpc.READ,
+            new ReadRequest(groupId, minVersion, List.copyOf(readersByQuery.keySet())),
+            READ_TIMEOUT_MILLIS);
+    Futures.onComplete(
+        call,
+        response -> {
+          observeCommit(response.asOf());
+          Iterator<QueryResult> results = response.results().iterator();
+          readersByQuery.forEach((query, sharers) -> {
+            CacheEntry entry = new CacheEntry(groupId, response.asOf(), results.next());
+            cache.putEntry(query, entry);
+            sharers.forEach(reader -> reader.onRefilled(entry));
+          });
+        },
+        _ -> {
+          detourReplicaIndex = (replicaIndex + 1) % replicas.size();
+          replicaDetourEndMillis = getMillis() + DETOUR_MILLIS;
+          readers.forEach(Reader::onFailure);
+        });
+    return call;
+  }
+
+  private <Q, R> CompletableFuture<R> callNode(
+      NodeRef node, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+    if (calls.getDirectory().getTable().getRecord(groupId).epoch() != record.epoch()) {
+      return failedFuture(
+          new RpcException(
+              RpcException.Code.UNAVAILABLE, "epoch=" + record.epoch() + " has ended"));
+    }
+    return calls.call(groupId, record.epoch(), node, method, request, timeoutMillis);
+  }
+
+  private static boolean isUnreachable(Throwable failure) {
+    return RpcException.hasCode(failure, RpcException.Code.TIMEOUT)
+        || RpcException.hasCode(failure, RpcException.Code.DISCONNECTED);
+  }
+
+  private long getMillis() {
+    return calls.getScheduler().getMillis();
+  }
+}

@@ -1,0 +1,119 @@
+package dev.tessera.gateway.metadata;
+
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.Scheduler;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+
+/**
+ * Polls the storage nodes for their groups' epochs and clocks, on one scheduler, for all event
+ * loops of a gateway. The coordinator only tells it whom to ask.
+ */
+public final class GroupDirectory {
+  private static final long POLL_PERIOD_MILLIS = 250;
+  private static final long POLL_TIMEOUT_MILLIS = 500;
+  private static final long MIN_REFRESH_PERIOD_MILLIS = 10;
+
+  private final Scheduler scheduler;
+  private final RpcClient rpc;
+  private final Supplier<ClusterMap> clusterMap;
+  private final GroupClocks clocks;
+  private final Set<String> polledAddresses = new HashSet<>();
+  private final Set<Integer> groupsToRefresh = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean refreshScheduled = new AtomicBoolean();
+  private volatile RoutingTable table = RoutingTable.EMPTY;
+
+  /** Stands for every group in {@link #requestRefresh}. */
+  static final int ALL_GROUPS = 0;
+
+  /** {@code closeConnections} closes every client connection, and discards the accept backlog. */
+  public GroupDirectory(
+      Scheduler scheduler,
+      RpcClient rpc,
+      Supplier<ClusterMap> clusterMap,
+      Supplier<CompletableFuture<?>> closeConnections) {
+    this.scheduler = scheduler;
+    this.rpc = rpc;
+    this.clusterMap = clusterMap;
+    this.clocks = new GroupClocks(scheduler, closeConnections);
+  }
+
+  public void start() {
+    requestRefresh(ALL_GROUPS);
+    scheduler.scheduleRepeating(POLL_PERIOD_MILLIS, () -> pollGroups(Set.of(ALL_GROUPS)));
+  }
+
+  /** Returns whether every key has a route, and every group a clock. */
+  public boolean isReady() {
+    return table.isComplete()
+        && clusterMap.get().groups().stream()
+            .allMatch(group -> clocks.getCurrent().groupClocks().containsKey(group.id()));
+  }
+
+  RoutingTable getTable() {
+    return table;
+  }
+
+  WriteDeadline getClocks() {
+    return clocks.getCurrent();
+  }
+
+  /** Polls a group's replicas soon. Callable from any thread. */
+  void requestRefresh(int groupId) {
+    groupsToRefresh.add(groupId);
+    if (refreshScheduled.compareAndSet(false, true)) {
+      scheduler.execute(this::refreshGroups);
+    }
+  }
+
+  private void refreshGroups() {
+    Set<Integer> groupIds = new HashSet<>(groupsToRefresh);
+    groupsToRefresh.removeAll(groupIds);
+    pollGroups(groupIds);
+    scheduler.schedule(
+        MIN_REFRESH_PERIOD_MILLIS,
+        () -> {
+          refreshScheduled.set(false);
+          groupsToRefresh.stream().findAny().ifPresent(this::requestRefresh);
+        });
+  }
+
+  private void pollGroups(Set<Integer> groupIds) {
+    Set<String> addresses = new LinkedHashSet<>();
+    for (GroupPlacement group : clusterMap.get().groups()) {
+      if (groupIds.contains(ALL_GROUPS) || groupIds.contains(group.id())) {
+        group.replicas().forEach(replica -> addresses.add(replica.address()));
+        table.getRecord(group.id()).fenceSet().forEach(replica -> addresses.add(replica.address()));
+      }
+    }
+    addresses.forEach(this::pollNode);
+  }
+
+  private void pollNode(String address) {
+    if (polledAddresses.add(address)) {
+      Futures.onComplete(
+          rpc.call(address, MetadataRpc.DESCRIBE_GROUPS, Empty.INSTANCE, POLL_TIMEOUT_MILLIS),
+          statuses -> {
+            polledAddresses.remove(address);
+            clocks.observeClocks(statuses.groups());
+            RoutingTable updated = table;
+            for (GroupStatus status : statuses.groups()) {
+              updated = updated.withRecord(status.groupId(), status.record());
+            }
+            table = updated;
+          },
+          _ -> polledAddresses.remove(address));
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package dev.tessera.gateway.metadata;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.rpc.BatchQueue;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One event loop's writes to one group. A batch is one {@link WriteRequest}, which is repeated
+ * unchanged at this group, whoever leads it, until the group commits a verdict.
+ */
+final class GroupWriter {
+  private static final int MAX_REQUESTS_IN_FLIGHT = 4;
+  private static final int MAX_REQUEST_WEIGHT = 512;
+  private static final int BLOBS_PER_WEIGHT = 64;
+  private static final long WRITE_TIMEOUT_MILLIS = 2_000;
+
+  /** A write this close to its deadline fails alone, so that it cannot expire its whole batch. */
+  private static final long MIN_REMAINING_MILLIS = 1_000;
+
+  /** Receives the committed writes whose object no later mutation of the batch has replaced. */
+  interface CommitListener {
+    void onCommitted(int groupId, long version, Mutation mutation);
+  }
+
+  /**
+   * A mutation that waits for its verdict.
+   *
+   * @param groupDeadlineMillis on the group's clock; after it the write cannot commit
+   * @param localDeadlineMillis on the scheduler's clock; after it the gateway stops waiting
+   */
+  private record PendingWrite(
+      Mutation mutation,
+      long groupDeadlineMillis,
+      long localDeadlineMillis,
+      CompletableFuture<MutationStatus> status) {}
+
+  private final int groupId;
+  private final GroupCalls calls;
+  private final CommitListener listener;
+  private final long clientId;
+  private final BatchQueue<PendingWrite> queue;
+  private long nextSequence;
+
+  GroupWriter(int groupId, GroupCalls calls, long clientId, CommitListener listener) {
+    this.groupId = groupId;
+    this.calls = calls;
+    this.clientId = clientId;
+    this.listener = listener;
+    this.queue =
+        new BatchQueue<>(
+            calls.getScheduler(),
+            MAX_REQUESTS_IN_FLIGHT,
+            MAX_REQUEST_WEIGHT,
+            GroupWriter::getWeight,
+            this::sendBatch);
+  }
+
+  CompletableFuture<MutationStatus> write(
+      Mutation mutation, WriteDeadline deadline, long localDeadlineMillis) {
+    PendingWrite write =
+        new PendingWrite(
+            mutation,
+            deadline.getGroupClock(groupId) + WriteRequest.LIFETIME_MILLIS,
+            localDeadlineMillis,
+            new CompletableFuture<>());
+    queue.add(write);
+    return write.status();
+  }
+
+  private static int getWeight(PendingWrite write) {
+    return write.mutation() instanceof Mutation.CompleteUpload complete
+        ? 1 + complete.object().content().blobs().size() / BLOBS_PER_WEIGHT
+        : 1;
+  }
+
+  private CompletableFuture<?> sendBatch(List<PendingWrite> batch) {
+    long groupClockMillis = calls.getDirectory().getClocks().getGroupClock(groupId);
+    long nowMillis = calls.getScheduler().getMillis();
+    List<PendingWrite> writes = new ArrayList<>(batch.size());
+    List<Mutation> mutations = new ArrayList<>(batch.size());
+    long deadlineMillis = Long.MAX_VALUE;
+    for (PendingWrite write : batch) {
+      if (write.groupDeadlineMillis() - groupClockMillis < MIN_REMAINING_MILLIS
+          || nowMillis >= write.localDeadlineMillis()) {
+        failWrites(List.of(write));
+      } else {
+        writes.add(write);
+        mutations.add(write.mutation());
+        deadlineMillis = Math.min(deadlineMillis, write.groupDeadlineMillis());
+      }
+    }
+    if (writes.isEmpty()) {
+      return completedFuture(Empty.INSTANCE);
+    }
+    CompletableFuture<Empty> finished = new CompletableFuture<>();
+    sendRequest(
+        new WriteRequest(
+            groupId, new WriteRequest.Id(clientId, nextSequence++), deadlineMillis, mutations),
+        writes,
+        finished);
+    return finished;
+  }
+
+  private void sendRequest(
+      WriteRequest request, List<PendingWrite> writes, CompletableFuture<Empty> finished) {
+    EpochRecord record = calls.getDirectory().getTable().getRecord(groupId);
+    Futures.onComplete(
+        calls.call(
+            groupId,
+            record.epoch(),
+            record.leader(),
+            MetadataRpc.WRITE,
+            request,
+            WRITE_TIMEOUT_MILLIS),
+        result -> {
+          finished.complete(Empty.INSTANCE);
+          if (result instanceof WriteResult.Applied applied) {
+            completeWrites(writes, applied);
+          } else {
+            failWrites(writes);
+          }
+        },
+        _ -> {
+          if (calls.getScheduler().getMillis() < writes.getLast().localDeadlineMillis()) {
+            calls.retryLater(groupId, () -> sendRequest(request, writes, finished));
+          } else {
+            finished.complete(Empty.INSTANCE);
+            failWrites(writes);
+          }
+        });
+  }
+
+  private void completeWrites(List<PendingWrite> writes, WriteResult.Applied result) {
+    for (int index = 0; index < writes.size(); index++) {
+      PendingWrite write = writes.get(index);
+      MutationStatus status = result.statuses().get(index);
+      if (status == MutationStatus.OK
+          && result.version() != 0
+          && !result.supersededIndexes().contains(index)) {
+        listener.onCommitted(groupId, result.version(), write.mutation());
+      }
+      write.status().complete(status);
+    }
+  }
+
+  private static void failWrites(List<PendingWrite> writes) {
+    writes.forEach(write ->
+        write
+            .status()
+            .completeExceptionally(GroupCalls.createTimeoutException(write.mutation().key())));
+  }
+}

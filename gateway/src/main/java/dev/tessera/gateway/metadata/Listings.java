@@ -1,0 +1,100 @@
+package dev.tessera.gateway.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.CommonPrefixes;
+import dev.tessera.protocol.metadata.ObjectPage;
+import dev.tessera.protocol.metadata.Query;
+import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.protocol.metadata.Upload;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Joins the segments of a listing that spans ranges. Each is validated, and they tile the interval.
+ */
+final class Listings {
+  private final ValidatedReads reads;
+
+  Listings(ValidatedReads reads) {
+    this.reads = reads;
+  }
+
+  CompletableFuture<ObjectPage> listObjects(
+      ObjectKey prefix, ObjectKey start, byte[] delimiter, int maxEntries) {
+    KeyRange range = getRemainingRange(prefix, start);
+    // S3 omits a common prefix that sorts before the start, even if it has keys after the start.
+    ObjectKey commonPrefix =
+        range.isEmpty() ? null : CommonPrefixes.findCommonPrefix(range.start(), prefix, delimiter);
+    if (commonPrefix != null && commonPrefix.isBefore(range.start())) {
+      range = new KeyRange(commonPrefix.getPrefixEnd(), range.end());
+    }
+    return listObjectSegments(
+        new Query.ListObjects(prefix, range, new String(delimiter, UTF_8), maxEntries), List.of());
+  }
+
+  CompletableFuture<List<Upload>> listUploads(
+      ObjectKey prefix, ObjectKey start, String afterUploadId, int maxEntries) {
+    KeyRange range = getRemainingRange(prefix, start);
+    if (range.isEmpty() || maxEntries == 0) {
+      return completedFuture(List.of());
+    }
+    return reads
+        .read(
+            new Query.ListUploads(
+                prefix, range, start.isBefore(prefix) ? "" : afterUploadId, maxEntries))
+        .thenCompose(result -> {
+          QueryResult.UploadSegment segment = (QueryResult.UploadSegment) result;
+          return listUploads(prefix, segment.end(), "", maxEntries - segment.uploads().size())
+              .thenApply(later -> concatenate(segment.uploads(), later));
+        });
+  }
+
+  private CompletableFuture<ObjectPage> listObjectSegments(
+      Query.ListObjects query, List<ObjectPage.Entry> earlierEntries) {
+    if (query.range().isEmpty()) {
+      return completedFuture(new ObjectPage(earlierEntries, null));
+    }
+    return reads
+        .read(query)
+        .thenCompose(result -> {
+          QueryResult.ObjectSegment segment = (QueryResult.ObjectSegment) result;
+          ObjectPage page = segment.page();
+          boolean last = page.next() != null || segment.end().equals(query.range().end());
+          if (last && earlierEntries.isEmpty()) {
+            return completedFuture(page);
+          }
+          List<ObjectPage.Entry> entries = concatenate(earlierEntries, page.entries());
+          ObjectKey afterEntries = ObjectPage.getPositionAfter(entries, query.range().start());
+          if (last) {
+            return completedFuture(
+                new ObjectPage(entries, page.next() == null ? null : afterEntries));
+          }
+          // A common prefix may extend into the next range. A full page still asks that range, for
+          // no
+          // entries, to learn whether a key remains.
+          KeyRange remaining =
+              new KeyRange(segment.end(), query.range().end())
+                  .intersect(new KeyRange(afterEntries, ObjectKey.MAX));
+          return listObjectSegments(
+              new Query.ListObjects(
+                  query.prefix(),
+                  remaining,
+                  query.delimiter(),
+                  query.maxEntries() - page.entries().size()),
+              entries);
+        });
+  }
+
+  private static KeyRange getRemainingRange(ObjectKey prefix, ObjectKey start) {
+    return new KeyRange(start.isBefore(prefix) ? prefix : start, prefix.getPrefixEnd());
+  }
+
+  private static <T> List<T> concatenate(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

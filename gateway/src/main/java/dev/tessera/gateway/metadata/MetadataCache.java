@@ -1,0 +1,85 @@
+package dev.tessera.gateway.metadata;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.tessera.protocol.metadata.ObjectPage;
+import dev.tessera.protocol.metadata.Query;
+import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.protocol.object.Attribute;
+import dev.tessera.protocol.object.ObjectRecord;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Objects, 404s and LIST pages, shared by the event loops of a gateway. Nothing invalidates an
+ * entry: each use is validated by the witness.
+ */
+public final class MetadataCache {
+  /** Heap bytes, besides the variable-length fields. */
+  private static final int ENTRY_OVERHEAD_BYTES = 500;
+
+  private static final int ELEMENT_OVERHEAD_BYTES = 170;
+
+  private final Cache<Query, CacheEntry> entries;
+  private final Counter hits;
+  private final Counter misses;
+
+  public MetadataCache(long maxBytes, MeterRegistry metrics) {
+    this.entries =
+        Caffeine.newBuilder()
+            .maximumWeight(maxBytes)
+            .weigher(MetadataCache::estimateEntryBytes)
+            .executor(Runnable::run)
+            .build();
+    this.hits = metrics.counter("tessera.cache.hits");
+    this.misses = metrics.counter("tessera.cache.misses");
+  }
+
+  /** Returns the entry of {@code query}, if it was read from {@code groupId}. */
+  @Nullable CacheEntry findEntry(Query query, int groupId) {
+    CacheEntry entry = entries.getIfPresent(query);
+    return entry != null && entry.getGroupId() == groupId ? entry : null;
+  }
+
+  void putEntry(Query query, CacheEntry entry) {
+    if (isCacheable(entry.getResult())) {
+      entries.put(query, entry);
+    }
+  }
+
+  void countRead(boolean hit) {
+    (hit ? hits : misses).increment();
+  }
+
+  static boolean isCacheable(QueryResult result) {
+    return result instanceof QueryResult.FoundObject
+        || result instanceof QueryResult.Absent
+        || result instanceof QueryResult.ObjectSegment;
+  }
+
+  private static int estimateEntryBytes(Query query, CacheEntry entry) {
+    int bytes = ENTRY_OVERHEAD_BYTES + query.getStart().bytes().length;
+    if (entry.getResult() instanceof QueryResult.FoundObject(ObjectRecord object)) {
+      bytes +=
+          object.content().inlineBytes().length
+              + estimateBytes(object.headers())
+              + estimateBytes(object.tags());
+      bytes += ELEMENT_OVERHEAD_BYTES * Math.max(0, object.content().blobs().size() - 1);
+    } else if (entry.getResult() instanceof QueryResult.ObjectSegment segment) {
+      for (ObjectPage.Entry listed : segment.page().entries()) {
+        bytes += ELEMENT_OVERHEAD_BYTES + listed.name().length;
+      }
+    }
+    return bytes;
+  }
+
+  private static int estimateBytes(List<Attribute> attributes) {
+    int bytes = 0;
+    for (Attribute attribute : attributes) {
+      bytes += ELEMENT_OVERHEAD_BYTES + attribute.value().length();
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,136 @@
+package dev.tessera.gateway.metadata;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.gateway.metadata.RoutingTable.Route;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The write path of one event loop. A write goes to the owner of its key. It goes to another group
+ * only after the first has committed the verdict that it no longer owns the key.
+ */
+final class RoutedWrites {
+  private static final int MAX_PENDING_WRITE_COUNT = 32_768;
+
+  private final GroupCalls calls;
+  private final RandomGenerator random;
+  private final GroupWriter.CommitListener listener;
+  private final Map<Integer, GroupWriter> writers = new HashMap<>();
+  private int pendingCount;
+
+  RoutedWrites(GroupCalls calls, RandomGenerator random, GroupWriter.CommitListener listener) {
+    this.calls = calls;
+    this.random = random;
+    this.listener = listener;
+  }
+
+  CompletableFuture<MutationStatus> write(Mutation mutation, WriteDeadline deadline) {
+    if (pendingCount == MAX_PENDING_WRITE_COUNT) {
+      return failedFuture(
+          new RpcException(
+              RpcException.Code.OVERLOADED,
+              "pendingCount=" + pendingCount + " writes are waiting"));
+    }
+    pendingCount++;
+    CompletableFuture<MutationStatus> result = new CompletableFuture<>();
+    routeWrite(
+        mutation.key(),
+        _ -> mutation,
+        deadline,
+        getLocalDeadline(),
+        (_, status) -> {
+          pendingCount--;
+          if (status == MutationStatus.BUCKET_CLOSED) {
+            result.completeExceptionally(new BucketClosedException(mutation.key().getBucketId()));
+          } else {
+            result.complete(status);
+          }
+        },
+        failure -> {
+          pendingCount--;
+          result.completeExceptionally(failure);
+        });
+    return result;
+  }
+
+  /**
+   * Writes one mutation to each owned part of {@code range}, in order, until one is not {@code OK}.
+   */
+  CompletableFuture<MutationStatus> writeToEachPart(
+      KeyRange range, Function<KeyRange, Mutation> createMutation) {
+    if (range.isEmpty()) {
+      return completedFuture(MutationStatus.OK);
+    }
+    CompletableFuture<CompletableFuture<MutationStatus>> rest = new CompletableFuture<>();
+    routeWrite(
+        range.start(),
+        route -> createMutation.apply(range.intersect(route.owned().range())),
+        calls.getDirectory().getClocks(),
+        getLocalDeadline(),
+        (route, status) ->
+            rest.complete(
+                status == MutationStatus.OK
+                    ? writeToEachPart(new KeyRange(route.getEnd(), range.end()), createMutation)
+                    : completedFuture(status)),
+        rest::completeExceptionally);
+    return rest.thenCompose(status -> status);
+  }
+
+  private void routeWrite(
+      ObjectKey key,
+      Function<Route, Mutation> createMutation,
+      WriteDeadline deadline,
+      long localDeadlineMillis,
+      BiConsumer<Route, MutationStatus> onVerdict,
+      Consumer<Throwable> onFailure) {
+    IntConsumer retry =
+        groupId -> {
+          if (calls.getScheduler().getMillis() < localDeadlineMillis) {
+            calls.retryLater(
+                groupId,
+                () ->
+                    routeWrite(
+                        key, createMutation, deadline, localDeadlineMillis, onVerdict, onFailure));
+          } else {
+            onFailure.accept(GroupCalls.createTimeoutException(key));
+          }
+        };
+    Route route = calls.getDirectory().getTable().findRoute(key);
+    if (route == null) {
+      retry.accept(GroupDirectory.ALL_GROUPS);
+      return;
+    }
+    GroupWriter writer =
+        writers.computeIfAbsent(
+            route.groupId(),
+            groupId -> new GroupWriter(groupId, calls, random.nextLong(), listener));
+    Futures.onComplete(
+        writer.write(createMutation.apply(route), deadline, localDeadlineMillis),
+        status -> {
+          if (status == MutationStatus.WRONG_RANGE) {
+            retry.accept(route.groupId());
+          } else {
+            onVerdict.accept(route, status);
+          }
+        },
+        onFailure);
+  }
+
+  private long getLocalDeadline() {
+    return calls.getScheduler().getMillis() + GroupCalls.REQUEST_TIMEOUT_MILLIS;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.tessera.gateway.metadata;
+
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.OwnedRange;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest known epoch of each group, and the ranges that those epochs own. During a move, ranges
+ * may overlap or leave a gap. A wrong route fails validation, so it costs a retry and nothing else.
+ */
+final class RoutingTable {
+  static final RoutingTable EMPTY = new RoutingTable(Map.of());
+
+  /** A range, and the epoch of the group that owns it. */
+  record Route(int groupId, EpochRecord record, OwnedRange owned) {
+    ObjectKey getEnd() {
+      return owned.range().end();
+    }
+  }
+
+  private final Map<Integer, EpochRecord> records;
+  private final NavigableMap<ObjectKey, Route> routesByStart = new TreeMap<>();
+
+  private RoutingTable(Map<Integer, EpochRecord> records) {
+    this.records = records;
+    records.forEach((groupId, record) ->
+        record
+            .ranges()
+            .forEach(owned ->
+                routesByStart.put(owned.range().start(), new Route(groupId, record, owned))));
+  }
+
+  /** Returns a table with {@code record}, unless this one has the same or a newer epoch. */
+  RoutingTable withRecord(int groupId, EpochRecord record) {
+    if (record.epoch() <= getRecord(groupId).epoch()) {
+      return this;
+    }
+    Map<Integer, EpochRecord> updated = new TreeMap<>(records);
+    updated.put(groupId, record);
+    return new RoutingTable(updated);
+  }
+
+  EpochRecord getRecord(int groupId) {
+    return records.getOrDefault(groupId, EpochRecord.INITIAL);
+  }
+
+  @Nullable Route findRoute(ObjectKey key) {
+    Map.Entry<ObjectKey, Route> entry = routesByStart.floorEntry(key);
+    return entry != null && key.isBefore(entry.getValue().getEnd()) ? entry.getValue() : null;
+  }
+
+  /** Returns whether every key has a route. */
+  boolean isComplete() {
+    ObjectKey position = ObjectKey.of(1, "");
+    for (Route route = findRoute(position); route != null; route = findRoute(position)) {
+      position = route.getEnd();
+    }
+    return position.equals(ObjectKey.MAX);
+  }
+}

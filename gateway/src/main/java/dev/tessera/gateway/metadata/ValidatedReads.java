@@ -1,0 +1,191 @@
+package dev.tessera.gateway.metadata;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.gateway.metadata.RoutingTable.Route;
+import dev.tessera.protocol.metadata.Query;
+import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.rpc.RpcException;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The read path of one event loop. Every read gets a marker from the witness, and is answered by a
+ * cache entry or a refill that is at least as new. A scan is answered for the part of its range
+ * that the owner of its first position holds.
+ */
+final class ValidatedReads {
+  private static final int MAX_PENDING_READ_COUNT = 32_768;
+
+  private final GroupCalls calls;
+  private final MetadataCache cache;
+  private final CacheAudit audit;
+  private final Map<Integer, EpochChannel> channels = new HashMap<>();
+  private int pendingCount;
+
+  ValidatedReads(GroupCalls calls, MetadataCache cache, MeterRegistry metrics) {
+    this.calls = calls;
+    this.cache = cache;
+    this.audit = new CacheAudit(calls, metrics);
+  }
+
+  CompletableFuture<QueryResult> read(Query query) {
+    if (pendingCount == MAX_PENDING_READ_COUNT) {
+      return failedFuture(
+          new RpcException(
+              RpcException.Code.OVERLOADED, "pendingCount=" + pendingCount + " reads are waiting"));
+    }
+    pendingCount++;
+    PendingRead read =
+        new PendingRead(
+            query,
+            calls.getScheduler().getMillis() + GroupCalls.REQUEST_TIMEOUT_MILLIS,
+            new CompletableFuture<>());
+    startAttempt(read);
+    return read.result();
+  }
+
+  /** Notes a version that a write of this loop has shown to be committed. */
+  void observeCommit(int groupId, long version) {
+    EpochChannel channel = channels.get(groupId);
+    if (channel != null) {
+      channel.observeCommit(version);
+    }
+  }
+
+  private record PendingRead(
+      Query query, long deadlineMillis, CompletableFuture<QueryResult> result) {}
+
+  private void startAttempt(PendingRead read) {
+    Route route = calls.getDirectory().getTable().findRoute(read.query().getStart());
+    if (route == null) {
+      retryRead(read, GroupDirectory.ALL_GROUPS);
+      return;
+    }
+    EpochChannel channel = channels.get(route.groupId());
+    if (channel == null || channel.getEpoch() != route.record().epoch()) {
+      channel = new EpochChannel(route.groupId(), route.record(), calls, cache);
+      channels.put(route.groupId(), channel);
+    }
+    new Attempt(read, route, channel).start();
+  }
+
+  private void retryRead(PendingRead read, int groupId) {
+    if (calls.getScheduler().getMillis() < read.deadlineMillis()) {
+      calls.retryLater(groupId, () -> startAttempt(read));
+    } else {
+      failRead(read, GroupCalls.createTimeoutException(read.query().getStart()));
+    }
+  }
+
+  private void failRead(PendingRead read, RuntimeException failure) {
+    pendingCount--;
+    read.result().completeExceptionally(failure);
+  }
+
+  /**
+   * A read under one epoch. Its route and arrival version come from exactly the validated epoch.
+   */
+  private final class Attempt implements EpochChannel.Reader {
+    private final PendingRead read;
+    private final Query query;
+    private final long arrivalVersion;
+    private final EpochChannel channel;
+    private @Nullable CacheEntry entry;
+    private long minVersion;
+    private long through;
+    private boolean validated;
+    private boolean refilling;
+    private boolean missed;
+    private boolean failed;
+
+    Attempt(PendingRead read, Route route, EpochChannel channel) {
+      this.read = read;
+      this.query = read.query().clipTo(route.getEnd());
+      this.arrivalVersion = route.owned().arrivalVersion();
+      this.channel = channel;
+    }
+
+    void start() {
+      channel.validate(this);
+      entry = cache.findEntry(query, channel.getGroupId());
+      if (entry == null) {
+        startRefill();
+      }
+    }
+
+    @Override
+    public Query getQuery() {
+      return query;
+    }
+
+    @Override
+    public long getMinVersion() {
+      return minVersion;
+    }
+
+    @Override
+    public void onValidated(long marker, long witnessThrough) {
+      validated = true;
+      minVersion = Math.max(marker, arrivalVersion);
+      through = witnessThrough;
+      checkEntry();
+    }
+
+    @Override
+    public void onRefilled(CacheEntry refilled) {
+      refilling = false;
+      entry = refilled;
+      checkEntry();
+    }
+
+    @Override
+    public void onFailure() {
+      if (!failed) {
+        failed = true;
+        retryRead(read, channel.getGroupId());
+      }
+    }
+
+    private void startRefill() {
+      refilling = true;
+      missed = true;
+      channel.refill(this);
+    }
+
+    private void checkEntry() {
+      if (failed || !validated || refilling) {
+        return;
+      }
+      CacheEntry candidate = entry;
+      if (candidate == null || !candidate.revalidate(minVersion, through)) {
+        // Another read may have refilled the entry while this one waited.
+        candidate = cache.findEntry(query, channel.getGroupId());
+        if (candidate == null || !candidate.revalidate(minVersion, through)) {
+          startRefill();
+          return;
+        }
+      }
+      finishRead(candidate);
+    }
+
+    private void finishRead(CacheEntry valid) {
+      switch (valid.getResult()) {
+        case QueryResult.WrongRange _ -> onFailure();
+        case QueryResult.BucketClosed _ ->
+            failRead(read, new BucketClosedException(query.getStart().getBucketId()));
+        default -> {
+          cache.countRead(!missed);
+          if (!missed) {
+            audit.sampleHit(channel, query, valid);
+          }
+          pendingCount--;
+          read.result().complete(valid.getResult());
+        }
+      }
+    }
+  }
+}
