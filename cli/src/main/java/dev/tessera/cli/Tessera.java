@@ -1,0 +1,98 @@
+package dev.tessera.cli;
+
+import dev.tessera.cli.admin.CredentialsCommand;
+import dev.tessera.cli.admin.StatusCommand;
+import dev.tessera.cli.config.Settings;
+import dev.tessera.cli.load.BenchCommand;
+import dev.tessera.cli.local.ClusterCommand;
+import dev.tessera.cli.node.CoordinatorNode;
+import dev.tessera.cli.node.NodeCommand;
+import dev.tessera.cli.node.WitnessNode;
+import dev.tessera.cli.support.Failures;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code tessera} command. Exit status: 0 for success, 1 for failure, 2 for invalid usage. */
+@Command(
+    name = "tessera",
+    description = "An S3-compatible replicated object store.",
+    mixinStandardHelpOptions = true,
+    versionProvider = Tessera.Version.class,
+    scope = ScopeType.INHERIT,
+    sortOptions = false,
+    showDefaultValues = true,
+    usageHelpAutoWidth = true,
+    subcommands = {
+      ClusterCommand.class,
+      StatusCommand.class,
+      CredentialsCommand.class,
+      WitnessNode.class,
+      CoordinatorNode.class,
+      BenchCommand.class,
+    })
+public final class Tessera {
+  private Tessera() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine(System.getenv()).execute(arguments));
+  }
+
+  static CommandLine createCommandLine(Map<String, String> environment) {
+    return new CommandLine(new Tessera())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionStrategy(result -> executeCommand(result, environment))
+        .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
+        .setExecutionExceptionHandler((exception, command, _) -> reportFailure(exception, command));
+  }
+
+  private static int executeCommand(ParseResult result, Map<String, String> environment) {
+    CommandLine command = result.asCommandLineList().getLast();
+    // An administrative command can read the cluster's address from any node's file.
+    Set<String> ignoredKeys = new HashSet<>();
+    if (!(command.getCommand() instanceof NodeCommand)) {
+      result.commandSpec().subcommands().values().stream()
+          .filter(subcommand -> subcommand.getCommand() instanceof NodeCommand)
+          .forEach(nodeCommand -> ignoredKeys.addAll(Settings.listKeys(nodeCommand)));
+    }
+    Settings.applyTo(command, environment, ignoredKeys);
+    return new CommandLine.RunLast().execute(result);
+  }
+
+  private static int reportUsageError(ParameterException exception) {
+    CommandLine command = exception.getCommandLine();
+    command.getErr().println("tessera: " + exception.getMessage());
+    if (!command.getSubcommands().isEmpty()) {
+      command.usage(command.getErr());
+    } else {
+      CommandLine.UnmatchedArgumentException.printSuggestions(exception, command.getErr());
+      command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    }
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception exception, CommandLine command) throws Exception {
+    if (exception instanceof IllegalArgumentException) {
+      return reportUsageError(new ParameterException(command, exception.getMessage(), exception));
+    }
+    if (!Failures.isExpected(exception)) {
+      throw exception;
+    }
+    command.getErr().println("tessera: " + Failures.describe(exception));
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"tessera " + Tessera.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.tessera.cli.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.cli.config.ConfigOption;
+import dev.tessera.cli.config.MembershipOptions;
+import dev.tessera.cli.local.ClusterDirectory;
+import dev.tessera.cli.support.RpcLoop;
+import dev.tessera.protocol.cluster.CoordinatorAdmin;
+import dev.tessera.rpc.netty.ClusterCredentials;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The options that select the cluster of an administrative command. */
+public final class ClusterOptions {
+  /** A connection to a running cluster. */
+  public record Connection(RpcLoop loop, CoordinatorAdmin admin) {}
+
+  @Spec(Spec.Target.MIXEE)
+  @Nullable CommandSpec spec;
+
+  @Mixin ConfigOption config = new ConfigOption();
+
+  @Mixin MembershipOptions membership = new MembershipOptions();
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description = "Directory of a local cluster, used unless the coordinators are given.")
+  Path dataDirectory = ClusterDirectory.DEFAULT_PATH;
+
+  /** Returns a connection whose thread lasts as long as the process. */
+  public Connection connect() throws IOException {
+    List<String> addresses;
+    ClusterCredentials credentials;
+    if (membership.isEmpty()) {
+      ClusterDirectory directory = new ClusterDirectory(dataDirectory);
+      addresses = directory.readLayout().getCoordinatorAddresses();
+      credentials = directory.readCredentials();
+    } else {
+      addresses = membership.getCoordinatorAddresses(requireNonNull(spec));
+      credentials = membership.readCredentials(spec);
+    }
+    RpcLoop loop = RpcLoop.start("admin", credentials);
+    return new Connection(loop, loop.createAdmin(addresses));
+  }
+}

@@ -1,0 +1,121 @@
+package dev.tessera.cli.admin;
+
+import dev.tessera.cli.support.Sizes;
+import dev.tessera.protocol.cluster.ClusterStatus;
+import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
+import dev.tessera.protocol.cluster.NodeHealth;
+import dev.tessera.protocol.cluster.NodeInfo.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What a {@link ClusterStatus} means, and what the operator should do next. */
+record Diagnosis(Health health, List<String> advice) {
+  /** From best to worst. */
+  enum Health {
+    /** Any one node can stop without an outage. */
+    HEALTHY,
+    /** Requests are served, with less redundancy than configured. */
+    DEGRADED,
+    /** Some or all requests fail. */
+    UNAVAILABLE
+  }
+
+  private static final double MIN_FREE_FRACTION = 0.1;
+
+  static Diagnosis of(ClusterStatus status) {
+    List<String> outages = findOutages(status);
+    List<String> degradations = findDegradations(status);
+    Health health =
+        !outages.isEmpty()
+            ? Health.UNAVAILABLE
+            : !degradations.isEmpty() ? Health.DEGRADED : Health.HEALTHY;
+    return new Diagnosis(
+        health,
+        Stream.of(outages, degradations, findNotices(status)).flatMap(List::stream).toList());
+  }
+
+  private static List<String> findOutages(ClusterStatus status) {
+    List<String> advice = new ArrayList<>();
+    int leaderlessCount = status.map().groups().size() - status.groups().size();
+    if (status.map().groups().isEmpty()) {
+      advice.add(
+          "The cluster forms once 3 storage nodes run; "
+              + countLive(status, Role.STORAGE)
+              + " do. Start the others.");
+    } else if (leaderlessCount > 0) {
+      advice.add(
+          leaderlessCount
+              + " metadata groups have reported no leader. If this lasts, start the storage nodes that are down.");
+    }
+    if (countLive(status, Role.GATEWAY) == 0) {
+      advice.add("No gateway is running. Start one.");
+    }
+    return advice;
+  }
+
+  private static List<String> findDegradations(ClusterStatus status) {
+    List<String> advice = new ArrayList<>();
+    for (NodeStatus node : status.nodes()) {
+      Role role = node.info().role();
+      boolean holdsReplicas =
+          (role == Role.STORAGE || role == Role.COORDINATOR)
+              && node.groupCount() + node.volumeCount() > 0;
+      if (holdsReplicas && node.health() != NodeHealth.LIVE) {
+        advice.add(
+            node.info().name()
+                + (node.health().isGone()
+                    ? " is gone. Its replicas move to other nodes of its role; add one if there is no spare."
+                    : " is down. Start it again, or add a replacement and run 'tessera node decommission'."));
+      }
+    }
+    if (status.degradedGroupCount() > 0 || status.volumes().degradedCount() > 0) {
+      advice.add(
+          "Some data has fewer than 3 current replicas. Stop no further storage node until the cluster is healthy.");
+    }
+    if (status.replacementSuspended()) {
+      advice.add(
+          "So many storage nodes are down that none is replaced automatically. Check the network, then start or decommission them.");
+    }
+    if (status.volumes().blockedCount() > 0) {
+      advice.add(
+          status.volumes().blockedCount()
+              + " volumes wait for two unreachable replicas, which may hold the only copies of some objects. Start one of those nodes.");
+    }
+    if (countLive(status, Role.WITNESS) == 0) {
+      advice.add(
+          "No witness is running, so storage nodes validate reads themselves. Start a witness.");
+    }
+    return advice;
+  }
+
+  private static List<String> findNotices(ClusterStatus status) {
+    List<String> advice = new ArrayList<>();
+    for (NodeStatus node : status.nodes()) {
+      String name = node.info().name();
+      if (node.health() != NodeHealth.LIVE) {
+        continue;
+      }
+      if (node.isDrained()) {
+        advice.add(name + " is drained. Stop it.");
+      } else if (node.freeBytes() < MIN_FREE_FRACTION * node.capacityBytes()) {
+        advice.add(
+            name
+                + " has only "
+                + Sizes.format(node.freeBytes())
+                + " free. Add storage nodes or delete objects.");
+      }
+      if (node.corruptBlobCount() > 0) {
+        advice.add(
+            name + " has " + node.corruptBlobCount() + " corrupt blobs to repair. Check its disk.");
+      }
+    }
+    return advice;
+  }
+
+  private static long countLive(ClusterStatus status, Role role) {
+    return status.nodes().stream()
+        .filter(node -> node.info().role() == role && node.health() == NodeHealth.LIVE)
+        .count();
+  }
+}

@@ -1,0 +1,119 @@
+package dev.tessera.cli.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.cli.support.CommandException;
+import dev.tessera.cli.support.Failures;
+import dev.tessera.cli.support.Json;
+import dev.tessera.cli.support.Sizes;
+import dev.tessera.cli.support.Table;
+import dev.tessera.protocol.cluster.ClusterStatus;
+import dev.tessera.protocol.cluster.NodeHealth;
+import dev.tessera.protocol.cluster.NodeInfo;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Shows the health of any cluster, as its coordinator sees it. */
+@Command(
+    name = "status",
+    description =
+        "Show health, redundancy, capacity and repair progress. Exits with 1 unless the cluster is healthy.")
+public final class StatusCommand implements Callable<Integer> {
+  @Spec @Nullable CommandSpec spec;
+
+  @Mixin ClusterOptions cluster = new ClusterOptions();
+
+  @Option(names = "--json", description = "Print JSON instead of text.")
+  boolean printsJson;
+
+  /** The output of {@code --json}. */
+  record Report(Diagnosis.Health health, List<String> advice, ClusterStatus cluster) {}
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterStatus status = fetchStatus();
+    Diagnosis diagnosis = Diagnosis.of(status);
+    PrintWriter output = requireNonNull(spec).commandLine().getOut();
+    if (printsJson) {
+      output.println(
+          Json.MAPPER.writeValueAsString(
+              new Report(diagnosis.health(), diagnosis.advice(), status)));
+    } else {
+      printSummary(status, diagnosis, output);
+      printNodes(status, output);
+      diagnosis.advice().forEach(advice -> output.println("\n* " + advice));
+    }
+    return diagnosis.health() == Diagnosis.Health.HEALTHY ? 0 : 1;
+  }
+
+  private ClusterStatus fetchStatus() throws IOException {
+    try {
+      return cluster.connect().admin().getStatus().join();
+    } catch (CompletionException exception) {
+      throw new CommandException(
+          Failures.describe(exception)
+              + "\nA majority of the coordinators must run. Object requests continue without them.");
+    }
+  }
+
+  private static void printSummary(ClusterStatus status, Diagnosis diagnosis, PrintWriter output) {
+    int groupCount = status.map().groups().size();
+    int volumeCount = status.map().volumes().size();
+    ClusterStatus.VolumeSummary volumes = status.volumes();
+    List<ClusterStatus.NodeStatus> liveNodes =
+        status.nodes().stream().filter(node -> node.health() == NodeHealth.LIVE).toList();
+    output.println("Health:      " + diagnosis.health().name().toLowerCase(Locale.ROOT));
+    output.printf(
+        "Redundancy:  %d of %d metadata groups and %d of %d volumes have 3 replicas%n",
+        groupCount - status.degradedGroupCount(),
+        groupCount,
+        volumeCount - volumes.degradedCount(),
+        volumeCount);
+    output.printf(
+        "Capacity:    %s free of %s, before replication%n",
+        Sizes.format(liveNodes.stream().mapToLong(ClusterStatus.NodeStatus::freeBytes).sum()),
+        Sizes.format(liveNodes.stream().mapToLong(ClusterStatus.NodeStatus::capacityBytes).sum()));
+    output.println(
+        "Repair:      "
+            + (volumes.movingCount() == 0
+                ? "no volume is moving"
+                : volumes.movingCount()
+                    + " volumes are moving, "
+                    + Sizes.format(volumes.bytesToCopy())
+                    + " left to copy"));
+    output.println();
+  }
+
+  private static void printNodes(ClusterStatus status, PrintWriter output) {
+    Table table =
+        new Table("NODE", "ID", "ADDRESS", "ZONE", "STATE", "GROUPS", "VOLUMES", "BLOBS", "FREE");
+    for (ClusterStatus.NodeStatus node :
+        status.nodes().stream().sorted(Comparator.comparing(each -> each.info().name())).toList()) {
+      NodeInfo info = node.info();
+      boolean hasBlobs = node.capacityBytes() > 0;
+      table.addRow(
+          info.name(),
+          info.ref().id(),
+          info.ref().address(),
+          info.zone(),
+          node.health().name().toLowerCase(Locale.ROOT)
+              + (node.isDrained() ? ", drained" : info.draining() ? ", draining" : ""),
+          info.role() == NodeInfo.Role.GATEWAY ? null : node.groupCount(),
+          hasBlobs ? node.volumeCount() : null,
+          hasBlobs ? Sizes.format(node.liveBytes()) : null,
+          hasBlobs ? Sizes.format(node.freeBytes()) : null);
+    }
+    table.print(output);
+  }
+}

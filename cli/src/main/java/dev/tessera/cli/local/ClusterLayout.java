@@ -1,0 +1,95 @@
+package dev.tessera.cli.local;
+
+import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.cluster.AccessKeys;
+import dev.tessera.protocol.cluster.NodeInfo.Role;
+import dev.tessera.rpc.NodeRef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What stays the same across restarts of a local cluster.
+ *
+ * @param keyInstalled whether the cluster has received {@code adminKey}; it is sent only once, so
+ *     that a restart does not undo its deletion
+ */
+public record ClusterLayout(
+    int formatVersion,
+    int groupCount,
+    List<Member> members,
+    AccessKey adminKey,
+    boolean keyInstalled) {
+  static final int FORMAT_VERSION = 1;
+
+  /** One node. It owns {@link #PORT_COUNT} consecutive ports: RPC, metrics and one for its role. */
+  record Member(String name, Role role, int firstPort) {
+    static final int PORT_COUNT = 3;
+
+    String formatRpcAddress() {
+      return formatAddress(0);
+    }
+
+    String formatMetricsAddress() {
+      return formatAddress(1);
+    }
+
+    String formatS3Address() {
+      return formatAddress(2);
+    }
+
+    private String formatAddress(int portOffset) {
+      return "127.0.0.1:" + (firstPort + portOffset);
+    }
+  }
+
+  static ClusterLayout createEmpty(int groupCount) {
+    return new ClusterLayout(
+        FORMAT_VERSION,
+        groupCount,
+        List.of(),
+        AccessKeys.generate("admin", List.of(AccessKeys.ADMIN_GRANT)),
+        false);
+  }
+
+  static String formatRole(Role role) {
+    return role.name().toLowerCase(Locale.ROOT);
+  }
+
+  List<Member> getMembers(Role role) {
+    return members.stream().filter(member -> member.role() == role).toList();
+  }
+
+  public List<String> getCoordinatorAddresses() {
+    return getMembers(Role.COORDINATOR).stream().map(Member::formatRpcAddress).toList();
+  }
+
+  @Nullable Member findMember(NodeRef node) {
+    return members.stream()
+        .filter(member -> member.formatRpcAddress().equals(node.address()))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Returns a layout with at least {@code count} members of {@code role}. */
+  ClusterLayout withMemberCount(Role role, int count) {
+    List<Member> extended = new ArrayList<>(members);
+    for (int number = getMembers(role).size() + 1; number <= count; number++) {
+      int lastPort = extended.isEmpty() ? 0 : extended.getLast().firstPort();
+      Set<Integer> ownPorts = extended.stream().map(Member::firstPort).collect(Collectors.toSet());
+      extended.add(
+          new Member(
+              formatRole(role) + "-" + number,
+              role,
+              PortAllocator.findFreeBlock(lastPort, ownPorts)));
+    }
+    return new ClusterLayout(formatVersion, groupCount, extended, adminKey, keyInstalled);
+  }
+
+  ClusterLayout withKeyInstalled() {
+    return new ClusterLayout(formatVersion, groupCount, members, adminKey, true);
+  }
+}

@@ -1,0 +1,261 @@
+package dev.tessera.cli.local;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.cli.config.Converters;
+import dev.tessera.cli.local.ClusterLayout.Member;
+import dev.tessera.cli.support.CommandException;
+import dev.tessera.cli.support.PrivateFiles;
+import dev.tessera.coordinator.CoordinatorSettings;
+import dev.tessera.protocol.cluster.NodeInfo.Role;
+import dev.tessera.rpc.netty.ClusterCredentials;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Creates a local cluster if necessary, and starts those of its nodes that are not running. */
+@Command(
+    name = "start",
+    description =
+        "Start a cluster on loopback, or the stopped nodes of an existing one. A higher count adds nodes.")
+public final class ClusterStartCommand implements Callable<Integer> {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration FOREGROUND_POLL_INTERVAL = Duration.ofMillis(500);
+  private static final int MAX_GROUP_COUNT = 64;
+
+  @Spec @Nullable CommandSpec spec;
+
+  @Mixin DirectoryOption directoryOption = new DirectoryOption();
+
+  @Option(
+      names = "--detach",
+      description = "Return once the cluster is ready, and leave it running.")
+  boolean detach;
+
+  @Option(
+      names = "--coordinators",
+      paramLabel = "N",
+      converter = Converters.Count.class,
+      description = "Coordinators: 3 (default) or 5.")
+  @Nullable Integer coordinatorCount;
+
+  @Option(
+      names = "--storage",
+      paramLabel = "N",
+      converter = Converters.Count.class,
+      description = "Storage nodes: 3 (default) or more.")
+  @Nullable Integer storageCount;
+
+  @Option(
+      names = "--witnesses",
+      paramLabel = "N",
+      converter = Converters.Count.class,
+      description = "Witnesses. Default: 2.")
+  @Nullable Integer witnessCount;
+
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      converter = Converters.Count.class,
+      description = "Gateways. Default: 2.")
+  @Nullable Integer gatewayCount;
+
+  @Option(
+      names = "--groups",
+      paramLabel = "N",
+      converter = Converters.Count.class,
+      description = "Metadata groups for every 3 storage nodes. Default: 3.")
+  @Nullable Integer groupCount;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      converter = Converters.Period.class,
+      defaultValue = "2m",
+      description = "How long to wait for the cluster to become ready.")
+  Duration timeout = Duration.ZERO;
+
+  @Mixin NodeArguments nodeArguments = new NodeArguments();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    CommandLine command = requireNonNull(spec).commandLine();
+    validateOptions(command);
+    ClusterDirectory directory = directoryOption.getDirectory();
+    ClusterLayout layout;
+    try (FileChannel _ = directory.acquireLock()) {
+      layout = prepareLayout(directory);
+      if (!detach) {
+        Runtime.getRuntime()
+            .addShutdownHook(new Thread(() -> ClusterStopCommand.stopNodes(directory, layout)));
+      }
+      startNodes(directory, layout, command.getErr());
+    }
+    printInstructions(directory, layout, command.getOut());
+    while (!detach
+        && layout.members().stream().anyMatch(member -> directory.getProcess(member).isRunning())) {
+      Thread.sleep(FOREGROUND_POLL_INTERVAL);
+    }
+    return 0;
+  }
+
+  private void validateOptions(CommandLine command) {
+    if (coordinatorCount != null && coordinatorCount != 3 && coordinatorCount != 5) {
+      throw new ParameterException(command, "--coordinators must be 3 or 5");
+    }
+    if (storageCount != null && storageCount < 3) {
+      throw new ParameterException(
+          command, "--storage must be at least 3, because every object has 3 replicas");
+    }
+    if (groupCount != null && groupCount > MAX_GROUP_COUNT) {
+      throw new ParameterException(command, "--groups must be at most " + MAX_GROUP_COUNT);
+    }
+    nodeArguments.validate(command.getCommandSpec());
+  }
+
+  private ClusterLayout prepareLayout(ClusterDirectory directory) throws IOException {
+    ClusterLayout layout;
+    if (directory.hasLayout()) {
+      layout = directory.readLayout();
+      requireUnchanged("--coordinators", coordinatorCount, layout.getCoordinatorAddresses().size());
+      requireUnchanged("--groups", groupCount, layout.groupCount());
+    } else {
+      if (Files.notExists(directory.getCredentialsFile())) {
+        PrivateFiles.replaceFile(
+            directory.getCredentialsFile(), ClusterCredentials.generate().toPem());
+      }
+      layout =
+          ClusterLayout.createEmpty(
+              Objects.requireNonNullElse(groupCount, CoordinatorSettings.DEFAULTS.groupCount()));
+    }
+    layout = addMembers(layout, Role.COORDINATOR, coordinatorCount, 3);
+    layout = addMembers(layout, Role.STORAGE, storageCount, 3);
+    layout = addMembers(layout, Role.WITNESS, witnessCount, 2);
+    layout = addMembers(layout, Role.GATEWAY, gatewayCount, 2);
+    directory.writeLayout(layout);
+    return layout;
+  }
+
+  private static void requireUnchanged(String option, @Nullable Integer requested, int existing) {
+    if (requested != null && requested != existing) {
+      throw new CommandException(
+          "The cluster was created with " + option + " " + existing + ", which cannot change");
+    }
+  }
+
+  private static ClusterLayout addMembers(
+      ClusterLayout layout, Role role, @Nullable Integer requestedCount, int defaultCount) {
+    int existingCount = layout.getMembers(role).size();
+    if (requestedCount != null && requestedCount < existingCount) {
+      throw new CommandException(
+          "The cluster has %d %s nodes; 'cluster start' does not remove nodes"
+              .formatted(existingCount, ClusterLayout.formatRole(role)));
+    }
+    return layout.withMemberCount(
+        role,
+        Objects.requireNonNullElse(
+            requestedCount, existingCount == 0 ? defaultCount : existingCount));
+  }
+
+  private void startNodes(ClusterDirectory directory, ClusterLayout layout, PrintWriter progress)
+      throws IOException, InterruptedException {
+    ClusterCredentials credentials = directory.readCredentials();
+    List<Member> stopped =
+        layout.members().stream()
+            .filter(member -> !directory.getProcess(member).isRunning())
+            .toList();
+    progress.println(
+        "Starting "
+            + stopped.size()
+            + " of "
+            + layout.members().size()
+            + " nodes in "
+            + directory.getPath());
+    for (Member member : stopped) {
+      directory.getProcess(member).start(nodeArguments.buildArguments(directory, layout, member));
+    }
+    try (ClusterProbe probe = new ClusterProbe(layout, credentials)) {
+      waitUntilReady(directory, layout, probe, progress);
+      if (!layout.keyInstalled()) {
+        probe.getAdmin().putAccessKey(layout.adminKey()).join();
+        directory.writeLayout(layout.withKeyInstalled());
+      }
+    } catch (CommandException exception) {
+      // An established cluster may be serving without the node that failed.
+      if (!layout.keyInstalled()) {
+        ClusterStopCommand.stopNodes(directory, layout);
+      }
+      throw exception;
+    }
+  }
+
+  private void waitUntilReady(
+      ClusterDirectory directory, ClusterLayout layout, ClusterProbe probe, PrintWriter progress)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    Duration nextReport = PROGRESS_INTERVAL;
+    for (String obstacle = probe.findObstacle();
+        obstacle != null;
+        obstacle = probe.findObstacle()) {
+      Thread.sleep(POLL_INTERVAL);
+      for (Member member : layout.members()) {
+        NodeProcess process = directory.getProcess(member);
+        if (!process.isRunning()) {
+          throw new CommandException(
+              member.name()
+                  + " exited. The end of "
+                  + process.getLogFile()
+                  + ":\n"
+                  + process.readLogTail());
+        }
+      }
+      Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+      if (elapsed.compareTo(timeout) > 0) {
+        throw new CommandException(
+            "The cluster is not ready after %d s (%s). See %s/*/node.log"
+                .formatted(timeout.toSeconds(), obstacle, directory.getPath()));
+      }
+      if (elapsed.compareTo(nextReport) > 0) {
+        progress.println("Waiting (" + obstacle + ")");
+        nextReport = nextReport.plus(PROGRESS_INTERVAL);
+      }
+    }
+  }
+
+  private void printInstructions(
+      ClusterDirectory directory, ClusterLayout layout, PrintWriter output) {
+    String endpoint = "http://" + layout.getMembers(Role.GATEWAY).getFirst().formatS3Address();
+    output.println("Tessera is ready at " + endpoint);
+    output.println();
+    output.println(
+        "  . "
+            + quotePath(directory.getEnvironmentFile())
+            + " && aws s3 mb s3://photos --endpoint-url "
+            + endpoint);
+    output.println();
+    output.println(
+        detach
+            ? "Stop it with: tessera cluster stop --data-dir " + quotePath(directory.getPath())
+            : "Press Ctrl-C to stop it.");
+  }
+
+  private static String quotePath(Path path) {
+    String text = path.toString();
+    return text.matches("[\\w./-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+  }
+}

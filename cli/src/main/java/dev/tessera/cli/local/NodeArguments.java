@@ -1,0 +1,159 @@
+package dev.tessera.cli.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.tessera.cli.config.Converters;
+import dev.tessera.cli.local.ClusterLayout.Member;
+import dev.tessera.protocol.cluster.NodeInfo.Role;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+
+/** Builds each local node's command line, dividing the machine's cores and memory among them. */
+final class NodeArguments {
+  private static final long MIB = 1 << 20;
+
+  /** A witness table, on a witness or on a storage node that stands in for one, and some slack. */
+  private static final long HEAP_MIB_PER_GROUP = 48;
+
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      converter = Converters.Count.class,
+      description = "Cores to size the nodes for.")
+  int coreCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = Converters.Size.class,
+      description = "Memory to size the nodes for. Default: that of the machine.")
+  @Nullable Long memoryBytes;
+
+  @Option(
+      names = "--node-flag",
+      paramLabel = "ROLE:FLAG",
+      description =
+          "Extra flag for the nodes of a role that this command starts, such as gateway:--access-log.")
+  @Nullable List<String> nodeFlags;
+
+  @Option(
+      names = "--jvm-flag",
+      paramLabel = "ROLE:FLAG",
+      description = "Extra JVM option, such as gateway:-Xmx512m.")
+  @Nullable List<String> jvmFlags;
+
+  void validate(CommandSpec spec) {
+    Stream.of(nodeFlags, jvmFlags)
+        .filter(Objects::nonNull)
+        .flatMap(List::stream)
+        .forEach(flag -> {
+          if (Arrays.stream(Role.values())
+              .noneMatch(role -> flag.startsWith(ClusterLayout.formatRole(role) + ":-"))) {
+            throw new ParameterException(
+                spec.commandLine(),
+                "'" + flag + "' is not ROLE:FLAG, such as gateway:--access-log");
+          }
+        });
+  }
+
+  /** Returns the arguments of the {@code java} command. */
+  List<String> buildArguments(ClusterDirectory directory, ClusterLayout layout, Member member) {
+    Path jar = Path.of(System.getProperty("java.class.path")).toAbsolutePath();
+    List<String> arguments = new ArrayList<>(List.of("@" + jar.resolveSibling("jvm.options")));
+    arguments.addAll(buildJvmFlags(layout, member.role()));
+    arguments.addAll(selectFlags(jvmFlags, member.role()));
+    arguments.addAll(List.of("-jar", jar.toString(), ClusterLayout.formatRole(member.role())));
+    // A later flag replaces an earlier one of the same name.
+    Map<String, String> flagsByName = new LinkedHashMap<>();
+    Stream.concat(
+            buildNodeFlags(directory, layout, member).stream(),
+            selectFlags(nodeFlags, member.role()).stream())
+        .forEach(flag -> flagsByName.put(flag.replaceFirst("=.*", ""), flag));
+    arguments.addAll(flagsByName.values());
+    return arguments;
+  }
+
+  private List<String> buildJvmFlags(ClusterLayout layout, Role role) {
+    long tablesMib = HEAP_MIB_PER_GROUP * layout.groupCount();
+    long shareMib = getMemoryShareMib(layout, role);
+    long heapMib =
+        switch (role) {
+          case COORDINATOR -> 128;
+          case WITNESS -> 96 + tablesMib * Math.ceilDiv(layout.getMembers(Role.STORAGE).size(), 3);
+          case STORAGE -> Math.clamp(shareMib / 8, 160, 2048) + tablesMib;
+          case GATEWAY -> Math.clamp(shareMib / 6, 256, 8192);
+        };
+    List<String> flags =
+        new ArrayList<>(
+            List.of(
+                "-Xmx" + heapMib + "m", "-XX:MaxDirectMemorySize=" + Math.max(512, heapMib) + "m"));
+    // This bounds the threads of the collector, the compiler and the libraries.
+    int processorCount =
+        role == Role.GATEWAY || role == Role.STORAGE ? getThreadCount(layout, role) : 1;
+    flags.add("-XX:ActiveProcessorCount=" + Math.max(2, processorCount));
+    if (role == Role.COORDINATOR) {
+      flags.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    }
+    return flags;
+  }
+
+  private List<String> buildNodeFlags(
+      ClusterDirectory directory, ClusterLayout layout, Member member) {
+    List<String> flags =
+        new ArrayList<>(
+            List.of(
+                "--name=" + member.name(),
+                "--zone=" + member.name(),
+                "--listen=" + member.formatRpcAddress(),
+                "--metrics-listen=" + member.formatMetricsAddress(),
+                "--coordinators=" + String.join(",", layout.getCoordinatorAddresses()),
+                "--credentials=" + directory.getCredentialsFile()));
+    String dataDirectory = "--data-dir=" + directory.getProcess(member).getDataDirectory();
+    String threads = "--threads=" + getThreadCount(layout, member.role());
+    String cacheSize =
+        "--cache-size="
+            + Math.clamp(getMemoryShareMib(layout, member.role()) / 16, 64, 4096)
+            + "MiB";
+    flags.addAll(
+        switch (member.role()) {
+          case COORDINATOR -> List.of(dataDirectory, "--groups=" + layout.groupCount());
+          case WITNESS -> List.of();
+          case STORAGE -> List.of(dataDirectory, threads, cacheSize);
+          case GATEWAY -> List.of("--s3-listen=" + member.formatS3Address(), threads, cacheSize);
+        });
+    return flags;
+  }
+
+  /** Gateways get half of the cores and storage nodes a quarter, each for its event loops. */
+  private int getThreadCount(ClusterLayout layout, Role role) {
+    return Math.max(1, coreCount / (role == Role.GATEWAY ? 2 : 4) / layout.getMembers(role).size());
+  }
+
+  private long getMemoryShareMib(ClusterLayout layout, Role role) {
+    long totalBytes =
+        memoryBytes != null
+            ? memoryBytes
+            : ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return totalBytes / MIB / layout.getMembers(role).size();
+  }
+
+  private static List<String> selectFlags(@Nullable List<String> flags, Role role) {
+    String prefix = ClusterLayout.formatRole(role) + ":";
+    return flags == null
+        ? List.of()
+        : flags.stream()
+            .filter(flag -> flag.startsWith(prefix))
+            .map(flag -> flag.substring(prefix.length()))
+            .toList();
+  }
+}

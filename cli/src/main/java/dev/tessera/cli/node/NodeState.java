@@ -1,0 +1,15 @@
+package dev.tessera.cli.node;
+
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.RpcMethod;
+
+/**
+ * A node's answer to {@link #DESCRIBE}.
+ *
+ * @param ready the result of its readiness probe
+ * @param mapVersion the version of its copy of the cluster map
+ */
+public record NodeState(boolean ready, long mapVersion) {
+  public static final RpcMethod<Empty, NodeState> DESCRIBE =
+      RpcMethod.of(140, "describeNode", Empty.class, NodeState.class);
+}

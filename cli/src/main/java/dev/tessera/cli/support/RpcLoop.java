@@ -1,0 +1,42 @@
+package dev.tessera.cli.support;
+
+import dev.tessera.protocol.cluster.CoordinatorAdmin;
+import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.netty.ClusterCredentials;
+import dev.tessera.rpc.netty.EventLoops;
+import dev.tessera.rpc.netty.NettyRpcClient;
+import dev.tessera.rpc.netty.NettyScheduler;
+import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** An event loop with its RPC client and its source of random numbers. */
+public record RpcLoop(NettyScheduler scheduler, NettyRpcClient client, RandomGenerator random) {
+  public static RpcLoop of(EventLoop eventLoop, ClusterCredentials credentials) {
+    NettyScheduler scheduler = new NettyScheduler(eventLoop);
+    return new RpcLoop(
+        scheduler,
+        new NettyRpcClient(scheduler, credentials),
+        new SplittableRandom(new SecureRandom().nextLong()));
+  }
+
+  /** Returns a loop on a new daemon thread, which lasts as long as the process. */
+  public static RpcLoop start(String name, ClusterCredentials credentials) {
+    return of(EventLoops.createGroup(name, 1).next(), credentials);
+  }
+
+  /** Like {@link RpcClient#call}, from any thread. */
+  public <Q, R> CompletableFuture<R> call(
+      String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+    return CompletableFuture.supplyAsync(
+            () -> client.call(address, method, request, timeoutMillis), scheduler)
+        .thenCompose(result -> result);
+  }
+
+  public CoordinatorAdmin createAdmin(List<String> coordinatorAddresses) {
+    return new CoordinatorAdmin(scheduler, client, random, coordinatorAddresses);
+  }
+}
