@@ -91,7 +91,9 @@ final class VolumePlanner {
   private static List<ObservedNode> selectKeptReplicas(VolumeView volume) {
     List<ObservedNode> kept = new ArrayList<>(ClusterView.REPLICA_COUNT);
     for (ObservedNode node : volume.getTarget()) {
-      if (!node.isLeaving() && NodePool.isInOtherZone(node, kept)) {
+      if (!node.isLeaving()
+          && !volume.isFullDestination(node)
+          && NodePool.isInOtherZone(node, kept)) {
         kept.add(node);
       }
     }
@@ -105,10 +107,10 @@ final class VolumePlanner {
     }
     List<ObservedNode> target = selectKeptReplicas(volume);
     int keptCount = target.size();
-    // A move whose destination failed returns to its source.
+    // A move whose destination failed or filled up returns to its source.
     for (ObservedNode node : volume.getOutgoing()) {
       if (target.size() < ClusterView.REPLICA_COUNT
-          && node.isAvailable()
+          && node.acceptsVolumes()
           && NodePool.isInOtherZone(node, target)) {
         target.add(node);
       }

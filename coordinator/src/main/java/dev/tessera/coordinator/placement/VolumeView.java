@@ -93,6 +93,14 @@ final class VolumeView {
     return !hasOutgoing() || !members.stream().allMatch(ObservedNode::isLive);
   }
 
+  /** Returns whether {@code node} is the newest replica, and has no space to finish its copy. */
+  boolean isFullDestination(ObservedNode node) {
+    return node.isFull()
+        && hasOutgoing()
+        && node.getId() == members.getLast().getId()
+        && !isTargetComplete();
+  }
+
   long getBytesToCopy() {
     long missingBytes = 0;
     for (int index = getOutgoingCount(); index < reports.length; index++) {

@@ -160,6 +160,33 @@ class PlacementPlannerTest {
   }
 
   @Test
+  void returnsMoveToSourceWhenDestinationFillsUp() {
+    formCluster(3, 3);
+    int destinationId = cluster.addNode(Role.STORAGE, "zone0");
+    assertThat(cluster.runStep()).hasAtLeastOneElementOfType(StateChange.PutVolume.class);
+    cluster.storage.capacities.put(destinationId, 0L);
+    cluster.runUntilSteady();
+    assertThat(cluster.getStatus().nodes().getLast().volumeCount()).isZero();
+    assertRedundant(cluster);
+  }
+
+  @Test
+  void balancesWhenEveryNodeIsItsOwnZone() {
+    formCluster(3, 100);
+    cluster.addStorageNodes(6, 100);
+    cluster.runUntilSteady();
+    assertThat(cluster.getAvailableNodes(Role.STORAGE))
+        .extracting(NodeStatus::liveBytes)
+        .containsOnly(4 * GIGABYTE);
+
+    IntStream.rangeClosed(1, 5).forEach(cluster::startDraining);
+    cluster.runUntilSteady();
+    assertThat(cluster.getAvailableNodes(Role.STORAGE))
+        .allSatisfy(node -> assertThat(node.liveBytes()).isBetween(8 * GIGABYTE, 10 * GIGABYTE))
+        .allSatisfy(node -> assertThat(node.groupCount()).isBetween(6, 7));
+  }
+
+  @Test
   void replacesFullVolumes() {
     formCluster(3, 3);
     cluster.storage.volumeBytes.put(1, VolumePlanner.MAX_VOLUME_BYTES);

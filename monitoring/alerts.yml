@@ -1,0 +1,75 @@
+# Prometheus alert rules. They assume that one Prometheus scrapes every node of one cluster.
+groups:
+  - name: tessera
+    rules:
+      - alert: TesseraNoCoordinatorLeader
+        expr: max(tessera_coordinator_leader) < 1 or absent(tessera_coordinator_leader)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No coordinator leads. Requests continue, but repair and bucket and key changes do not. Start a majority of the coordinators."
+      - alert: TesseraGroupWithoutLeader
+        expr: max(tessera_cluster_groups_leaderless) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} metadata groups have no leader, so their keys are unavailable. Start the storage nodes that are down."
+      - alert: TesseraServerErrors
+        expr: sum(rate(tessera_s3_requests_seconds_count{status=~"5.."}[5m])) / sum(rate(tessera_s3_requests_seconds_count[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 1% of the requests fail with status 5xx."
+      - alert: TesseraAuditMismatch
+        expr: increase(tessera_audit_mismatches_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found a stale cache entry that a witness had validated. Check the memory of the witness machines."
+      - alert: TesseraReplacementSuspended
+        expr: max(tessera_cluster_replacement_suspended) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "At least half of the storage nodes are down, so none is replaced. Check the network."
+      - alert: TesseraVolumesBlocked
+        expr: max(tessera_cluster_volumes_blocked) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} volumes lost two replicas. Start one of those nodes, or decommission it."
+      - alert: TesseraNodeDown
+        expr: max by (node_role) (tessera_cluster_nodes_down{node_role=~"storage|coordinator"}) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} {{ $labels.node_role }} nodes are down."
+      - alert: TesseraNoWitness
+        expr: max(tessera_cluster_nodes_live{node_role="witness"}) == 0 and max(tessera_coordinator_leader) == 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "No witness runs, so storage nodes validate reads themselves. Start a witness."
+      - alert: TesseraRedundancyReduced
+        expr: max(tessera_cluster_volumes_degraded + tessera_cluster_groups_degraded) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some data has had fewer than 3 current replicas for 30 minutes. Run 'tessera status'."
+      - alert: TesseraCorruptBlobs
+        expr: max(tessera_cluster_blobs_corrupt) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} corrupt blobs are not repaired. Check the disks."
+      - alert: TesseraLowSpace
+        expr: max(tessera_cluster_free_bytes) < 0.15 * max(tessera_cluster_capacity_bytes)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Less than 15% of the space is free. Add storage nodes."
+      - alert: TesseraFrequentEpochChanges
+        expr: max(increase(tessera_epoch_changes_total[10m])) > 60
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Witnesses or leaders change continually. Check for overload and packet loss."
