@@ -126,12 +126,7 @@ public final class GroupReplica {
   void measureSize() {
     completedFuture(getRecord())
         .thenAcceptAsync(
-            record ->
-                sizeBytes =
-                    record.ranges().stream()
-                        .mapToLong(
-                            owned -> RangeRows.estimateSize(stateMachine.getStore(), owned.range()))
-                        .sum(),
+            record -> sizeBytes = RangeRows.estimateSize(stateMachine.getStore(), record),
             node.readExecutor());
   }
 

@@ -21,8 +21,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class GroupWriter {
   private static final int MAX_REQUESTS_IN_FLIGHT = 4;
-  private static final int MAX_REQUEST_WEIGHT = 512;
-  private static final int BLOBS_PER_WEIGHT = 64;
+  private static final int MAX_REQUEST_BYTES = 256 << 10;
   private static final long WRITE_TIMEOUT_MILLIS = 2_000;
 
   /** A write this close to its deadline fails alone, so that it cannot expire its whole batch. */
@@ -61,8 +60,8 @@ final class GroupWriter {
         new BatchQueue<>(
             calls.getScheduler(),
             MAX_REQUESTS_IN_FLIGHT,
-            MAX_REQUEST_WEIGHT,
-            GroupWriter::getWeight,
+            MAX_REQUEST_BYTES,
+            write -> write.mutation().estimateBytes(),
             this::sendBatch);
   }
 
@@ -76,12 +75,6 @@ final class GroupWriter {
             new CompletableFuture<>());
     queue.add(write);
     return write.status();
-  }
-
-  private static int getWeight(PendingWrite write) {
-    return write.mutation() instanceof Mutation.CompleteUpload complete
-        ? 1 + complete.object().content().blobs().size() / BLOBS_PER_WEIGHT
-        : 1;
   }
 
   private CompletableFuture<?> sendBatch(List<PendingWrite> batch) {

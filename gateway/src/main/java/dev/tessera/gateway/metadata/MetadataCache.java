@@ -5,11 +5,9 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tessera.protocol.metadata.ObjectPage;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
-import dev.tessera.protocol.object.Attribute;
 import dev.tessera.protocol.object.ObjectRecord;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,23 +60,11 @@ public final class MetadataCache {
   private static int estimateEntryBytes(Query query, CacheEntry entry) {
     int bytes = ENTRY_OVERHEAD_BYTES + query.getStart().bytes().length;
     if (entry.getResult() instanceof QueryResult.FoundObject(ObjectRecord object)) {
-      bytes +=
-          object.content().inlineBytes().length
-              + estimateBytes(object.headers())
-              + estimateBytes(object.tags());
-      bytes += ELEMENT_OVERHEAD_BYTES * Math.max(0, object.content().blobs().size() - 1);
+      bytes += object.estimateBytes();
     } else if (entry.getResult() instanceof QueryResult.ObjectSegment segment) {
       for (ObjectPage.Entry listed : segment.page().entries()) {
         bytes += ELEMENT_OVERHEAD_BYTES + listed.name().length;
       }
-    }
-    return bytes;
-  }
-
-  private static int estimateBytes(List<Attribute> attributes) {
-    int bytes = 0;
-    for (Attribute attribute : attributes) {
-      bytes += ELEMENT_OVERHEAD_BYTES + attribute.value().length();
     }
     return bytes;
   }

@@ -56,11 +56,13 @@ public final class GroupLeader {
         UPLOAD_EXPIRY_PERIOD_MILLIS,
         "The upload expiry",
         new UploadExpiry(term, this::write)::expireUploads);
+    RangeBalancer balancer = new RangeBalancer(term, mover);
     term.repeatTask(
         LOAD_WINDOW_MILLIS,
         "The load measurement",
         () -> {
           load.closeWindow(term.getMillis());
+          balancer.addWindow(load.getLastWindow());
           return completedFuture(Empty.INSTANCE);
         });
   }

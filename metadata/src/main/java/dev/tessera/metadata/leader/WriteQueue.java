@@ -2,6 +2,7 @@ package dev.tessera.metadata.leader;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.rpc.RpcException;
@@ -13,24 +14,24 @@ import java.util.concurrent.CompletableFuture;
 
 /** The write requests that wait for a batch. They stay queued during an epoch change. */
 final class WriteQueue {
-  private static final int MAX_QUEUED_MUTATION_COUNT = 32_768;
-  private static final int MAX_BATCH_MUTATION_COUNT = 2_048;
+  private static final int MAX_QUEUED_BYTES = 32 << 20;
+  private static final int MAX_BATCH_BYTES = 512 << 10;
 
   record PendingWrite(WriteRequest request, CompletableFuture<WriteResult> result) {}
 
   private final Queue<PendingWrite> writes = new ArrayDeque<>();
-  private int mutationCount;
+  private int queuedBytes;
 
   CompletableFuture<WriteResult> addRequest(WriteRequest request) {
-    if (mutationCount >= MAX_QUEUED_MUTATION_COUNT) {
+    if (queuedBytes >= MAX_QUEUED_BYTES) {
       return failedFuture(
           new RpcException(
               RpcException.Code.OVERLOADED,
-              "groupId=" + request.groupId() + " has mutationCount=" + mutationCount + " queued"));
+              "groupId=" + request.groupId() + " has queuedBytes=" + queuedBytes));
     }
     PendingWrite write = new PendingWrite(request, new CompletableFuture<>());
     writes.add(write);
-    mutationCount += request.mutations().size();
+    queuedBytes += estimateBytes(request);
     return write.result();
   }
 
@@ -40,12 +41,16 @@ final class WriteQueue {
 
   List<PendingWrite> takeBatch() {
     List<PendingWrite> batch = new ArrayList<>();
-    int initialCount = mutationCount;
-    while (!writes.isEmpty() && initialCount - mutationCount < MAX_BATCH_MUTATION_COUNT) {
+    int initialBytes = queuedBytes;
+    while (!writes.isEmpty() && initialBytes - queuedBytes < MAX_BATCH_BYTES) {
       batch.add(writes.remove());
-      mutationCount -= batch.getLast().request().mutations().size();
+      queuedBytes -= estimateBytes(batch.getLast().request());
     }
     return batch;
+  }
+
+  private static int estimateBytes(WriteRequest request) {
+    return request.mutations().stream().mapToInt(Mutation::estimateBytes).sum();
   }
 
   static void failWrites(List<PendingWrite> batch, String reason) {

@@ -4,6 +4,7 @@ import dev.tessera.metadata.state.RowKeys.RowRange;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.ObjectRecord;
@@ -74,6 +75,10 @@ public final class RangeRows {
         objectRows.size(),
         objectBytes,
         includeBlobs ? blobs : List.of());
+  }
+
+  public static long estimateSize(KeyValueStore store, EpochRecord record) {
+    return record.ranges().stream().mapToLong(owned -> estimateSize(store, owned.range())).sum();
   }
 
   public static long estimateSize(KeyValueStore store, KeyRange range) {

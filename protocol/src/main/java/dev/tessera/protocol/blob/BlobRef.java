@@ -9,6 +9,9 @@ package dev.tessera.protocol.blob;
  * @param length at most {@link #MAX_LENGTH}
  */
 public record BlobRef(int volumeId, int generation, long id, int length) {
+  /** The usual encoded size. */
+  public static final int ENCODED_BYTES = 22;
+
   public static final int MAX_LENGTH = 4 << 20;
 
   /** Blobs up to this length are batched, cached and read whole. */

@@ -1,6 +1,7 @@
 package dev.tessera.protocol.metadata;
 
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.object.Attribute;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
@@ -12,6 +13,22 @@ import java.util.List;
 public sealed interface Mutation {
   /** Returns the position that selects the owning group. */
   ObjectKey key();
+
+  /** Returns about the encoded size, by which requests and log entries are bounded. */
+  default int estimateBytes() {
+    int fixedBytes = 200 + key().bytes().length;
+    return fixedBytes
+        + switch (this) {
+          case PutObject put -> put.object().estimateBytes();
+          case CompleteUpload complete -> complete.object().estimateBytes();
+          case SetTags setTags -> Attribute.estimateBytes(setTags.tags());
+          case CreateUpload create ->
+              Attribute.estimateBytes(create.upload().headers())
+                  + Attribute.estimateBytes(create.upload().tags());
+          case PutPart putPart -> BlobRef.ENCODED_BYTES * putPart.part().blobs().size();
+          default -> 0;
+        };
+  }
 
   /** Creates or replaces an object. */
   @Tag(1)

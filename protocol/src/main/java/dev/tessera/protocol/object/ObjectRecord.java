@@ -1,5 +1,6 @@
 package dev.tessera.protocol.object;
 
+import dev.tessera.protocol.blob.BlobRef;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,16 @@ public record ObjectRecord(
 
   /** One part of a completed upload. */
   public record Part(int number, long size, @Nullable ObjectChecksum checksum) {}
+
+  /** Returns about the encoded size of the variable-length fields. */
+  public int estimateBytes() {
+    int partBytes = multipart == null ? 0 : 64 * multipart.parts().size();
+    return content.inlineBytes().length
+        + BlobRef.ENCODED_BYTES * content.blobs().size()
+        + Attribute.estimateBytes(headers)
+        + Attribute.estimateBytes(tags)
+        + partBytes;
+  }
 
   public ObjectRecord withTags(List<Attribute> newTags) {
     return new ObjectRecord(summary, content, headers, newTags, checksum, multipart);

@@ -1,0 +1,99 @@
+package dev.tessera.metadata.leader;
+
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.OwnedRange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides which range a group should give away, and to whom. It has no state and does no I/O. */
+final class MovePlanner {
+  /** About a third of what one group's apply thread sustains. */
+  static final int BUSY_WRITES_PER_SECOND = 25_000;
+
+  /** Sizes are balanced only when they differ by this much. */
+  static final long MIN_SIZE_GAP_BYTES = 1L << 30;
+
+  static final long MAX_MERGED_BYTES = 16L << 20;
+  private static final double MIN_MOVED_SHARE = 0.25;
+  private static final double MAX_MOVED_SHARE = 0.65;
+
+  private MovePlanner() {}
+
+  /**
+   * Returns the ranges that took a useful share of the writes in every window. The split key comes
+   * from the oldest window, so ascending names, whose writes would all follow the range, yield
+   * none.
+   */
+  static List<KeyRange> findLoadSplits(EpochRecord record, List<LoadMeter.Window> windows) {
+    if (windows.stream().anyMatch(window -> window.writesPerSecond() < BUSY_WRITES_PER_SECOND)) {
+      return List.of();
+    }
+    List<ObjectKey> oldestSample = windows.getFirst().writtenKeys();
+    List<KeyRange> candidates = new ArrayList<>();
+    for (OwnedRange owned : record.ranges()) {
+      KeyRange range = owned.range();
+      candidates.add(range);
+      List<ObjectKey> keys = oldestSample.stream().filter(range::contains).toList();
+      if (!keys.isEmpty()) {
+        ObjectKey median = keys.get(keys.size() / 2);
+        candidates.add(new KeyRange(range.start(), median));
+        candidates.add(new KeyRange(median, range.end()));
+      }
+    }
+    return candidates.stream()
+        .filter(range -> windows.stream().allMatch(window -> hasUsefulShare(range, window)))
+        .toList();
+  }
+
+  /** Returns the least loaded group, if it would still carry less than the source does now. */
+  static Optional<GroupStatus> findLoadDestination(int writesPerSecond, List<GroupStatus> peers) {
+    return peers.stream()
+        .filter(
+            peer -> !peer.moving() && peer.writesPerSecond() < writesPerSecond * MIN_MOVED_SHARE)
+        .min(Comparator.comparingInt(GroupStatus::writesPerSecond));
+  }
+
+  /** Returns the smallest group, if it is much smaller than the source and not busy. */
+  static Optional<GroupStatus> findSizeDestination(long sizeBytes, List<GroupStatus> peers) {
+    long maxSizeBytes = sizeBytes - Math.max(MIN_SIZE_GAP_BYTES, sizeBytes / 3);
+    return peers.stream()
+        .filter(peer ->
+            !peer.moving()
+                && peer.sizeBytes() < maxSizeBytes
+                && peer.writesPerSecond() < BUSY_WRITES_PER_SECOND / 2)
+        .min(Comparator.comparingLong(GroupStatus::sizeBytes));
+  }
+
+  /** Returns the ranges that start at a split inside a bucket, and had no sampled write. */
+  static List<KeyRange> findColdRanges(EpochRecord record, List<LoadMeter.Window> windows) {
+    return record.ranges().stream()
+        .map(OwnedRange::range)
+        .filter(range ->
+            range.start().bytes().length > ObjectKey.BUCKET_ID_LENGTH
+                && windows.stream()
+                    .allMatch(window -> window.writtenKeys().stream().noneMatch(range::contains)))
+        .toList();
+  }
+
+  /** Returns the owner of the preceding range. Merging in one direction only cannot oscillate. */
+  static Optional<GroupStatus> findMergeDestination(KeyRange range, List<GroupStatus> peers) {
+    return peers.stream()
+        .filter(peer ->
+            !peer.moving()
+                && peer.record().ranges().stream()
+                    .anyMatch(owned -> owned.range().end().equals(range.start())))
+        .findAny();
+  }
+
+  private static boolean hasUsefulShare(KeyRange range, LoadMeter.Window window) {
+    double share =
+        (double) window.writtenKeys().stream().filter(range::contains).count()
+            / window.writtenKeys().size();
+    return share >= MIN_MOVED_SHARE && share <= MAX_MOVED_SHARE;
+  }
+}
