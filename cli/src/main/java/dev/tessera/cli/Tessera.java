@@ -6,7 +6,9 @@ import dev.tessera.cli.config.Settings;
 import dev.tessera.cli.load.BenchCommand;
 import dev.tessera.cli.local.ClusterCommand;
 import dev.tessera.cli.node.CoordinatorNode;
+import dev.tessera.cli.node.GatewayNode;
 import dev.tessera.cli.node.NodeCommand;
+import dev.tessera.cli.node.StorageNode;
 import dev.tessera.cli.node.WitnessNode;
 import dev.tessera.cli.support.Failures;
 import java.util.HashSet;
@@ -33,7 +35,9 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       StatusCommand.class,
       CredentialsCommand.class,
+      GatewayNode.class,
       WitnessNode.class,
+      StorageNode.class,
       CoordinatorNode.class,
       BenchCommand.class,
     })

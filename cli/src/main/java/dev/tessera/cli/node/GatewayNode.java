@@ -1,0 +1,168 @@
+package dev.tessera.cli.node;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tessera.cli.config.Converters;
+import dev.tessera.cli.config.Settings;
+import dev.tessera.cli.support.RpcLoop;
+import dev.tessera.gateway.Gateway;
+import dev.tessera.gateway.GatewaySettings;
+import dev.tessera.gateway.blob.ReplicatedBlobClient;
+import dev.tessera.gateway.metadata.GroupDirectory;
+import dev.tessera.gateway.metadata.MetadataCache;
+import dev.tessera.gateway.metadata.ValidatingMetadataClient;
+import dev.tessera.gateway.operation.Backends;
+import dev.tessera.protocol.blob.BlobCache;
+import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.cluster.CoordinatorClient;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.netty.Addresses;
+import dev.tessera.rpc.netty.EventLoops;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+
+/** Assembles a gateway. Each event loop has its own clients, and all share the caches. */
+@Command(
+    name = "gateway",
+    description = "Run a gateway, which serves the S3 API from its cache and from storage nodes.")
+public final class GatewayNode extends NodeCommand {
+  /** Requests that take longer than this after SIGTERM are cut off. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--s3-listen",
+      paramLabel = "HOST:PORT",
+      converter = Converters.Address.class,
+      description = "Address of the S3 API.")
+  String s3Address = "127.0.0.1:9000";
+
+  @Option(
+      names = "--tls-cert",
+      paramLabel = "FILE",
+      description = "PEM certificate chain for HTTPS; reloaded when it changes.")
+  @Nullable Path certificateFile;
+
+  @Option(
+      names = "--tls-key",
+      paramLabel = "FILE",
+      description = "PEM private key of that certificate.")
+  @Nullable Path keyFile;
+
+  @Option(
+      names = "--region",
+      paramLabel = "NAME",
+      converter = Converters.Name.class,
+      description = "Region that the S3 API reports.")
+  String region = "us-east-1";
+
+  @Option(
+      names = "--domain",
+      paramLabel = "NAME",
+      converter = Converters.Name.class,
+      description = "Also accept BUCKET.NAME as the host (virtual-hosted addressing).")
+  @Nullable String domain;
+
+  @Option(names = "--access-log", description = "Log every S3 request.")
+  boolean logsAccess;
+
+  @Mixin CapacityOptions capacity = new CapacityOptions();
+
+  GatewayNode() {
+    super(NodeInfo.Role.GATEWAY, 7400);
+  }
+
+  @Override
+  void validateSettings(CommandSpec commandSpec, Node.Description description) {
+    capacity.validate(commandSpec);
+    if (certificateFile != null || keyFile != null) {
+      Settings.require(commandSpec, "tls-cert", certificateFile);
+      Settings.require(commandSpec, "tls-key", keyFile);
+    }
+  }
+
+  @Override
+  void startRole(Node node) {
+    RpcLoop controlLoop = node.shareServerLoop();
+    CoordinatorClient coordinator = node.createCoordinatorClient(controlLoop, node.drawIdentity());
+    CompletableFuture<Gateway> createdGateway = new CompletableFuture<>();
+    GroupDirectory directory =
+        new GroupDirectory(
+            controlLoop.scheduler(),
+            controlLoop.client(),
+            coordinator::getMap,
+            () -> createdGateway.thenCompose(Gateway::closeAllConnections));
+    Gateway gateway =
+        new Gateway(
+            createSettings(),
+            EventLoops.createGroup("s3", capacity.threadCount),
+            createBackendFactory(node, coordinator, directory),
+            id -> findAccessKey(coordinator, id),
+            node.getMeters());
+    createdGateway.complete(gateway);
+    coordinator.start();
+    directory.start();
+    gateway.start();
+    node.getLifecycle()
+        .addShutdownStep(() ->
+            gateway
+                .drain()
+                .thenApply(_ -> true)
+                .completeOnTimeout(false, DRAIN_TIMEOUT.toSeconds(), SECONDS)
+                .join());
+    node.getLifecycle()
+        .setReadiness(
+            () -> coordinator.isFormed() && coordinator.isKeySetCurrent() && directory.isReady());
+  }
+
+  private Function<EventLoop, Backends> createBackendFactory(
+      Node node, CoordinatorClient coordinator, GroupDirectory directory) {
+    MeterRegistry meters = node.getMeters();
+    MetadataCache metadataCache = new MetadataCache(Runtime.getRuntime().maxMemory() / 3, meters);
+    BlobCache blobCache = new BlobCache(capacity.cacheBytes);
+    return eventLoop -> {
+      RpcLoop loop = node.wrapLoop(eventLoop);
+      return new Backends(
+          new ValidatingMetadataClient(
+              loop.scheduler(), loop.client(), directory, metadataCache, loop.random(), meters),
+          new ReplicatedBlobClient(
+              loop.scheduler(),
+              loop.client(),
+              loop.random(),
+              coordinator::getMap,
+              blobCache,
+              meters),
+          coordinator.createBucketRegistry(loop.scheduler()),
+          () -> coordinator.refresh(loop.scheduler()));
+    };
+  }
+
+  private static @Nullable AccessKey findAccessKey(CoordinatorClient coordinator, String id) {
+    if (!coordinator.isKeySetCurrent()) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE, "This gateway's access keys may be out of date");
+    }
+    return coordinator.getAccessKey(id);
+  }
+
+  private GatewaySettings createSettings() {
+    GatewaySettings settings =
+        GatewaySettings.of(Addresses.resolve(s3Address), region).withAccessLog(logsAccess);
+    if (domain != null) {
+      settings = settings.withDomain(domain);
+    }
+    return certificateFile == null
+        ? settings
+        : settings.withTls(certificateFile, requireNonNull(keyFile));
+  }
+}

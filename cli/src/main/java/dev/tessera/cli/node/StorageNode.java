@@ -1,0 +1,165 @@
+package dev.tessera.cli.node;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tessera.blob.BlobService;
+import dev.tessera.blob.BlobSettings;
+import dev.tessera.cli.config.Converters;
+import dev.tessera.cli.config.Settings;
+import dev.tessera.cli.support.RpcLoop;
+import dev.tessera.metadata.GroupHost;
+import dev.tessera.metadata.MetadataService;
+import dev.tessera.metadata.leader.NodeContext;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.CoordinatorClient;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.rpc.NodeRef;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+
+/** Assembles a storage node: metadata groups, blob volumes, and a witness of last resort. */
+@Command(
+    name = "storage",
+    description = "Run a storage node, which holds replicas of metadata groups and blob volumes.")
+public final class StorageNode extends NodeCommand {
+  private static final int MAX_QUEUED_READ_BATCHES = 4096;
+
+  /** The services of a storage node. */
+  enum Service {
+    METADATA,
+    BLOBS
+  }
+
+  @Option(names = "--data-dir", paramLabel = "DIR", description = "Directory of this node's data.")
+  @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--only",
+      paramLabel = "SERVICE",
+      description = "Run only one service: metadata or blobs.")
+  @Nullable Service onlyService;
+
+  @Option(
+      names = "--max-blob-size",
+      paramLabel = "SIZE",
+      converter = Converters.Size.class,
+      description = "Limit on the disk space of all blobs. Default: the file system's size.")
+  @Nullable Long maxBlobBytes;
+
+  @Mixin CapacityOptions capacity = new CapacityOptions();
+
+  StorageNode() {
+    super(NodeInfo.Role.STORAGE, 7200);
+  }
+
+  @Override
+  void validateSettings(CommandSpec commandSpec, Node.Description description) {
+    Settings.require(commandSpec, "data-dir", dataDirectory);
+    capacity.validate(commandSpec);
+  }
+
+  @Override
+  int getServerThreadCount() {
+    return capacity.threadCount;
+  }
+
+  @Override
+  void startRole(Node node) throws IOException {
+    long serviceCacheBytes = capacity.cacheBytes / (onlyService == null ? 2 : 1);
+    Node.Disk disk = node.openDisk(requireNonNull(dataDirectory), serviceCacheBytes);
+    RpcLoop controlLoop = node.startLoop("control");
+    CoordinatorClient coordinator = node.createCoordinatorClient(controlLoop, disk.self());
+    coordinator.persistTo(
+        disk.dataDirectory().resolve("cluster-state"), Node.startBlockingThread("cluster-state"));
+    coordinator.serveState(node.getServer());
+    if (onlyService != Service.METADATA) {
+      startBlobs(node, disk, coordinator, controlLoop, serviceCacheBytes);
+    }
+    node.getLifecycle().addShutdownStep(node.getServer());
+    node.getLifecycle().setReadiness(coordinator::isFormed);
+    if (onlyService != Service.BLOBS) {
+      startMetadata(node, disk, coordinator);
+    }
+    coordinator.start();
+  }
+
+  private void startBlobs(
+      Node node, Node.Disk disk, CoordinatorClient coordinator, RpcLoop loop, long cacheBytes)
+      throws IOException {
+    BlobSettings settings =
+        BlobSettings.DEFAULTS
+            .withCacheBytes(cacheBytes)
+            .withMaxDiskBytes(
+                Objects.requireNonNullElse(maxBlobBytes, BlobSettings.DEFAULTS.maxDiskBytes()));
+    BlobService blobs =
+        BlobService.start(
+            disk.dataDirectory().resolve("blobs"),
+            disk.self(),
+            node.getServer(),
+            loop.scheduler(),
+            loop.client(),
+            coordinator::getMap,
+            settings,
+            node.getMeters());
+    coordinator.reportBlobs(blobs::getReport);
+  }
+
+  private void startMetadata(Node node, Node.Disk disk, CoordinatorClient coordinator) {
+    RpcLoop loop = node.startLoop("metadata");
+    node.startWitness(node.shareServerLoop(), disk.self());
+    MetadataService metadata =
+        new MetadataService(
+            new NodeContext(
+                disk.self(),
+                loop.scheduler(),
+                loop.client(),
+                createReadPool(),
+                coordinator::getMap,
+                InstantSource.system(),
+                loop.random(),
+                node.getMeters()));
+    metadata.start(node.getServer());
+    GroupHost groups =
+        new GroupHost(metadata, disk.raftHost(), Node.startBlockingThread("group-host"));
+    coordinator.addListener(Runnable::run, groups::updatePlacement);
+    coordinator.reportGroups(metadata::describeGroups);
+    node.getLifecycle().addShutdownStep(disk.raftHost()::handOverGroups);
+    node.getLifecycle()
+        .setReadiness(() ->
+            coordinator.isFormed()
+                && hasCaughtUp(disk.self(), coordinator.getMap(), metadata.describeGroups()));
+  }
+
+  /** Returns whether each group that is placed on {@code self} has a current replica there. */
+  private static boolean hasCaughtUp(NodeRef self, ClusterMap map, List<GroupStatus> replicas) {
+    return map.groups().stream()
+        .filter(group -> group.replicas().contains(self))
+        .allMatch(group ->
+            replicas.stream()
+                .anyMatch(replica -> replica.groupId() == group.id() && replica.confirming()));
+  }
+
+  private Executor createReadPool() {
+    int threadCount = Math.max(2, capacity.threadCount);
+    return new ThreadPoolExecutor(
+        threadCount,
+        threadCount,
+        0,
+        SECONDS,
+        new ArrayBlockingQueue<>(MAX_QUEUED_READ_BATCHES),
+        Thread.ofPlatform().name("metadata-read-", 0).daemon().factory());
+  }
+}
