@@ -1,6 +1,9 @@
 package dev.tessera.cli;
 
+import dev.tessera.cli.admin.BucketCommand;
 import dev.tessera.cli.admin.CredentialsCommand;
+import dev.tessera.cli.admin.DecommissionCommand;
+import dev.tessera.cli.admin.KeyCommand;
 import dev.tessera.cli.admin.StatusCommand;
 import dev.tessera.cli.config.Settings;
 import dev.tessera.cli.load.BenchCommand;
@@ -10,6 +13,7 @@ import dev.tessera.cli.node.GatewayNode;
 import dev.tessera.cli.node.NodeCommand;
 import dev.tessera.cli.node.StorageNode;
 import dev.tessera.cli.node.WitnessNode;
+import dev.tessera.cli.statuspage.StatusPageCommand;
 import dev.tessera.cli.support.Failures;
 import java.util.HashSet;
 import java.util.Map;
@@ -34,6 +38,10 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ClusterCommand.class,
       StatusCommand.class,
+      StatusPageCommand.class,
+      KeyCommand.class,
+      BucketCommand.class,
+      DecommissionCommand.Parent.class,
       CredentialsCommand.class,
       GatewayNode.class,
       WitnessNode.class,

@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** What a {@link ClusterStatus} means, and what the operator should do next. */
-record Diagnosis(Health health, List<String> advice) {
+public record Diagnosis(Health health, List<String> advice) {
   /** From best to worst. */
-  enum Health {
+  public enum Health {
     /** Any one node can stop without an outage. */
     HEALTHY,
     /** Requests are served, with less redundancy than configured. */
@@ -23,7 +23,7 @@ record Diagnosis(Health health, List<String> advice) {
 
   private static final double MIN_FREE_FRACTION = 0.1;
 
-  static Diagnosis of(ClusterStatus status) {
+  public static Diagnosis of(ClusterStatus status) {
     List<String> outages = findOutages(status);
     List<String> degradations = findDegradations(status);
     Health health =

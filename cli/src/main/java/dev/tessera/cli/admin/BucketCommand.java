@@ -1,0 +1,116 @@
+package dev.tessera.cli.admin;
+
+import dev.tessera.cli.admin.ClusterOptions.Connection;
+import dev.tessera.cli.support.CommandException;
+import dev.tessera.cli.support.Json;
+import dev.tessera.cli.support.Sizes;
+import dev.tessera.cli.support.Table;
+import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.ClusterState;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that inspect buckets. S3 clients create and delete them. */
+@Command(
+    name = "bucket",
+    description = "Show buckets and their sizes.",
+    subcommands = {BucketCommand.ListBuckets.class, BucketCommand.Info.class})
+public final class BucketCommand {
+  private static String formatCreationTime(Bucket bucket) {
+    return Instant.ofEpochMilli(bucket.createdMillis()).truncatedTo(ChronoUnit.SECONDS).toString();
+  }
+
+  @Command(name = "list", description = "List the buckets with their object counts and sizes.")
+  static final class ListBuckets extends AdminCommand {
+    @Option(
+        names = "--no-count",
+        description = "Do not count objects, which reads the metadata of every one.")
+    boolean skipsCount;
+
+    @Override
+    protected void runCommand(Connection connection, PrintWriter output)
+        throws InterruptedException {
+      BucketScanner scanner = new BucketScanner(connection);
+      Table table = new Table("BUCKET", "CREATED", "OBJECTS", "SIZE");
+      for (Bucket bucket : connection.admin().fetchState().join().listBuckets()) {
+        BucketScanner.Usage usage = skipsCount ? null : scanner.measureBucket(bucket);
+        table.addRow(
+            bucket.name(),
+            formatCreationTime(bucket),
+            usage == null ? null : usage.objectCount(),
+            usage == null ? null : Sizes.format(usage.objectBytes()));
+      }
+      table.print(output);
+    }
+  }
+
+  @Command(
+      name = "info",
+      description = "Show one bucket's object count, size, metadata groups and keys.")
+  static final class Info extends AdminCommand {
+    @Parameters(paramLabel = "BUCKET")
+    @Nullable String name;
+
+    @Option(names = "--json", description = "Print JSON instead of text.")
+    boolean printsJson;
+
+    /** The output of {@code --json}. */
+    record Report(
+        String name,
+        String created,
+        long objectCount,
+        long objectBytes,
+        Set<Integer> groupIds,
+        List<String> keyIds) {}
+
+    @Override
+    protected void runCommand(Connection connection, PrintWriter output)
+        throws InterruptedException {
+      ClusterState state = connection.admin().fetchState().join();
+      Bucket bucket = state.buckets().get(name);
+      if (bucket == null) {
+        throw new CommandException("No bucket is named " + name);
+      }
+      BucketScanner.Usage usage = new BucketScanner(connection).measureBucket(bucket);
+      List<String> keyIds =
+          state.accessKeys().values().stream()
+              .filter(key ->
+                  key.grants().stream()
+                      .anyMatch(grant -> grant.bucket().equals("*") || grant.bucket().equals(name)))
+              .map(AccessKey::id)
+              .sorted()
+              .toList();
+      Report report =
+          new Report(
+              bucket.name(),
+              formatCreationTime(bucket),
+              usage.objectCount(),
+              usage.objectBytes(),
+              usage.groupIds(),
+              keyIds);
+      if (printsJson) {
+        output.println(Json.MAPPER.writeValueAsString(report));
+        return;
+      }
+      output.println("Bucket:   " + report.name() + (bucket.deleting() ? " (being deleted)" : ""));
+      output.println("Created:  " + report.created());
+      output.println("Objects:  " + report.objectCount());
+      output.println(
+          "Size:     "
+              + Sizes.format(report.objectBytes())
+              + " ("
+              + report.objectBytes()
+              + " bytes)");
+      output.println("Groups:   " + report.groupIds());
+      output.println("Keys:     " + report.keyIds());
+    }
+  }
+}

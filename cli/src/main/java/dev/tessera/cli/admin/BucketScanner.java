@@ -1,0 +1,92 @@
+package dev.tessera.cli.admin;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.cli.support.CommandException;
+import dev.tessera.cli.support.Failures;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
+import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
+import dev.tessera.protocol.metadata.OwnedRange;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Counts a bucket's objects, page by page. Each key is counted at most once, also while ranges
+ * move; the total is not a snapshot if the bucket changes meanwhile.
+ */
+final class BucketScanner {
+  private static final long PAGE_TIMEOUT_MILLIS = 5_000;
+  private static final long RETRY_DELAY_MILLIS = 500;
+  private static final int MAX_ATTEMPTS_PER_PAGE = 20;
+
+  record Usage(long objectCount, long objectBytes, Set<Integer> groupIds) {}
+
+  private record GroupPage(int groupId, ScanPage page) {}
+
+  private final ClusterOptions.Connection connection;
+  private List<GroupStatus> groups = List.of();
+
+  BucketScanner(ClusterOptions.Connection connection) {
+    this.connection = connection;
+  }
+
+  Usage measureBucket(Bucket bucket) throws InterruptedException {
+    long objectCount = 0;
+    long objectBytes = 0;
+    Set<Integer> groupIds = new TreeSet<>();
+    KeyRange remaining = KeyRange.ofBucket(bucket.id());
+    while (!remaining.isEmpty()) {
+      GroupPage next = scanPageWithRetries(remaining);
+      objectCount += next.page.objectCount();
+      objectBytes += next.page.objectBytes();
+      groupIds.add(next.groupId);
+      remaining = new KeyRange(next.page.end(), remaining.end());
+    }
+    return new Usage(objectCount, objectBytes, groupIds);
+  }
+
+  private GroupPage scanPageWithRetries(KeyRange remaining) throws InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      if (groups.isEmpty()) {
+        groups = connection.admin().getStatus().join().groups();
+      }
+      try {
+        return scanPage(remaining).join();
+      } catch (CompletionException failure) {
+        if (attempt == MAX_ATTEMPTS_PER_PAGE) {
+          throw new CommandException("Cannot count the objects: " + Failures.describe(failure));
+        }
+        groups = List.of();
+        Thread.sleep(RETRY_DELAY_MILLIS);
+      }
+    }
+  }
+
+  private CompletableFuture<GroupPage> scanPage(KeyRange remaining) {
+    for (GroupStatus group : groups) {
+      for (OwnedRange owned : group.record().ranges()) {
+        if (owned.range().contains(remaining.start())) {
+          ScanRequest request =
+              new ScanRequest(group.groupId(), owned.range().intersect(remaining), false);
+          return connection
+              .loop()
+              .call(
+                  group.record().leader().address(),
+                  MetadataRpc.SCAN_RANGE,
+                  request,
+                  PAGE_TIMEOUT_MILLIS)
+              .thenApply(page -> new GroupPage(group.groupId(), page));
+        }
+      }
+    }
+    return failedFuture(
+        new CommandException("No group with a leader owns key=" + remaining.start()));
+  }
+}

@@ -1,0 +1,121 @@
+package dev.tessera.cli.admin;
+
+import dev.tessera.cli.admin.ClusterOptions.Connection;
+import dev.tessera.cli.support.CommandException;
+import dev.tessera.cli.support.Failures;
+import dev.tessera.cli.support.Sizes;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.ClusterStatus;
+import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
+import dev.tessera.protocol.cluster.Command.SetDraining;
+import dev.tessera.protocol.cluster.CoordinatorAdmin;
+import dev.tessera.protocol.cluster.NodeInfo;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Drains a node. The coordinator does the work, so interrupting this command stops nothing. */
+@Command(
+    name = "decommission",
+    description =
+        "Move everything off a node, and show the progress. Refuses if redundancy would suffer.")
+public final class DecommissionCommand extends AdminCommand {
+  private static final long POLL_MILLIS = 1_000;
+  private static final int MAX_FAILED_POLL_COUNT = 10;
+
+  /** The parent command. */
+  @Command(
+      name = "node",
+      description = "Manage the nodes of a cluster.",
+      subcommands = DecommissionCommand.class)
+  public static final class Parent {}
+
+  @Parameters(
+      paramLabel = "NODE",
+      description = "The node's name, ID or address, as in 'tessera status'.")
+  @Nullable String nodeName;
+
+  @Option(names = "--no-wait", description = "Start draining, and return.")
+  boolean returnsAtOnce;
+
+  @Option(names = "--cancel", description = "Put a draining or drained node back into service.")
+  boolean cancels;
+
+  @Override
+  protected void runCommand(Connection connection, PrintWriter output) throws InterruptedException {
+    CoordinatorAdmin admin = connection.admin();
+    NodeInfo node = findNode(admin.getStatus().join().map());
+    admin.execute(new SetDraining(node.ref().id(), !cancels)).join();
+    if (cancels) {
+      output.println(node.name() + " is in service.");
+      return;
+    }
+    output.println("Draining " + node.name() + ". This continues if the command is interrupted.");
+    if (!returnsAtOnce) {
+      waitUntilDrained(admin, node, output);
+      output.println(node.name() + " is drained. Stop it, and delete its data directory.");
+    }
+  }
+
+  private NodeInfo findNode(ClusterMap map) {
+    List<NodeInfo> matches =
+        map.nodes().stream()
+            .filter(node ->
+                List.of(node.name(), node.ref().address(), Integer.toString(node.ref().id()))
+                    .contains(nodeName))
+            .toList();
+    if (matches.size() != 1) {
+      throw new CommandException(
+          matches.isEmpty()
+              ? "No node has the name, ID or address " + nodeName + "; see 'tessera status'"
+              : "Several nodes match "
+                  + nodeName
+                  + "; give one of the IDs "
+                  + matches.stream().map(node -> node.ref().id()).toList());
+    }
+    return matches.getFirst();
+  }
+
+  private static void waitUntilDrained(CoordinatorAdmin admin, NodeInfo target, PrintWriter output)
+      throws InterruptedException {
+    String lastProgress = "";
+    while (true) {
+      NodeStatus node =
+          fetchStatus(admin).nodes().stream()
+              .filter(other -> other.info().ref().equals(target.ref()))
+              .findAny()
+              .orElse(null);
+      if (node == null || node.isDrained()) {
+        return;
+      }
+      if (!node.info().draining()) {
+        throw new CommandException("The decommissioning of " + target.name() + " was cancelled");
+      }
+      String progress =
+          "Left: %d groups, %d volumes, %s"
+              .formatted(node.groupCount(), node.volumeCount(), Sizes.format(node.liveBytes()));
+      if (!progress.equals(lastProgress)) {
+        output.println(progress);
+        lastProgress = progress;
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+
+  private static ClusterStatus fetchStatus(CoordinatorAdmin admin) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return admin.getStatus().join();
+      } catch (CompletionException failure) {
+        if (attempt == MAX_FAILED_POLL_COUNT) {
+          throw new CommandException(
+              Failures.describe(failure) + "\nDraining continues when the coordinators return.");
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package dev.tessera.cli.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.cli.admin.ClusterOptions.Connection;
+import dev.tessera.cli.support.CommandException;
+import dev.tessera.cli.support.Json;
+import dev.tessera.cli.support.Table;
+import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.cluster.AccessKey.Grant;
+import dev.tessera.protocol.cluster.AccessKey.Permission;
+import dev.tessera.protocol.cluster.AccessKeys;
+import dev.tessera.protocol.cluster.ClusterState;
+import dev.tessera.protocol.cluster.Command;
+import dev.tessera.protocol.cluster.CoordinatorAdmin;
+import dev.tessera.protocol.cluster.CoordinatorClient;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands for access keys. */
+@CommandLine.Command(
+    name = "key",
+    description = "Manage S3 access keys.",
+    subcommands = {
+      KeyCommand.Create.class,
+      KeyCommand.ListKeys.class,
+      KeyCommand.PutGrant.class,
+      KeyCommand.Revoke.class,
+      KeyCommand.Delete.class
+    })
+public final class KeyCommand {
+  static final class GrantOptions {
+    @Option(
+        names = "--bucket",
+        required = true,
+        paramLabel = "NAME",
+        description = "A bucket, or '*' for all.")
+    @Nullable String bucket;
+
+    @Option(
+        names = "--permission",
+        required = true,
+        paramLabel = "LEVEL",
+        description = "read, write or admin; each includes those before it.")
+    @Nullable Permission permission;
+
+    @Option(
+        names = "--prefix",
+        paramLabel = "PREFIX",
+        description = "Limit the grant to the keys that start with this.")
+    String prefix = "";
+
+    Grant toGrant() {
+      return new Grant(requireNonNull(bucket), prefix, requireNonNull(permission));
+    }
+  }
+
+  @CommandLine.Command(
+      name = "create",
+      description = "Create a key, and print its secret. The secret is not shown again.")
+  static final class Create extends AdminCommand {
+    @Parameters(paramLabel = "NAME", description = "A label for the key.")
+    @Nullable String name;
+
+    @ArgGroup(exclusive = false)
+    @Nullable GrantOptions grant;
+
+    @Option(names = "--json", description = "Print JSON instead of text.")
+    boolean printsJson;
+
+    @Override
+    protected void runCommand(Connection connection, PrintWriter output) {
+      AccessKey key =
+          AccessKeys.generate(
+              requireNonNull(name), grant == null ? List.of() : List.of(grant.toGrant()));
+      connection.admin().putAccessKey(key).join();
+      if (printsJson) {
+        output.println(Json.MAPPER.writeValueAsString(key));
+      } else {
+        output.println("AWS_ACCESS_KEY_ID=" + key.id());
+        output.println("AWS_SECRET_ACCESS_KEY=" + key.secret());
+      }
+    }
+  }
+
+  @CommandLine.Command(
+      name = "list",
+      description = "List the keys and their grants, without secrets.")
+  static final class ListKeys extends AdminCommand {
+    @Override
+    protected void runCommand(Connection connection, PrintWriter output) {
+      Table table = new Table("ID", "NAME", "PERMISSION", "BUCKET", "PREFIX");
+      List<AccessKey> keys =
+          new ArrayList<>(connection.admin().fetchState().join().accessKeys().values());
+      keys.sort(Comparator.comparing(AccessKey::name).thenComparing(AccessKey::id));
+      for (AccessKey key : keys) {
+        if (key.grants().isEmpty()) {
+          table.addRow(key.id(), key.name(), "none", null, null);
+        }
+        for (Grant grant : key.grants()) {
+          table.addRow(
+              key.id(),
+              key.name(),
+              grant.permission().name().toLowerCase(Locale.ROOT),
+              grant.bucket(),
+              grant.prefix().isEmpty() ? null : grant.prefix());
+        }
+      }
+      table.print(output);
+    }
+  }
+
+  /** A change that can take rights away, and so waits until the storage nodes have saved it. */
+  abstract static class Change extends AdminCommand {
+    private static final long POLL_MILLIS = 200;
+    private static final int MAX_POLL_COUNT = 75;
+
+    @Parameters(paramLabel = "KEY", description = "The key's ID or name.")
+    @Nullable String keyName;
+
+    abstract Command createCommand(String keyId);
+
+    @Override
+    protected final void runCommand(Connection connection, PrintWriter output)
+        throws InterruptedException {
+      CoordinatorAdmin admin = connection.admin();
+      long version = admin.execute(createCommand(findKeyId(admin.fetchState().join()))).join();
+      for (int pollCount = 0; !isPropagated(admin, version); pollCount++) {
+        if (pollCount == MAX_POLL_COUNT) {
+          throw new CommandException(
+              "The change is saved, but a majority of some group's storage nodes has not confirmed it."
+                  + " A gateway that reaches only those nodes keeps the old rights until they reach a coordinator.");
+        }
+        Thread.sleep(POLL_MILLIS);
+      }
+      output.printf(
+          "Saved. Every gateway enforces it within %d s.%n",
+          CoordinatorClient.REVOCATION_BOUND_MILLIS / 1_000);
+    }
+
+    private static boolean isPropagated(CoordinatorAdmin admin, long version) {
+      return admin
+          .getStatus()
+          .handle((status, failure) -> failure == null && status.propagatedVersion() >= version)
+          .join();
+    }
+
+    private String findKeyId(ClusterState state) {
+      if (state.accessKeys().containsKey(keyName)) {
+        return requireNonNull(keyName);
+      }
+      List<String> ids =
+          state.accessKeys().values().stream()
+              .filter(key -> key.name().equals(keyName))
+              .map(AccessKey::id)
+              .toList();
+      if (ids.size() != 1) {
+        throw new CommandException(
+            ids.isEmpty()
+                ? "No key has that ID or name; see 'tessera key list'"
+                : "Several keys have that name; give one of the IDs " + ids);
+      }
+      return ids.getFirst();
+    }
+  }
+
+  @CommandLine.Command(
+      name = "grant",
+      description = "Set a key's permission on a bucket or prefix.")
+  static final class PutGrant extends Change {
+    @CommandLine.Mixin GrantOptions grant = new GrantOptions();
+
+    @Override
+    Command createCommand(String keyId) {
+      return new Command.PutGrant(keyId, grant.toGrant());
+    }
+  }
+
+  @CommandLine.Command(
+      name = "revoke",
+      description = "Remove a key's grants on a bucket. A grant on '*' is separate, and stays.")
+  static final class Revoke extends Change {
+    @Option(
+        names = "--bucket",
+        required = true,
+        paramLabel = "NAME",
+        description = "The bucket of the grants, or '*'.")
+    @Nullable String bucket;
+
+    @Option(
+        names = "--prefix",
+        paramLabel = "PREFIX",
+        description = "Remove only the grant with exactly this prefix.")
+    @Nullable String prefix;
+
+    @Override
+    Command createCommand(String keyId) {
+      return new Command.RevokeGrants(keyId, requireNonNull(bucket), prefix);
+    }
+  }
+
+  @CommandLine.Command(name = "delete", description = "Delete a key.")
+  static final class Delete extends Change {
+    @Override
+    Command createCommand(String keyId) {
+      return new Command.DeleteAccessKey(keyId);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package dev.tessera.cli.statuspage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.cli.admin.Diagnosis;
+import dev.tessera.cli.support.RpcLoop;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.ClusterStatus;
+import dev.tessera.protocol.cluster.CoordinatorAdmin;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.cluster.NodeInfo.Role;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcMethod;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * Collects what the page shows. Groups and gateways are asked directly, so their figures are fresh,
+ * and stay so while no coordinator answers. Confined to one thread, which it blocks.
+ */
+final class SnapshotCollector {
+  private static final long TIMEOUT_MILLIS = 250;
+
+  /**
+   * The page's JSON document.
+   *
+   * @param coordinatorReachable if false, the diagnosis, nodes and volumes are out of date
+   */
+  record Snapshot(
+      long millis,
+      boolean coordinatorReachable,
+      Diagnosis diagnosis,
+      List<ClusterStatus.NodeStatus> nodes,
+      ClusterStatus.VolumeSummary volumes,
+      List<Group> groups,
+      List<TrafficReporter.Report> gateways) {}
+
+  /** A metadata group, with its nodes by name. */
+  record Group(
+      int id,
+      String state,
+      int epoch,
+      String leader,
+      String witness,
+      int readsPerSecond,
+      int writesPerSecond,
+      long sizeBytes) {}
+
+  private final RpcLoop loop;
+  private final CoordinatorAdmin admin;
+  private volatile ClusterStatus status;
+  private volatile boolean coordinatorReachable = true;
+  private CompletableFuture<?> statusRequest = completedFuture(Empty.INSTANCE);
+
+  SnapshotCollector(RpcLoop loop, CoordinatorAdmin admin) {
+    this.loop = loop;
+    this.admin = admin;
+    this.status = admin.getStatus().join();
+  }
+
+  Snapshot collectSnapshot() {
+    long startMillis = System.currentTimeMillis();
+    if (statusRequest.isDone()) {
+      statusRequest =
+          admin
+              .getStatus()
+              .thenAccept(newest -> status = newest)
+              .whenComplete((_, failure) -> coordinatorReachable = failure == null);
+    }
+    ClusterStatus known = status;
+    ClusterMap map = known.map();
+    var traffic =
+        callNodes(
+            map.nodes().stream().filter(node -> node.role() == Role.GATEWAY).map(NodeInfo::ref),
+            TrafficReporter.GET_TRAFFIC);
+    var replicas =
+        callNodes(
+            Stream.concat(
+                map.groups().stream().flatMap(group -> group.replicas().stream()),
+                known.groups().stream().flatMap(group -> group.voters().stream())),
+            MetadataRpc.DESCRIBE_GROUPS);
+    Map<Integer, GroupStatus> newest = new TreeMap<>();
+    Comparator<GroupStatus> order =
+        Comparator.comparingInt((GroupStatus group) -> group.record().epoch())
+            .thenComparing(GroupStatus::leading);
+    joinAnswers(replicas)
+        .flatMap(answer -> answer.groups().stream())
+        .forEach(group -> newest.merge(group.groupId(), group, BinaryOperator.maxBy(order)));
+    Map<String, String> namesByAddress = new HashMap<>();
+    map.nodes().forEach(node -> namesByAddress.put(node.ref().address(), node.name()));
+    return new Snapshot(
+        startMillis,
+        coordinatorReachable,
+        Diagnosis.of(known),
+        known.nodes(),
+        known.volumes(),
+        newest.values().stream()
+            .filter(group -> group.record().epoch() > 0)
+            .map(group -> describeGroup(group, namesByAddress))
+            .toList(),
+        joinAnswers(traffic).toList());
+  }
+
+  private static Group describeGroup(GroupStatus group, Map<String, String> namesByAddress) {
+    EpochRecord record = group.record();
+    String leaderAddress = record.leader().address();
+    String witnessAddress = record.witness().node().address();
+    return new Group(
+        group.groupId(),
+        !group.leading() ? "no leader" : record.sealed() ? "sealed" : "open",
+        record.epoch(),
+        namesByAddress.getOrDefault(leaderAddress, leaderAddress),
+        namesByAddress.getOrDefault(witnessAddress, witnessAddress),
+        group.readsPerSecond(),
+        group.writesPerSecond(),
+        group.sizeBytes());
+  }
+
+  private <R> List<CompletableFuture<R>> callNodes(
+      Stream<NodeRef> nodes, RpcMethod<Empty, R> method) {
+    return nodes
+        .map(NodeRef::address)
+        .distinct()
+        .map(address -> loop.call(address, method, Empty.INSTANCE, TIMEOUT_MILLIS))
+        .toList();
+  }
+
+  /** Waits for every call, and leaves out the nodes that did not answer. */
+  private static <R> Stream<R> joinAnswers(List<CompletableFuture<R>> calls) {
+    return calls.stream()
+        .flatMap(call -> call.thenApply(Stream::of).exceptionally(_ -> Stream.empty()).join());
+  }
+}
