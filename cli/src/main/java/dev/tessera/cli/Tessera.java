@@ -7,6 +7,7 @@ import dev.tessera.cli.admin.KeyCommand;
 import dev.tessera.cli.admin.StatusCommand;
 import dev.tessera.cli.config.Settings;
 import dev.tessera.cli.load.BenchCommand;
+import dev.tessera.cli.load.ChaosCommand;
 import dev.tessera.cli.local.ClusterCommand;
 import dev.tessera.cli.node.CoordinatorNode;
 import dev.tessera.cli.node.GatewayNode;
@@ -48,6 +49,7 @@ import picocli.CommandLine.ScopeType;
       StorageNode.class,
       CoordinatorNode.class,
       BenchCommand.class,
+      ChaosCommand.class,
     })
 public final class Tessera {
   private Tessera() {}

@@ -1,10 +1,14 @@
 package dev.tessera.cli.load;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.cli.support.Json;
 import dev.tessera.loadtest.bench.BenchReport;
 import dev.tessera.loadtest.bench.BenchSettings;
 import dev.tessera.loadtest.bench.ReportPrinter;
 import dev.tessera.loadtest.bench.Scenarios;
 import dev.tessera.loadtest.bench.Session;
+import dev.tessera.loadtest.client.Target;
 import dev.tessera.loadtest.driver.History;
 import dev.tessera.loadtest.driver.ServerProcess;
 import java.io.IOException;
@@ -14,29 +18,26 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
-import tools.jackson.databind.json.JsonMapper;
 
 /** {@code tessera bench}: checked load against any S3 store. */
 @Command(
     name = "bench",
     description = "Generate S3 load, check every answer, and report throughput and latency.",
-    showDefaultValues = true,
-    sortOptions = false,
-    mixinStandardHelpOptions = true,
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {"0:No violation", "1:Violation", "2:Invalid options", "3:Incomplete run"})
-@SuppressWarnings("NullAway.Init") // picocli injects spec.
 public final class BenchCommand implements Callable<Integer> {
   static final int EXIT_VIOLATION = 1;
   static final int EXIT_INCOMPLETE = 3;
 
-  @Spec CommandSpec spec;
+  @Spec @Nullable CommandSpec spec;
 
   @Option(
       names = "--data-dir",
@@ -77,18 +78,25 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    BenchSettings settings = workload.createSettings(duration, scenario.createSettings());
-    TargetEnvironment environment = TargetEnvironment.read(dataDirectory);
-    List<ServerProcess> servers = environment.parseProcesses();
+    CommandSpec command = requireNonNull(spec);
+    BenchSettings settings =
+        checkOptions(command, () -> workload.createSettings(duration, scenario.createSettings()));
+    TargetEnvironment environment =
+        checkOptions(command, () -> TargetEnvironment.read(dataDirectory));
+    Target target = checkOptions(command, () -> environment.createTarget(workload.bucket));
+    List<ServerProcess> servers =
+        dataDirectory != null && Files.exists(dataDirectory.resolve("cluster.json"))
+            ? new ManagedCluster(dataDirectory, List.of()).getStatus().getProcesses()
+            : environment.parseProcesses();
     try (History history = historyFile == null ? null : new History(historyFile)) {
       Session session =
           new Session(
-              environment.createTarget(workload.bucket),
+              target,
               servers,
               workload.threads,
               workload.seed,
               history,
-              spec.commandLine().getErr());
+              command.commandLine().getErr());
       try (var _ = new ShutdownGuard(session::interrupt)) {
         return runSession(session, settings);
       }
@@ -106,9 +114,9 @@ public final class BenchCommand implements Callable<Integer> {
             session.verifyDataSets();
           }
         });
-    PrintWriter output = spec.commandLine().getOut();
+    PrintWriter output = requireNonNull(spec).commandLine().getOut();
     if (printsJson) {
-      output.println(formatJson(report));
+      output.println(Json.MAPPER.writeValueAsString(report));
       output.flush();
     } else {
       new ReportPrinter(output).print(report);
@@ -122,7 +130,12 @@ public final class BenchCommand implements Callable<Integer> {
     return report.error() == null ? 0 : EXIT_INCOMPLETE;
   }
 
-  static String formatJson(Object report) {
-    return JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(report);
+  /** Reports an {@link IllegalArgumentException} from {@code parser} as a usage error. */
+  static <T> T checkOptions(CommandSpec command, Supplier<T> parser) {
+    try {
+      return parser.get();
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(command.commandLine(), e.getMessage(), e);
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.tessera.cli.load;
 import dev.tessera.loadtest.bench.BenchSettings;
 import dev.tessera.loadtest.bench.Scenario;
 import dev.tessera.loadtest.workload.DataSetSpec.NameOrder;
+import dev.tessera.loadtest.workload.MultipartObject;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -63,6 +64,16 @@ final class ScenarioOptions {
   }
 
   BenchSettings.ScenarioSettings createSettings() {
+    if ((writeRate != null && !(writeRate >= 0))
+        || (readRate != null && !(readRate >= 0))
+        || (connections != null && connections < 1)) {
+      throw new IllegalArgumentException(
+          "--write-rate and --read-rate must not be negative, and --scenario-connections must be positive");
+    }
+    if (multipartBytes < 1 || multipartBytes > MultipartObject.MAX_BYTES) {
+      throw new IllegalArgumentException(
+          "--multipart-size must be from 1 to " + MultipartObject.MAX_BYTES + " bytes");
+    }
     return new BenchSettings.ScenarioSettings(
         scenario,
         writeRate,

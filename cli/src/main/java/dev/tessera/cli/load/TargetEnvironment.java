@@ -3,6 +3,7 @@ package dev.tessera.cli.load;
 import dev.tessera.loadtest.client.Target;
 import dev.tessera.loadtest.driver.ServerProcess;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -22,7 +23,7 @@ record TargetEnvironment(Map<String, String> variables, String origin) {
   /**
    * Reads {@code dataDirectory/env}, or the process environment if {@code dataDirectory} is null.
    */
-  static TargetEnvironment read(@Nullable Path dataDirectory) throws IOException {
+  static TargetEnvironment read(@Nullable Path dataDirectory) {
     if (dataDirectory == null) {
       return new TargetEnvironment(System.getenv(), "the environment; set it or pass --data-dir");
     }
@@ -32,10 +33,14 @@ record TargetEnvironment(Map<String, String> variables, String origin) {
           file + " does not exist; start a cluster in this directory first");
     }
     Map<String, String> variables = new HashMap<>();
-    ASSIGNMENT
-        .matcher(Files.readString(file))
-        .results()
-        .forEach(match -> variables.put(match.group(1), match.group(3)));
+    try {
+      ASSIGNMENT
+          .matcher(Files.readString(file))
+          .results()
+          .forEach(match -> variables.put(match.group(1), match.group(3)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return new TargetEnvironment(variables, file.toString());
   }
 

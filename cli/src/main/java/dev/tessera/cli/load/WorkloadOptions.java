@@ -71,9 +71,8 @@ final class WorkloadOptions {
       names = "--max-live-size",
       paramLabel = "SIZE",
       converter = Units.SizeConverter.class,
-      defaultValue = "10GiB",
       description = "Size of a data set at which new PUTs become overwrites.")
-  long maxLiveBytes;
+  long maxLiveBytes = 10L << 30;
 
   @Option(
       names = "--mix",
@@ -123,6 +122,18 @@ final class WorkloadOptions {
       paramLabel = "NAME",
       description = "Empty prefix that only this run writes. Default: a random one.")
   @Nullable String prefix;
+
+  /** Returns defaults with few keys, so that each is rewritten during a fault, and many retries. */
+  static WorkloadOptions createChaosDefaults() {
+    WorkloadOptions options = new WorkloadOptions();
+    options.rate = 5000;
+    options.threads = 2;
+    options.objectCount = 3000;
+    options.maxLiveBytes = 30L << 20;
+    options.attemptTimeout = Duration.ofSeconds(3);
+    options.maxAttempts = 1000;
+    return options;
+  }
 
   /** Throws {@link IllegalArgumentException} if a value is out of range. */
   BenchSettings createSettings(Duration duration, BenchSettings.ScenarioSettings scenario) {

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** The steps that transfer one large object as the AWS CLI does: in parallel parts of 8 MiB. */
 public final class MultipartObject {
   private static final int PART_BYTES = 8 * 1024 * 1024;
-  private static final int MAX_PART_COUNT = 10_000;
+
+  /** S3 allows 10,000 parts. */
+  public static final long MAX_BYTES = 10_000L * PART_BYTES;
 
   private final String name;
   private final Content content;
@@ -28,16 +30,10 @@ public final class MultipartObject {
   private volatile String uploadQuery = "";
 
   public MultipartObject(String name, Content content, Findings findings) {
-    long partCount = Math.ceilDiv(content.size(), PART_BYTES);
-    if (partCount < 1 || partCount > MAX_PART_COUNT) {
-      throw new IllegalArgumentException(
-          "size=%d must need 1 to %d parts of %d bytes"
-              .formatted(content.size(), MAX_PART_COUNT, PART_BYTES));
-    }
     this.name = name;
     this.content = content;
     this.findings = findings;
-    this.partEtags = new AtomicReferenceArray<>((int) partCount);
+    this.partEtags = new AtomicReferenceArray<>((int) Math.ceilDiv(content.size(), PART_BYTES));
   }
 
   public Request createStart() {

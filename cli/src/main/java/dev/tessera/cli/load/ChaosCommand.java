@@ -1,0 +1,280 @@
+package dev.tessera.cli.load;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.cli.support.CommandException;
+import dev.tessera.cli.support.Failures;
+import dev.tessera.cli.support.Json;
+import dev.tessera.loadtest.bench.BenchReport;
+import dev.tessera.loadtest.bench.BenchSettings;
+import dev.tessera.loadtest.bench.IncompleteRunException;
+import dev.tessera.loadtest.bench.ReportPrinter;
+import dev.tessera.loadtest.bench.Scenarios;
+import dev.tessera.loadtest.bench.Session;
+import dev.tessera.loadtest.chaos.ChaosReport;
+import dev.tessera.loadtest.chaos.Fault;
+import dev.tessera.loadtest.chaos.Injection;
+import dev.tessera.loadtest.chaos.TimelinePage;
+import dev.tessera.loadtest.driver.History;
+import dev.tessera.loadtest.driver.TrafficSpec;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code tessera chaos}: checked load on a local cluster while its nodes fail. */
+@Command(
+    name = "chaos",
+    description =
+        "Kill and pause the nodes of a local cluster under checked load, and judge each promise.",
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:No promise failed",
+      "1:A promise failed",
+      "2:Invalid options",
+      "3:Incomplete run"
+    })
+public final class ChaosCommand implements Callable<Integer> {
+  @Spec @Nullable CommandSpec spec;
+
+  @Option(
+      names = "--faults",
+      paramLabel = "NAME",
+      split = ",",
+      converter = FaultConverter.class,
+      description =
+          "Faults to inject, in order. Default: all. kill- or pause- followed by witness, all-witnesses, gateway, leader, follower or"
+              + " all-coordinators; pause-witness-and-gateway, kill-everything, wipe-disk, restore-old-disk.")
+  @Nullable List<Fault> namedFaults;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "TIME",
+      converter = Units.DurationConverter.class,
+      description = "Draw faults at random, by --seed, for this long.")
+  @Nullable Duration duration;
+
+  @Option(
+      names = "--fault-duration",
+      paramLabel = "TIME",
+      converter = Units.DurationConverter.class,
+      defaultValue = "5s",
+      description = "How long a node stays killed or paused.")
+  Duration faultDuration = Duration.ZERO;
+
+  @Option(
+      names = "--interval",
+      paramLabel = "TIME",
+      converter = Units.DurationConverter.class,
+      defaultValue = "3s",
+      description = "Time between a recovery and the next fault.")
+  Duration interval = Duration.ZERO;
+
+  @Option(
+      names = "--output",
+      paramLabel = "DIR",
+      description = "New or empty directory for the results. Default: a temporary one.")
+  @Nullable Path outputOption;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description =
+          "Use this cluster and leave it running. Default: a new cluster, whose data is deleted after a pass.")
+  @Nullable Path dataDirectory;
+
+  @Option(names = "--no-history", description = "Do not write history.jsonl.")
+  boolean skipsHistory;
+
+  @Mixin WorkloadOptions workload = WorkloadOptions.createChaosDefaults();
+
+  @Parameters(paramLabel = "START_FLAG", description = "Flags for 'cluster start', after --.")
+  @Nullable List<String> startArguments;
+
+  private final CompletableFuture<Void> interrupted = new CompletableFuture<>();
+  private final List<Injection> injections = new CopyOnWriteArrayList<>();
+
+  static final class FaultConverter implements ITypeConverter<Fault> {
+    @Override
+    public Fault convert(String text) {
+      return Units.parseEnum(Fault.class, text);
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    BenchSettings settings =
+        BenchCommand.checkOptions(
+            requireNonNull(spec),
+            () -> workload.createSettings(Duration.ZERO, BenchSettings.ScenarioSettings.MAIN));
+    List<Fault> faults = selectFaults();
+    Path outputDirectory = createOutputDirectory();
+    ManagedCluster cluster =
+        new ManagedCluster(
+            dataDirectory != null ? dataDirectory : outputDirectory.resolve("cluster"),
+            startArguments != null ? startArguments : List.of());
+    try (var _ = new ShutdownGuard(() -> interrupted.complete(null))) {
+      ChaosReport report;
+      getProgress().println("Starting the cluster in " + cluster.directory());
+      cluster.start();
+      try {
+        report = runChaos(cluster, settings, faults, outputDirectory);
+        writeReport(report, outputDirectory);
+      } finally {
+        if (dataDirectory == null) {
+          cluster.stop();
+        }
+      }
+      if (report.hasFailure()) {
+        return BenchCommand.EXIT_VIOLATION;
+      }
+      if (report.bench().error() != null) {
+        return BenchCommand.EXIT_INCOMPLETE;
+      }
+      if (dataDirectory == null) {
+        cluster
+            .getStatus()
+            .nodes()
+            .forEach(node ->
+                ManagedCluster.runCommand(
+                    "rm", List.of("rm", "-rf", node.getDataDirectory().toString())));
+      }
+      return 0;
+    }
+  }
+
+  private List<Fault> selectFaults() {
+    if (namedFaults == null) {
+      return Arrays.stream(Fault.values())
+          .filter(fault -> dataDirectory == null || !fault.replacesDisk())
+          .toList();
+    }
+    if (dataDirectory != null && namedFaults.stream().anyMatch(Fault::replacesDisk)) {
+      throw new ParameterException(
+          requireNonNull(spec).commandLine(),
+          "wipe-disk and restore-old-disk destroy a node's data, so they cannot be used with --data-dir");
+    }
+    return namedFaults;
+  }
+
+  private Path createOutputDirectory() throws IOException {
+    Path directory =
+        outputOption == null
+            ? Files.createTempDirectory("tessera-chaos-")
+            : Files.createDirectories(outputOption);
+    try (Stream<Path> entries = Files.list(directory)) {
+      if (entries.findAny().isPresent()) {
+        throw new ParameterException(
+            requireNonNull(spec).commandLine(), "--output " + directory + " is not empty");
+      }
+    }
+    return directory;
+  }
+
+  private ChaosReport runChaos(
+      ManagedCluster cluster, BenchSettings settings, List<Fault> faults, Path outputDirectory)
+      throws IOException {
+    try (History history =
+        skipsHistory ? null : new History(outputDirectory.resolve("history.jsonl"))) {
+      Session session =
+          new Session(
+              TargetEnvironment.read(cluster.directory()).createTarget(workload.bucket),
+              List.of(),
+              workload.threads,
+              workload.seed,
+              history,
+              getProgress());
+      interrupted.thenRun(session::interrupt);
+      FaultInjector injector =
+          new FaultInjector(
+              cluster,
+              session.getFindings(),
+              new SplittableRandom(workload.seed),
+              interrupted,
+              getProgress());
+      BenchReport bench = session.run(() -> runPhases(session, settings, injector, faults));
+      return ChaosReport.of(bench, injections);
+    }
+  }
+
+  private void runPhases(
+      Session session, BenchSettings settings, FaultInjector injector, List<Fault> faults) {
+    TrafficSpec traffic = new Scenarios(session, settings).createMainTraffic();
+    CompletableFuture<Void> loadStarted = new CompletableFuture<>();
+    CompletableFuture<Void> faultsEnded =
+        loadStarted.thenRunAsync(
+            () -> injectFaults(injector, faults), task -> new Thread(task, "faults").start());
+    try {
+      try {
+        session.runLoad(
+            List.of(traffic),
+            settings.warmUp(),
+            () -> {
+              loadStarted.complete(null);
+              return faultsEnded;
+            });
+      } finally {
+        if (loadStarted.isDone()) {
+          faultsEnded.join(); // No node may stay paused.
+        }
+      }
+      getProgress().println("== killing and restarting every node before the verification");
+      injector.restartAllNodes();
+    } catch (CommandException | CompletionException e) {
+      throw new IncompleteRunException(Failures.describe(e));
+    }
+    session.verifyDataSets();
+  }
+
+  private void injectFaults(FaultInjector injector, List<Fault> faults) {
+    long startNanos = System.nanoTime();
+    Stream<Fault> schedule = faults.stream();
+    if (duration != null) {
+      long durationNanos = duration.toNanos();
+      schedule =
+          new Random(workload.seed)
+              .ints(0, faults.size())
+              .mapToObj(faults::get)
+              .takeWhile(_ -> System.nanoTime() - startNanos < durationNanos);
+    }
+    injector.sleep(interval);
+    schedule
+        .takeWhile(_ -> !interrupted.isDone())
+        .forEach(fault -> injector.inject(fault, faultDuration, interval, injections::add));
+  }
+
+  private void writeReport(ChaosReport report, Path outputDirectory) throws IOException {
+    Files.writeString(
+        outputDirectory.resolve("report.json"), Json.MAPPER.writeValueAsString(report));
+    Path page =
+        Files.writeString(outputDirectory.resolve("timeline.html"), TimelinePage.render(report));
+    PrintWriter output = requireNonNull(spec).commandLine().getOut();
+    new ReportPrinter(output).print(report.bench());
+    report.print(output);
+    output.println();
+    output.println("Timeline: " + page);
+  }
+
+  private PrintWriter getProgress() {
+    return requireNonNull(spec).commandLine().getErr();
+  }
+}
