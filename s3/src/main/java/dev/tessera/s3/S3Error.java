@@ -51,7 +51,8 @@ public enum S3Error {
   REQUEST_TIMEOUT("RequestTimeout", 400),
   SERVICE_UNAVAILABLE("ServiceUnavailable", 503),
   SIGNATURE_DOES_NOT_MATCH("SignatureDoesNotMatch", 403),
-  SLOW_DOWN("SlowDown", 503);
+  SLOW_DOWN("SlowDown", 503),
+  TOO_MANY_BUCKETS("TooManyBuckets", 400);
 
   private final String code;
   private final int status;

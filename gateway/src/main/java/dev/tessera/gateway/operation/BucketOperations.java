@@ -2,11 +2,13 @@ package dev.tessera.gateway.operation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.rpc.RpcException;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
 import dev.tessera.s3.server.S3Response;
@@ -86,6 +88,12 @@ record BucketOperations(Store store, BucketRegistry registry, String region) {
                     .existsAfterDeletion(name)
                     .thenCompose(
                         exists -> exists ? completedFuture(created) : registry.createBucket(name)))
+        .exceptionallyCompose(failure ->
+            failedFuture(
+                RpcException.hasCode(failure, RpcException.Code.INVALID)
+                    ? S3Error.TOO_MANY_BUCKETS.withMessage(
+                        "The cluster has reached its bucket limit.")
+                    : failure))
         .thenApply(created -> {
           // In its default region, Amazon S3 lets an owner create a bucket again.
           if (created.isEmpty() && !region.equals(DEFAULT_REGION)) {

@@ -2,12 +2,14 @@ package dev.tessera.gateway.operation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.object.Attribute;
+import dev.tessera.rpc.RpcException;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
 import dev.tessera.s3.browser.CorsConfiguration;
@@ -102,6 +104,12 @@ final class Cors {
         .buckets()
         .fetch(request.head.bucket())
         .thenCompose(bucket -> registry.configureBucket(bucket, CONFIGURATION_NAME, document))
+        .exceptionallyCompose(failure ->
+            failedFuture(
+                RpcException.hasCode(failure, RpcException.Code.INVALID)
+                    ? S3Error.INVALID_REQUEST.withMessage(
+                        "The cluster has reached its limit of configuration bytes.")
+                    : failure))
         .thenApply(bucket ->
             bucket.map(_ -> new S3Response(status)).orElseThrow(Failures::createNoSuchBucket));
   }

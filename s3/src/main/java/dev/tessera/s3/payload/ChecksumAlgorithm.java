@@ -17,7 +17,10 @@ public enum ChecksumAlgorithm {
   SHA1(20, 0),
   SHA256(32, 0),
   SHA512(64, 0),
-  MD5(16, 0);
+  MD5(16, 0),
+  XXHASH64(8, 0),
+  XXHASH3(8, 0),
+  XXHASH128(16, 0);
 
   public static final String COMPOSITE = "COMPOSITE";
   public static final String FULL_OBJECT = "FULL_OBJECT";
@@ -93,6 +96,9 @@ public enum ChecksumAlgorithm {
       case SHA256 -> Hasher.ofDigest("SHA-256");
       case SHA512 -> Hasher.ofDigest("SHA-512");
       case MD5 -> Hasher.ofDigest("MD5");
+      case XXHASH64 -> Hasher.createXxh64();
+      case XXHASH3 -> Hasher.createXxh3();
+      case XXHASH128 -> Hasher.createXxh128();
     };
   }
 

@@ -1,13 +1,18 @@
 package dev.tessera.s3.server;
 
 import dev.tessera.s3.server.ServerSettings.TlsFiles;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -71,9 +76,47 @@ final class CertificateLoader implements AutoCloseable {
   }
 
   private SslContext createContext() throws IOException, GeneralSecurityException {
-    return SslContextBuilder.forServer(
-            new ByteArrayInputStream(certificate), new ByteArrayInputStream(privateKey))
-        .protocols("TLSv1.3", "TLSv1.2")
-        .build();
+    SslContext created =
+        SslContextBuilder.forServer(
+                new ByteArrayInputStream(certificate), new ByteArrayInputStream(privateKey))
+            .protocols("TLSv1.3", "TLSv1.2")
+            .build();
+    checkKeyPair(created);
+    return created;
+  }
+
+  /**
+   * Completes a handshake in memory. A renewal replaces the two files one after the other, and a
+   * certificate with the wrong key would otherwise be accepted and fail every client.
+   */
+  private static void checkKeyPair(SslContext candidate)
+      throws IOException, GeneralSecurityException {
+    SslHandler clientHandler =
+        SslContextBuilder.forClient()
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .endpointIdentificationAlgorithm(null)
+            .build()
+            .newHandler(ByteBufAllocator.DEFAULT);
+    EmbeddedChannel server = new EmbeddedChannel(candidate.newHandler(ByteBufAllocator.DEFAULT));
+    EmbeddedChannel client = new EmbeddedChannel(clientHandler);
+    try {
+      while (!client.outboundMessages().isEmpty()) {
+        server.pipeline().fireChannelRead(client.readOutbound()).fireChannelReadComplete();
+        while (!server.outboundMessages().isEmpty()) {
+          client.pipeline().fireChannelRead(server.readOutbound()).fireChannelReadComplete();
+        }
+      }
+      if (!clientHandler.handshakeFuture().isSuccess()) {
+        throw new GeneralSecurityException(
+            "The private key does not match the certificate",
+            clientHandler.handshakeFuture().cause());
+      }
+    } finally {
+      for (EmbeddedChannel channel : List.of(client, server)) {
+        channel.pipeline().close();
+        channel.releaseInbound();
+        channel.releaseOutbound();
+      }
+    }
   }
 }

@@ -1,0 +1,79 @@
+package dev.tessera.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.gateway.blob.BlobClient;
+import dev.tessera.gateway.blob.BlobMissingException;
+import dev.tessera.protocol.blob.BlobRef;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** In-memory blobs that count what the gateway holds. */
+final class FakeBlobs {
+  final Map<BlobRef, byte[]> blobs = new ConcurrentHashMap<>();
+  final AtomicInteger holdCount = new AtomicInteger();
+  final AtomicLong writtenBytes = new AtomicLong();
+  final AtomicLong readBytes = new AtomicLong();
+
+  /** The buffers that the gateway has received from reads. */
+  final Queue<ByteBuf> readBuffers = new ConcurrentLinkedQueue<>();
+
+  /** Writes finish after this future does. */
+  volatile CompletableFuture<?> writePermit = completedFuture(true);
+
+  private final AtomicLong nextId = new AtomicLong();
+
+  BlobClient createClient(EventLoop loop) {
+    return new BlobClient() {
+      @Override
+      public CompletableFuture<BlobRef> write(ByteBuf data) {
+        assertThat(loop.inEventLoop()).isTrue();
+        assertThat(data.readableBytes()).isBetween(1, BlobRef.MAX_LENGTH);
+        byte[] bytes = ByteBufUtil.getBytes(data);
+        assertThat(data.release()).isTrue();
+        writtenBytes.addAndGet(bytes.length);
+        BlobRef blob = new BlobRef(1, 1, nextId.incrementAndGet(), bytes.length);
+        blobs.put(blob, bytes);
+        return writePermit.whenCompleteAsync((_, _) -> {}, loop).thenApply(_ -> blob);
+      }
+
+      @Override
+      public CompletableFuture<ByteBuf> read(BlobRef blob, int offset, int length) {
+        assertThat(loop.inEventLoop()).isTrue();
+        readBytes.addAndGet(length);
+        return CompletableFuture.supplyAsync(
+            () -> {
+              if (!blobs.containsKey(blob)) {
+                throw new BlobMissingException(blob);
+              }
+              ByteBuf buffer = Unpooled.wrappedBuffer(blobs.get(blob), offset, length);
+              readBuffers.add(buffer);
+              return buffer;
+            },
+            loop);
+      }
+
+      @Override
+      public Runnable retain(List<BlobRef> retained) {
+        return beginUpload();
+      }
+
+      @Override
+      public Runnable beginUpload() {
+        holdCount.incrementAndGet();
+        return holdCount::decrementAndGet;
+      }
+    };
+  }
+}

@@ -1,0 +1,85 @@
+package dev.tessera.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.BucketRegistry;
+import dev.tessera.protocol.object.Attribute;
+import dev.tessera.rpc.RpcException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+
+/** A bucket registry whose local copy changes only through this gateway's own calls. */
+final class FakeRegistry implements BucketRegistry {
+  final Map<String, Bucket> current = new java.util.concurrent.ConcurrentSkipListMap<>();
+  volatile boolean available = true;
+  private final Map<String, Bucket> cached = new ConcurrentHashMap<>();
+  private final AtomicLong nextId = new AtomicLong();
+
+  @Override
+  public Bucket getCachedBucket(String name) {
+    return cached.get(name);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> fetchBucket(String name) {
+    return available
+        ? completedFuture(Optional.ofNullable(cached.compute(name, (_, _) -> current.get(name))))
+        : failedFuture(new RpcException(RpcException.Code.UNAVAILABLE, "No coordinator"));
+  }
+
+  @Override
+  public CompletableFuture<List<Bucket>> listBuckets() {
+    return completedFuture(List.copyOf(current.values()));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> createBucket(String name) {
+    return current.putIfAbsent(
+                name, new Bucket(name, nextId.incrementAndGet(), 0, 0, false, List.of()))
+            == null
+        ? fetchBucket(name)
+        : completedFuture(Optional.empty());
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> configureBucket(
+      Bucket bucket, String name, String value) {
+    return update(
+        bucket,
+        old ->
+            new Bucket(
+                old.name(),
+                old.id(),
+                0,
+                old.deletionAttempt(),
+                old.deleting(),
+                value == null ? List.of() : List.of(new Attribute(name, value))));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> startDeletion(Bucket bucket) {
+    return update(
+        bucket, old -> old.deleting() ? old : withDeletion(old, old.deletionAttempt() + 1, true));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> finishDeletion(Bucket bucket, boolean delete) {
+    return update(bucket, old -> delete ? null : withDeletion(old, old.deletionAttempt(), false));
+  }
+
+  static Bucket withDeletion(Bucket bucket, int attempt, boolean deleting) {
+    return new Bucket(bucket.name(), bucket.id(), 0, attempt, deleting, bucket.configuration());
+  }
+
+  private CompletableFuture<Optional<Bucket>> update(Bucket bucket, UnaryOperator<Bucket> change) {
+    current.computeIfPresent(bucket.name(), (_, old) -> change.apply(old));
+    return fetchBucket(bucket.name());
+  }
+}

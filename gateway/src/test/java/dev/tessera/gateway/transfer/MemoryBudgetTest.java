@@ -1,0 +1,26 @@
+package dev.tessera.gateway.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.util.concurrent.DefaultEventExecutor;
+import io.netty.util.concurrent.EventExecutor;
+import org.junit.jupiter.api.Test;
+
+class MemoryBudgetTest {
+  @Test
+  void servesWaitersInOrderWithinTheCapacity() {
+    EventExecutor loop = new DefaultEventExecutor();
+    MemoryBudget budget = new MemoryBudget(100);
+    var first = budget.reserve(60, loop).resultNow();
+    var large = budget.reserve(95, loop);
+    var small = budget.reserve(10, loop);
+    assertThat(budget.getReservedBytes()).isEqualTo(60);
+    first.release();
+    assertThat(budget.getReservedBytes()).isEqualTo(95);
+    assertThat(small).isNotDone();
+    large.join().release();
+    small.join().release();
+    assertThat(budget.getReservedBytes()).isZero();
+    loop.shutdownGracefully();
+  }
+}

@@ -1,0 +1,209 @@
+package dev.tessera.s3;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import dev.tessera.s3.auth.PayloadSigning;
+import dev.tessera.s3.auth.SignatureVerifier;
+import dev.tessera.s3.browser.CorsConfiguration;
+import dev.tessera.s3.browser.MultipartForm;
+import dev.tessera.s3.payload.AwsChunkedDecoder;
+import dev.tessera.s3.payload.ByteSource;
+import dev.tessera.s3.payload.DeclaredChecksum;
+import dev.tessera.s3.xml.XmlElement;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Any input must give a valid result or an {@link S3Exception}. A normal build runs seeded
+ * mutations of the examples. To fuzz with coverage guidance: {@code JAZZER_FUZZ=1 ./mvnw -pl s3
+ * test -Dtest=ParserFuzzTest#parsesRequestHead}.
+ */
+class ParserFuzzTest {
+  private static final long NOW_SECONDS = Instant.parse("2030-01-01T00:00:00Z").getEpochSecond();
+  private static final int MUTATIONS_PER_EXAMPLE = 100;
+
+  static Stream<byte[]> createRequestHeads() {
+    return mutate(
+        "PUT\n/photos/a%20b?partNumber=1&uploadId=2\nhost:photos.s3.test\nx-amz-date:20300101T000000Z\nx-amz-trailer:x-amz-checksum-crc32\n"
+            + "authorization:AWS4-HMAC-SHA256 Credential=A/20300101/r/s3/aws4_request, SignedHeaders=host;x-amz-date, Signature=00",
+        "GET\n/photos/a?X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential=A%2F20300101%2Fr%2Fs3%2Faws4_request&X-Amz-Date=20300101T000000Z"
+            + "&X-Amz-Expires=60&X-Amz-SignedHeaders=host&X-Amz-Signature=00\nhost:a\nif-modified-since:Sat, 01 Jan 2000 00:00:00 GMT");
+  }
+
+  @MethodSource("createRequestHeads")
+  @FuzzTest(maxDuration = "1m")
+  void parsesRequestHead(byte[] input) {
+    String[] lines = (new String(input, ISO_8859_1) + "\n").split("\n", -1);
+    HttpMethod method =
+        HttpMethod.valueOf(
+            List.of("PUT", "POST", "DELETE", "HEAD").contains(lines[0]) ? lines[0] : "GET");
+    HttpRequest http =
+        new DefaultHttpRequest(
+                HttpVersion.HTTP_1_1,
+                method,
+                "/",
+                DefaultHttpHeadersFactory.headersFactory().withValidation(false).newHeaders(),
+                false)
+            .setUri(lines[1]);
+    Stream.of(lines)
+        .skip(2)
+        .map(line -> line.split(":", 2))
+        .filter(pair -> pair.length == 2)
+        .forEach(pair -> http.headers().add(pair[0], pair[1]));
+    allowRefusal(() -> {
+      S3Request request = S3Request.parse(http, "s3.test");
+      allowRefusal(() -> UnsupportedHeaders.check(request, Router.route(request)));
+      allowRefusal(() -> DeclaredChecksum.find(request));
+      allowRefusal(() -> Preconditions.ofRead(request).evaluate("tag", 0));
+      SignatureVerifier verifier = new SignatureVerifier();
+      verifier.verify(request, verifier.parse(request, NOW_SECONDS), UUID.randomUUID().toString());
+      fail("A request was accepted without knowledge of the secret");
+    });
+  }
+
+  static Stream<byte[]> createRanges() {
+    return mutate("bytes=10-99999999999999999999", "bytes=-5");
+  }
+
+  @MethodSource("createRanges")
+  @FuzzTest(maxDuration = "1m")
+  void parsesRange(byte[] input) {
+    String header = new String(input, ISO_8859_1);
+    Consumer<ByteRange> check =
+        range ->
+            assertThat(
+                    range == null
+                        || (range.offset() >= 0
+                            && range.length() > 0
+                            && range.length() <= 100 - range.offset()))
+                .isTrue();
+    allowRefusal(() -> check.accept(ByteRange.parse(header, 100)));
+    allowRefusal(() -> check.accept(ByteRange.parseCopyRange(header, 100)));
+  }
+
+  static Stream<byte[]> createChunkedBodies() {
+    return mutate(
+        "3;chunk-signature=00\r\nabc\r\n1\r\nd\r\n0\r\nx-amz-checksum-crc32:AAAAAA==\r\n\r\n");
+  }
+
+  @MethodSource("createChunkedBodies")
+  @FuzzTest(maxDuration = "1m")
+  void decodesChunks(byte[] input) {
+    AwsChunkedDecoder decoder = new AwsChunkedDecoder(new PayloadSigning(null, true, true, null));
+    ByteBuf buffer = Unpooled.wrappedBuffer(input);
+    allowRefusal(() -> {
+      while (buffer.isReadable()) {
+        int start = buffer.readerIndex();
+        assertThat(decoder.decode(buffer, 5).readableBytes()).isLessThanOrEqualTo(5);
+        assertThat(buffer.readerIndex()).isGreaterThan(start);
+      }
+      decoder.finish();
+    });
+  }
+
+  static Stream<byte[]> createDocuments() {
+    return mutate(
+        "<?xml version='1.0'?><CORSConfiguration><CORSRule><AllowedOrigin>a&amp;*</AllowedOrigin><AllowedMethod>GET</AllowedMethod>"
+            + "<MaxAgeSeconds><![CDATA[5]]></MaxAgeSeconds></CORSRule></CORSConfiguration>");
+  }
+
+  @MethodSource("createDocuments")
+  @FuzzTest(maxDuration = "1m")
+  void parsesXml(byte[] input) {
+    CorsConfiguration configuration;
+    try {
+      configuration = CorsConfiguration.parse(XmlElement.parse(input, CorsConfiguration.ROOT));
+    } catch (S3Exception refusal) {
+      return;
+    }
+    byte[] stored = configuration.toXml().finish().toString(UTF_8).getBytes(UTF_8);
+    assertThat(CorsConfiguration.parse(XmlElement.parse(stored, CorsConfiguration.ROOT)))
+        .isEqualTo(configuration);
+  }
+
+  static Stream<byte[]> createForms() {
+    return mutate(
+        "--b\r\nContent-Disposition: form-data; name=\"key\"\r\n\r\nk\r\n--b\r\nContent-Disposition: form-data; name=file; filename=\"f\"\r\n\r\ncontent\r\n--b--\r\n");
+  }
+
+  @MethodSource("createForms")
+  @FuzzTest(maxDuration = "1m")
+  void parsesForm(byte[] input) {
+    allowRefusal(() -> {
+      MultipartForm form =
+          MultipartForm.open(
+                  "multipart/form-data; boundary=b",
+                  new BufferSource(Unpooled.wrappedBuffer(input)))
+              .join();
+      StringBuilder file = new StringBuilder();
+      while (!form.isFinished()) {
+        file.append(form.read(3).join().toString(ISO_8859_1));
+      }
+      assertThat(new String(input, ISO_8859_1)).contains("\r\n\r\n" + file + "\r\n--b");
+    });
+  }
+
+  private record BufferSource(ByteBuf buffer) implements ByteSource {
+    @Override
+    public long getLength() {
+      return buffer.writerIndex();
+    }
+
+    @Override
+    public CompletableFuture<ByteBuf> read(int maxBytes) {
+      return completedFuture(buffer.readRetainedSlice(Math.min(maxBytes, buffer.readableBytes())));
+    }
+
+    @Override
+    public boolean isFinished() {
+      return !buffer.isReadable();
+    }
+  }
+
+  private static void allowRefusal(Runnable parser) {
+    try {
+      parser.run();
+    } catch (S3Exception | CompletionException e) {
+      assertThat((e instanceof CompletionException ? e.getCause() : e) instanceof S3Exception)
+          .as("%s is a refusal", e)
+          .isTrue();
+    }
+  }
+
+  /** Returns the examples, and copies with one byte replaced or one run of bytes removed. */
+  private static Stream<byte[]> mutate(String... examples) {
+    SplittableRandom random = new SplittableRandom(1);
+    List<String> inputs = new ArrayList<>(List.of(examples));
+    for (String example : examples) {
+      for (int count = 0; count < MUTATIONS_PER_EXAMPLE; count++) {
+        int start = random.nextInt(example.length());
+        inputs.add(
+            example.substring(0, start)
+                + (random.nextBoolean()
+                    ? (char) random.nextInt(256) + example.substring(start + 1)
+                    : example.substring(random.nextInt(start, example.length()) + 1)));
+      }
+    }
+    return inputs.stream().map(input -> input.getBytes(ISO_8859_1));
+  }
+}
