@@ -19,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ public final class Gateway implements AutoCloseable {
           Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
           Thread.ofPlatform().name("digest-", 0).daemon().factory());
   private volatile @Nullable S3Server server;
+  private RequestRecorder.@Nullable Sampler sampler;
 
   /**
    * Creates a gateway that does not listen yet.
@@ -57,6 +59,15 @@ public final class Gateway implements AutoCloseable {
     this.backendFactory = backendFactory;
     this.accessKeys = accessKeys;
     this.metrics = metrics;
+  }
+
+  /**
+   * Passes the bucket and the key, or a listing's prefix, of a random one in {@code period}
+   * authenticated requests to {@code consumer}, on their event loops. Call it before {@link
+   * #start}.
+   */
+  public void sampleRequests(int period, BiConsumer<String, String> consumer) {
+    sampler = new RequestRecorder.Sampler(period, consumer);
   }
 
   /** Starts listening and returns the bound address. It blocks, so do not call it on a loop. */
@@ -104,6 +115,6 @@ public final class Gateway implements AutoCloseable {
         backends,
         new TransferResources(loop, backends.blobs(), smallBudget, largeBudget, workers),
         accessKeys,
-        new RequestRecorder(metrics, settings.accessLog()));
+        new RequestRecorder(metrics, settings.accessLog(), sampler));
   }
 }

@@ -2,6 +2,7 @@ package dev.tessera.gateway.operation;
 
 import dev.tessera.s3.Operation;
 import dev.tessera.s3.PercentEncoding;
+import dev.tessera.s3.S3Request;
 import dev.tessera.s3.server.Exchange;
 import dev.tessera.s3.server.S3Response;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -9,7 +10,9 @@ import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,11 +28,16 @@ public final class RequestRecorder {
 
   private final MeterRegistry metrics;
   private final boolean accessLog;
+  private final @Nullable Sampler sampler;
   private final Map<TimerKey, Timer> timers = new HashMap<>();
 
   private record TimerKey(@Nullable Operation operation, int status) {}
 
-  public RequestRecorder(MeterRegistry metrics, boolean accessLog) {
+  /** Receives the bucket and the key or prefix of a random one in {@code period} requests. */
+  public record Sampler(int period, BiConsumer<String, String> consumer) {}
+
+  public RequestRecorder(MeterRegistry metrics, boolean accessLog, @Nullable Sampler sampler) {
+    this.sampler = sampler;
     this.metrics = metrics;
     this.accessLog = accessLog;
   }
@@ -44,6 +52,16 @@ public final class RequestRecorder {
       timers.put(key, timer);
     }
     timer.record(elapsedNanos, TimeUnit.NANOSECONDS);
+    if (sampler != null
+        && request != null
+        && request.accessKey != null
+        && request.operation != null
+        && !request.head.bucket().isEmpty()
+        && ThreadLocalRandom.current().nextInt(sampler.period) == 0) {
+      S3Request head = request.head;
+      sampler.consumer.accept(
+          head.bucket(), head.key().isEmpty() ? head.getParameter("prefix", "") : head.key());
+    }
     if (accessLog) {
       // The query is omitted, because a presigned URL is a credential.
       ACCESS_LOG.info(
