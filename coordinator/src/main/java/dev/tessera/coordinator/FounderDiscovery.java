@@ -2,7 +2,6 @@ package dev.tessera.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tessera.protocol.cluster.RecordFile;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcMethod;

@@ -9,6 +9,7 @@ import dev.tessera.protocol.cluster.CoordinatorAdmin;
 import dev.tessera.protocol.cluster.CoordinatorClient;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
+import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.rpc.NodeRef;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
@@ -75,7 +76,7 @@ final class SimulatedCluster {
     Path dataDirectory = directory.resolve("node" + ref.id());
     dataDirectory.toFile().mkdirs();
     if (role == Role.STORAGE) {
-      client.persistTo(dataDirectory.resolve("state"), host);
+      client.persistTo(new RecordFile<>(dataDirectory.resolve("state"), StateDelta.class), host);
       client.serveState(host);
       client.reportGroups(() -> storage.getReport(ref.id()).groups());
       client.reportBlobs(() -> storage.getReport(ref.id()).blobs());

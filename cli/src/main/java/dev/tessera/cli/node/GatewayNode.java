@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tessera.cli.config.Converters;
 import dev.tessera.cli.config.Settings;
+import dev.tessera.cli.statuspage.TrafficReporter;
 import dev.tessera.cli.support.RpcLoop;
 import dev.tessera.gateway.Gateway;
 import dev.tessera.gateway.GatewaySettings;
@@ -17,6 +18,7 @@ import dev.tessera.protocol.blob.BlobCache;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.CoordinatorClient;
 import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.netty.Addresses;
 import dev.tessera.rpc.netty.EventLoops;
@@ -94,7 +96,8 @@ public final class GatewayNode extends NodeCommand {
   @Override
   void startRole(Node node) {
     RpcLoop controlLoop = node.shareServerLoop();
-    CoordinatorClient coordinator = node.createCoordinatorClient(controlLoop, node.drawIdentity());
+    NodeRef self = node.drawIdentity();
+    CoordinatorClient coordinator = node.createCoordinatorClient(controlLoop, self);
     CompletableFuture<Gateway> createdGateway = new CompletableFuture<>();
     GroupDirectory directory =
         new GroupDirectory(
@@ -110,6 +113,7 @@ public final class GatewayNode extends NodeCommand {
             id -> findAccessKey(coordinator, id),
             node.getMeters());
     createdGateway.complete(gateway);
+    new TrafficReporter(self, node.getServer(), controlLoop.scheduler(), node.getMeters());
     coordinator.start();
     directory.start();
     gateway.start();

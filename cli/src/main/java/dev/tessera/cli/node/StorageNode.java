@@ -8,12 +8,14 @@ import dev.tessera.blob.BlobSettings;
 import dev.tessera.cli.config.Converters;
 import dev.tessera.cli.config.Settings;
 import dev.tessera.cli.support.RpcLoop;
+import dev.tessera.coordinator.RecordFile;
 import dev.tessera.metadata.GroupHost;
 import dev.tessera.metadata.MetadataService;
 import dev.tessera.metadata.leader.NodeContext;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.CoordinatorClient;
 import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.rpc.NodeRef;
 import java.io.IOException;
@@ -83,7 +85,8 @@ public final class StorageNode extends NodeCommand {
     RpcLoop controlLoop = node.startLoop("control");
     CoordinatorClient coordinator = node.createCoordinatorClient(controlLoop, disk.self());
     coordinator.persistTo(
-        disk.dataDirectory().resolve("cluster-state"), Node.startBlockingThread("cluster-state"));
+        new RecordFile<>(disk.dataDirectory().resolve("cluster-state"), StateDelta.class),
+        Node.startBlockingThread("cluster-state"));
     coordinator.serveState(node.getServer());
     if (onlyService != Service.METADATA) {
       startBlobs(node, disk, coordinator, controlLoop, serviceCacheBytes);

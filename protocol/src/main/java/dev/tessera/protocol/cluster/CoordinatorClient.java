@@ -14,7 +14,6 @@ import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -76,9 +75,9 @@ public final class CoordinatorClient {
     this.storageSync = new SharedRound(() -> renewKeyLease(storage::syncState));
   }
 
-  /** Loads the state from {@code file}, which blocks, and saves every later state there. */
-  public void persistTo(Path file, Executor blockingExecutor) {
-    local.persistTo(file, blockingExecutor);
+  /** Loads the state from {@code store}, which blocks, and saves every later state there. */
+  public void persistTo(RecordStore<StateDelta> store, Executor blockingExecutor) {
+    local.persistTo(store, blockingExecutor);
   }
 
   /** Lets gateways that reach no coordinator read this storage node's copy of the state. */

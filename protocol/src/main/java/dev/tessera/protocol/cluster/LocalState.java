@@ -8,7 +8,6 @@ import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's copy of the {@link ClusterState}. With a file, a new state is published only after it
+ * A node's copy of the {@link ClusterState}. With a store, a new state is published only after it
  * was written, so that a restart does not undo what the node did because of it. Confined to a
  * scheduler, except for {@link #getState} and {@link #addListener}.
  */
@@ -38,15 +37,16 @@ final class LocalState {
     this.scheduler = scheduler;
   }
 
-  /** Loads {@code path}, which blocks, and saves later states there on {@code blockingExecutor}. */
-  void persistTo(Path path, Executor blockingExecutor) {
-    RecordFile<StateDelta> file = new RecordFile<>(path, StateDelta.class);
-    file.read().ifPresent(snapshot -> newest = ClusterState.EMPTY.apply(snapshot));
+  /**
+   * Loads {@code store}, which blocks, and saves later states there on {@code blockingExecutor}.
+   */
+  void persistTo(RecordStore<StateDelta> store, Executor blockingExecutor) {
+    store.read().ifPresent(snapshot -> newest = ClusterState.EMPTY.apply(snapshot));
     saved = newest;
     published = newest;
     save =
         state ->
-            CompletableFuture.runAsync(() -> file.write(state.toSnapshot()), blockingExecutor)
+            CompletableFuture.runAsync(() -> store.write(state.toSnapshot()), blockingExecutor)
                 .whenCompleteAsync((_, _) -> {}, scheduler);
   }
 

@@ -1,0 +1,44 @@
+package dev.tessera.coordinator;
+
+import dev.tessera.protocol.cluster.RecordStore;
+import dev.tessera.raft.disk.DurableFiles;
+import dev.tessera.raft.disk.RecordFormat;
+import dev.tessera.rpc.Codec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** A {@link RecordStore} in one checksummed file. */
+public final class RecordFile<T> implements RecordStore<T> {
+  private static final int FORMAT_VERSION = 1;
+
+  private final Path path;
+  private final RecordFormat<T> format;
+
+  public RecordFile(Path path, Class<T> type) {
+    this.path = path;
+    this.format = new RecordFormat<>(FORMAT_VERSION, Codec.of(type));
+  }
+
+  @Override
+  public Optional<T> read() {
+    try {
+      return Files.notExists(path)
+          ? Optional.empty()
+          : Optional.of(format.decode(Files.readAllBytes(path), path));
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read file=" + path + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void write(T value) {
+    try {
+      DurableFiles.replaceFile(path, format.encode(value));
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write file=" + path + ": " + e.getMessage(), e);
+    }
+  }
+}
