@@ -86,7 +86,7 @@ public final class BenchCommand implements Callable<Integer> {
     Target target = checkOptions(command, () -> environment.createTarget(workload.bucket));
     List<ServerProcess> servers =
         dataDirectory != null && Files.exists(dataDirectory.resolve("cluster.json"))
-            ? new ManagedCluster(dataDirectory, List.of()).getStatus().getProcesses()
+            ? new ManagedCluster(dataDirectory, List.of()).findProcesses()
             : environment.parseProcesses();
     try (History history = historyFile == null ? null : new History(historyFile)) {
       Session session =

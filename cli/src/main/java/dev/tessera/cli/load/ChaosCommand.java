@@ -151,12 +151,7 @@ public final class ChaosCommand implements Callable<Integer> {
         return BenchCommand.EXIT_INCOMPLETE;
       }
       if (dataDirectory == null) {
-        cluster
-            .getStatus()
-            .nodes()
-            .forEach(node ->
-                ManagedCluster.runCommand(
-                    "rm", List.of("rm", "-rf", node.getDataDirectory().toString())));
+        FaultInjector.deleteData(cluster);
       }
       return 0;
     }
@@ -240,6 +235,9 @@ public final class ChaosCommand implements Callable<Integer> {
       getProgress().println("== killing and restarting every node before the verification");
       injector.restartAllNodes();
     } catch (CommandException | CompletionException e) {
+      if (!Failures.isExpected(e)) {
+        throw e;
+      }
       throw new IncompleteRunException(Failures.describe(e));
     }
     session.verifyDataSets();

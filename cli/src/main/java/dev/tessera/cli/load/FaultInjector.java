@@ -1,14 +1,18 @@
 package dev.tessera.cli.load;
 
-import dev.tessera.cli.load.ManagedCluster.Node;
-import dev.tessera.cli.load.ManagedCluster.Status;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
+import dev.tessera.cli.local.ClusterStatusCommand.Report;
 import dev.tessera.cli.support.CommandException;
 import dev.tessera.loadtest.chaos.Fault;
 import dev.tessera.loadtest.chaos.Injection;
 import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.check.Findings;
 import dev.tessera.loadtest.driver.PhaseRunner;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -51,10 +55,12 @@ final class FaultInjector {
    * {@code observer} gets the result also if the cluster does not recover.
    */
   void inject(Fault fault, Duration duration, Duration interval, Consumer<Injection> observer) {
-    Status status = cluster.getStatus();
-    status.nodes().forEach(Node::getPid); // A node that has crashed by itself ends the run.
-    List<Node> nodes = chooseNodes(fault, status);
-    List<String> names = nodes.stream().map(Node::name).toList();
+    Report status = cluster.getStatus();
+    status
+        .nodes()
+        .forEach(FaultInjector::getPid); // A node that has crashed by itself ends the run.
+    List<NodeRow> nodes = chooseNodes(fault, status);
+    List<String> names = nodes.stream().map(NodeRow::name).toList();
     Findings.Summary before = findings.summarize();
     long startMillis = System.currentTimeMillis();
     long healMillis = startMillis;
@@ -98,12 +104,17 @@ final class FaultInjector {
     cluster.start();
   }
 
+  /** Deletes the data of a stopped cluster, and keeps its logs. */
+  static void deleteData(ManagedCluster cluster) {
+    cluster.getStatus().nodes().forEach(node -> runCommand("rm", "-rf", node.dataDirectory()));
+  }
+
   /** Waits for {@code duration}, or until the run is interrupted. */
   void sleep(Duration duration) {
     CompletableFuture.anyOf(interrupted, PhaseRunner.completeAfter(duration)).join();
   }
 
-  private void holdFault(Fault fault, List<Node> nodes, Duration duration) {
+  private void holdFault(Fault fault, List<NodeRow> nodes, Duration duration) {
     if (fault.isPause()) {
       try {
         sendSignal("STOP", nodes);
@@ -114,54 +125,53 @@ final class FaultInjector {
       return;
     }
     kill(nodes);
-    String dataDirectory = nodes.getFirst().getDataDirectory().toString();
+    String dataDirectory = nodes.getFirst().dataDirectory();
     switch (fault) {
       case KILL_EVERYTHING -> {}
       case WIPE_DISK -> {
-        ManagedCluster.runCommand("rm", List.of("rm", "-r", dataDirectory));
+        runCommand("rm", "-r", dataDirectory);
         sleep(duration);
       }
       case RESTORE_OLD_DISK -> {
         String copy = dataDirectory + ".old";
-        ManagedCluster.runCommand(
-            "cp", List.of("cp", "-aT", "--sparse=always", dataDirectory, copy));
+        runCommand("cp", "-aT", "--sparse=always", dataDirectory, copy);
         cluster.start();
         sleep(duration);
         kill(
             cluster.getStatus().nodes().stream()
                 .filter(node -> node.name().equals(nodes.getFirst().name()))
                 .toList());
-        ManagedCluster.runCommand("rm", List.of("rm", "-r", dataDirectory));
-        ManagedCluster.runCommand("mv", List.of("mv", "-T", copy, dataDirectory));
+        runCommand("rm", "-r", dataDirectory);
+        runCommand("mv", "-T", copy, dataDirectory);
       }
       default -> sleep(duration);
     }
   }
 
-  private List<Node> chooseNodes(Fault fault, Status status) {
-    Comparator<Node> byLedGroupCount =
+  private List<NodeRow> chooseNodes(Fault fault, Report status) {
+    Comparator<NodeRow> byLedGroupCount =
         Comparator.comparingLong(node ->
             status.groups().stream().filter(group -> node.name().equals(group.leader())).count());
-    List<Node> storageNodes = new ArrayList<>(status.getNodes("storage"));
+    List<NodeRow> storageNodes = new ArrayList<>(getNodes(status, "storage"));
     Collections.shuffle(storageNodes, random);
     storageNodes.sort(byLedGroupCount);
     return switch (fault) {
       case KILL_WITNESS, PAUSE_WITNESS -> List.of(drawActiveWitness(status));
-      case KILL_ALL_WITNESSES, PAUSE_ALL_WITNESSES -> status.getNodes("witness");
-      case KILL_GATEWAY, PAUSE_GATEWAY -> List.of(drawNode(status.getNodes("gateway")));
+      case KILL_ALL_WITNESSES, PAUSE_ALL_WITNESSES -> getNodes(status, "witness");
+      case KILL_GATEWAY, PAUSE_GATEWAY -> List.of(drawNode(getNodes(status, "gateway")));
       case KILL_LEADER, PAUSE_LEADER, WIPE_DISK, RESTORE_OLD_DISK ->
           List.of(storageNodes.getLast());
       case KILL_FOLLOWER, PAUSE_FOLLOWER -> List.of(storageNodes.getFirst());
       case PAUSE_WITNESS_AND_GATEWAY ->
-          List.of(drawActiveWitness(status), drawNode(status.getNodes("gateway")));
-      case KILL_ALL_COORDINATORS, PAUSE_ALL_COORDINATORS -> status.getNodes("coordinator");
+          List.of(drawActiveWitness(status), drawNode(getNodes(status, "gateway")));
+      case KILL_ALL_COORDINATORS, PAUSE_ALL_COORDINATORS -> getNodes(status, "coordinator");
       case KILL_EVERYTHING -> status.nodes();
     };
   }
 
-  private Node drawActiveWitness(Status status) {
-    List<Node> active =
-        status.getNodes("witness").stream()
+  private NodeRow drawActiveWitness(Report status) {
+    List<NodeRow> active =
+        getNodes(status, "witness").stream()
             .filter(node ->
                 status.groups().stream().anyMatch(group -> node.name().equals(group.witness())))
             .toList();
@@ -171,15 +181,15 @@ final class FaultInjector {
     return drawNode(active);
   }
 
-  private Node drawNode(List<Node> nodes) {
+  private NodeRow drawNode(List<NodeRow> nodes) {
     return nodes.get(random.nextInt(nodes.size()));
   }
 
   /** Returns once the processes have released their files and ports, even if nobody reaps them. */
-  private static void kill(List<Node> nodes) {
+  private static void kill(List<NodeRow> nodes) {
     sendSignal("KILL", nodes);
     long deadlineNanos = System.nanoTime() + EXIT_TIMEOUT.toNanos();
-    for (Node node : nodes) {
+    for (NodeRow node : nodes) {
       while (countThreads(node) > 1) {
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new CommandException(
@@ -190,16 +200,39 @@ final class FaultInjector {
     }
   }
 
-  private static int countThreads(Node node) {
-    String[] threads = Path.of("/proc", Long.toString(node.getPid()), "task").toFile().list();
+  private static int countThreads(NodeRow node) {
+    String[] threads = Path.of("/proc", Long.toString(getPid(node)), "task").toFile().list();
     return threads == null ? 0 : threads.length;
   }
 
-  private static void sendSignal(String signal, List<Node> nodes) {
+  private static void sendSignal(String signal, List<NodeRow> nodes) {
     String pids =
-        nodes.stream().map(node -> Long.toString(node.getPid())).collect(Collectors.joining(" "));
-    ManagedCluster.runCommand(
-        "SIG" + signal, List.of("bash", "-c", "kill -" + signal + " " + pids));
+        nodes.stream().map(node -> Long.toString(getPid(node))).collect(Collectors.joining(" "));
+    runCommand("bash", "-c", "kill -" + signal + " " + pids);
+  }
+
+  private static List<NodeRow> getNodes(Report status, String role) {
+    return status.nodes().stream().filter(node -> node.role().equals(role)).toList();
+  }
+
+  private static long getPid(NodeRow node) {
+    Long pid = node.pid();
+    if (pid == null) {
+      throw new CommandException(node.name() + " has exited by itself; see " + node.logFile());
+    }
+    return pid;
+  }
+
+  private static void runCommand(String... command) {
+    try {
+      Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+      String output = process.inputReader(UTF_8).readAllAsString();
+      if (process.onExit().join().exitValue() != 0) {
+        throw new CommandException(String.join(" ", command) + " failed: " + output.strip());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static long countLateWrites(Findings.Summary summary) {
