@@ -15,6 +15,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.List;
@@ -128,6 +129,8 @@ public final class NodeIdentity implements AutoCloseable {
       state = State.startRun(storeNewId(LATER_GENERATION_SEEN), 0);
     }
     DurableFiles.createDirectories(getDataDirectory());
+    // The data includes users' objects and the secrets of access keys.
+    Files.setPosixFilePermissions(getDataDirectory(), PosixFilePermissions.fromString("rwx------"));
     confirmed = verdict != GenerationExchange.Verdict.NO_ANSWER;
     // From this report on, a copy taken while the node was stopped is recognizably old.
     advanceGeneration(exchange, contacts);

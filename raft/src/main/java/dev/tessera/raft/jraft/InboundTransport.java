@@ -1,7 +1,6 @@
 package dev.tessera.raft.jraft;
 
 import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.rpc.RpcContext;
@@ -17,14 +16,19 @@ import com.google.protobuf.Message;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** Passes requests to one replica. JRaft's handlers can block, so none runs on an event loop. */
+/**
+ * Passes requests to one replica: on the event loop if JRaft's handler cannot block, else on a
+ * pool.
+ */
 final class InboundTransport implements AutoCloseable {
   private static final int MAX_QUEUED_REQUESTS = 256;
   private static final int MAX_ELECTION_THREADS = 8;
 
-  private final NodeImpl node;
+  private final ReplicaNode node;
+  private final SegmentLogStorage logStorage;
   private final ReplicaDisk disk;
   private final RollbackGuard guard;
 
@@ -34,7 +38,11 @@ final class InboundTransport implements AutoCloseable {
   /** Votes wait for the disk, and a snapshot installation occupies a thread until it ends. */
   private final ExecutorService electionExecutor;
 
-  InboundTransport(NodeImpl node, ReplicaDisk disk, RollbackGuard guard) {
+  private final AtomicInteger queuedAppendCount = new AtomicInteger();
+
+  InboundTransport(
+      ReplicaNode node, ReplicaDisk disk, SegmentLogStorage logStorage, RollbackGuard guard) {
+    this.logStorage = logStorage;
     this.node = node;
     this.disk = disk;
     this.guard = guard;
@@ -51,14 +59,34 @@ final class InboundTransport implements AutoCloseable {
       return reply.envelope;
     }
     Message request = envelope.payload().parseMessage();
-    boolean ordered =
-        request instanceof AppendEntriesRequest || request instanceof ReadIndexRequest;
+    Runnable dispatch = () -> dispatchRequest(request, reply);
     try {
-      (ordered ? appendExecutor : electionExecutor).execute(() -> dispatchRequest(request, reply));
+      if (request instanceof AppendEntriesRequest append) {
+        if (!canAppendWithoutDisk(append) || !node.tryRunLocked(dispatch)) {
+          enqueueAppend(dispatch);
+        }
+      } else {
+        (request instanceof ReadIndexRequest ? appendExecutor : electionExecutor).execute(dispatch);
+      }
     } catch (RejectedExecutionException queueFull) {
       reply.sendError("The replica is closed or has too many queued requests");
     }
     return reply.envelope;
+  }
+
+  /** The handler syncs the vote file for a new term, and reads the entry before the new ones. */
+  private boolean canAppendWithoutDisk(AppendEntriesRequest append) {
+    return queuedAppendCount.get() == 0
+        && append.getTerm() == disk.getRecord().term()
+        && logStorage.isInMemoryFrom(append.getPrevLogIndex());
+  }
+
+  private void enqueueAppend(Runnable dispatch) {
+    appendExecutor.execute(() -> {
+      dispatch.run();
+      queuedAppendCount.decrementAndGet();
+    });
+    queuedAppendCount.incrementAndGet();
   }
 
   private void dispatchRequest(Message request, Reply reply) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
-import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.EnumOutter;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
@@ -35,7 +34,7 @@ import org.slf4j.LoggerFactory;
 /** One running JRaft node with its storage, transport and background tasks. */
 final class JraftReplica<R> implements RaftReplica<R> {
   private static final Logger LOG = LoggerFactory.getLogger(JraftReplica.class);
-  private static final long CONTROL_PERIOD_MILLIS = 100;
+  private static final long CONTROL_PERIOD_MILLIS = 150;
   private static final long TRANSFER_TARGET_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final HostResources host;
@@ -44,7 +43,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
   private final ReplicaFailure failure;
   private final SegmentLog log;
   private final RocksDbStore store;
-  private final NodeImpl node;
+  private final ReplicaNode node;
   private final StateMachineDriver<R> driver;
   private final Followers followers = new Followers();
   private final SlowDiskDetector slowDiskDetector = new SlowDiskDetector(followers);
@@ -81,7 +80,8 @@ final class JraftReplica<R> implements RaftReplica<R> {
     log = logStorage.getLog();
     control = Threads.createTimer("raft-control-" + groupName);
     diskExecutor = Threads.createTimer("raft-checkpoint-" + groupName);
-    node = new NodeImpl(groupName, PeerIds.toPeerId(self));
+    GroupExecutor.registerGroup(groupName);
+    node = new ReplicaNode(groupName, PeerIds.toPeerId(self));
     driver = new StateMachineDriver<>(self, stateMachine, store, disk, failure, diskExecutor);
     RollbackGuard guard = new RollbackGuard(groupName, host, disk, failure);
     options =
@@ -91,7 +91,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
             logStorage,
             driver,
             new OutboundTransport(host, disk, failure, guard, followers));
-    inbound = new InboundTransport(node, disk, guard);
+    inbound = new InboundTransport(node, disk, logStorage, guard);
     membership = new Membership(node, followers, control);
     snapshotTrigger = new SnapshotTrigger(node, log, driver, followers, host.settings());
     scrubber = new Scrubber(groupName, disk, log, store, failure);

@@ -33,6 +33,7 @@ final class SegmentLogStorage implements LogStorage {
     disk.setDurableIndex(log.getLastIndex());
     LogEntry last = getEntry(log.getLastIndex());
     if (last != null) {
+      recentEntries.add(last);
       disk.recordDurableEntry(last.getId());
     }
   }
@@ -50,6 +51,11 @@ final class SegmentLogStorage implements LogStorage {
           new ConfigurationEntry(
               entry.getId(), new Configuration(entry.getPeers(), entry.getLearners()), previous));
     }
+  }
+
+  /** Returns whether reading {@code index} or any later entry needs no disk access. */
+  boolean isInMemoryFrom(long index) {
+    return index > log.getLastIndex() || recentEntries.get(index) != null;
   }
 
   SegmentLog getLog() {

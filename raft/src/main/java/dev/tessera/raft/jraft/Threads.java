@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Creates executors whose daemon threads exist only while they have work. */
 final class Threads {
-  private static final long IDLE_SECONDS = 30;
+  static final long IDLE_SECONDS = 30;
 
   private Threads() {}
 
@@ -39,7 +39,7 @@ final class Threads {
     return timer;
   }
 
-  private static ThreadFactory createFactory(String name) {
+  static ThreadFactory createFactory(String name) {
     return Thread.ofPlatform().name(name).daemon().factory();
   }
 }
