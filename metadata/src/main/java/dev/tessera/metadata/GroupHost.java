@@ -10,6 +10,7 @@ import dev.tessera.raft.RaftHost;
 import dev.tessera.raft.RaftReplica;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,8 +64,17 @@ public final class GroupHost {
 
   private void openReplica(GroupPlacement group) {
     GroupReplica replica = service.addReplica(group.id());
-    RaftReplica<ApplyResult> raftReplica =
-        raftHost.openReplica(NAME_PREFIX + group.id(), group.founders(), replica.getStateMachine());
+    RaftReplica<ApplyResult> raftReplica;
+    try {
+      raftReplica =
+          raftHost.openReplica(
+              NAME_PREFIX + group.id(), group.founders(), replica.getStateMachine());
+    } catch (UncheckedIOException failure) {
+      // A full or failing disk must not stop the node's other groups and its blob reads.
+      LOGGER.error("Cannot open the replica of groupId={}", group.id(), failure);
+      service.removeReplica(group.id());
+      return;
+    }
     openReplicas.put(group.id(), raftReplica);
     replica.start(raftReplica);
     // The next periodic check opens a failed replica again.

@@ -33,6 +33,14 @@ public interface ReplicatedLog<R> {
   List<NodeRef> getVoters();
 
   /**
+   * On the leader: returns whether the disk of any replica is nearly full. The remaining space is
+   * for deletions, so the caller should then refuse to add data.
+   */
+  default boolean isDiskFull() {
+    return false;
+  }
+
+  /**
    * On the leader: copies the group to {@code node} as a learner, then makes it a voter.
    * Idempotent.
    */

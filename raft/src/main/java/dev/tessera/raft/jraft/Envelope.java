@@ -27,7 +27,7 @@ import java.util.List;
  *
  * @param generation the report about the two nodes
  * @param replica the report about the two replicas
- * @param diskSlow whether the sender should not be made leader
+ * @param diskCondition the state of the sender's disk
  */
 record Envelope(
     String groupName,
@@ -35,7 +35,7 @@ record Envelope(
     int receiverId,
     DiskReport generation,
     DiskReport replica,
-    boolean diskSlow,
+    DiskHealth.Condition diskCondition,
     Payload payload) {
   /** One connection carries all of a group's requests to a peer, which keeps them in order. */
   static final RpcMethod<Envelope, Envelope> CALL =

@@ -17,7 +17,7 @@ final class Followers {
    *
    * @param matchIndex the end of the log prefix that it has confirmed
    */
-  record Follower(long matchIndex, boolean diskSlow, long responseNanos) {
+  record Follower(long matchIndex, DiskHealth.Condition disk, long responseNanos) {
     boolean hasRespondedWithin(long nanos) {
       return System.nanoTime() - responseNanos < nanos;
     }
@@ -35,11 +35,17 @@ final class Followers {
     } else if (response.hasLastLogIndex()) {
       matchIndex = Math.min(matchIndex, response.getLastLogIndex());
     }
-    followers.put(nodeId, new Follower(matchIndex, envelope.diskSlow(), System.nanoTime()));
+    followers.put(nodeId, new Follower(matchIndex, envelope.diskCondition(), System.nanoTime()));
   }
 
   @Nullable Follower get(NodeRef node) {
     return followers.get(node.id());
+  }
+
+  /** Returns whether a replica that has responded recently has a full disk. */
+  boolean isAnyDiskFull() {
+    return followers.values().stream()
+        .anyMatch(follower -> follower.disk().full() && follower.hasRespondedWithin(EXPIRY_NANOS));
   }
 
   void forget(NodeRef node) {

@@ -13,5 +13,5 @@ record HostResources(
     RpcClient client,
     RaftSettings settings,
     StoreOptions storeOptions,
-    DiskLatency diskLatency,
+    DiskHealth diskHealth,
     MeterRegistry meters) {}

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class InboundTransport implements AutoCloseable {
   private static final int MAX_QUEUED_REQUESTS = 256;
   private static final int MAX_ELECTION_THREADS = 8;
+  private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
   private final ReplicaNode node;
   private final SegmentLogStorage logStorage;
@@ -96,6 +97,10 @@ final class InboundTransport implements AutoCloseable {
       return;
     }
     try {
+      if (request instanceof AppendEntriesRequest append && mustWaitForApply(append)) {
+        reply.sendError("The replica has too many committed entries to apply");
+        return;
+      }
       Message response = callHandler(request, new RpcRequestClosure(reply));
       if (response != null) {
         reply.sendResponse(response);
@@ -103,6 +108,19 @@ final class InboundTransport implements AutoCloseable {
     } catch (RuntimeException exception) {
       reply.sendError(exception.toString());
     }
+  }
+
+  /**
+   * JRaft keeps appended entries in memory until they are applied. Its own limit also counts
+   * entries that can only commit after a further append, and then refuses that append forever.
+   */
+  private boolean mustWaitForApply(AppendEntriesRequest append) {
+    if (append.getEntriesCount() == 0) {
+      return false;
+    }
+    long appliedIndex = node.getLastAppliedLogIndex();
+    return Math.min(append.getCommittedIndex(), append.getPrevLogIndex()) > appliedIndex
+        && logStorage.getLog().countBytesAfter(appliedIndex) > MAX_UNAPPLIED_BYTES;
   }
 
   /** Returns the response, or null if JRaft will pass it to {@code done}. */

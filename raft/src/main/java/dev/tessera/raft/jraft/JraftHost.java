@@ -79,7 +79,7 @@ public final class JraftHost implements RaftHost {
             client,
             settings,
             new StoreOptions(settings.memoryBudgetBytes()),
-            new DiskLatency(meters),
+            new DiskHealth(directory, settings.minFreeBytes(), meters),
             meters);
     identity.setPeerAddresses(this::getPeerAddresses);
     identity.getRetirement().thenAccept(this::stopReplicas);
@@ -140,6 +140,7 @@ public final class JraftHost implements RaftHost {
       disk = ReplicaDisk.load(directory, groupName, founders);
     } catch (CorruptDataException votesLost) {
       resources.identity().retire(String.valueOf(votesLost.getMessage()));
+      resources.identity().getRetirement().join();
       throw votesLost;
     }
     try {

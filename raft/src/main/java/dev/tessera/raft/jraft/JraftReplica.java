@@ -82,7 +82,9 @@ final class JraftReplica<R> implements RaftReplica<R> {
     diskExecutor = Threads.createTimer("raft-checkpoint-" + groupName);
     GroupExecutor.registerGroup(groupName);
     node = new ReplicaNode(groupName, PeerIds.toPeerId(self));
-    driver = new StateMachineDriver<>(self, stateMachine, store, disk, failure, diskExecutor);
+    driver =
+        new StateMachineDriver<>(
+            self, stateMachine, store, disk, failure, diskExecutor, host.meters());
     RollbackGuard guard = new RollbackGuard(groupName, host, disk, failure);
     options =
         new ReplicaOptions(
@@ -104,7 +106,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
     disk.prepareDirectory();
     ReplicaFailure failure = new ReplicaFailure(groupName);
     SegmentLogStorage logStorage =
-        new SegmentLogStorage(disk, host.settings().getSegmentBytes(), host.diskLatency(), failure);
+        new SegmentLogStorage(disk, host.settings().getSegmentBytes(), host.diskHealth(), failure);
     RocksDbStore store;
     try {
       store = new RocksDbStore(disk.getStoreDirectory(), host.storeOptions(), failure::report);
@@ -167,7 +169,8 @@ final class JraftReplica<R> implements RaftReplica<R> {
       if (driver.getLeaderTerm() != 0) {
         replaceSlowLeader();
       }
-      snapshotTrigger.takeSnapshotIfDue();
+      host.diskHealth().sampleFreeSpace();
+      snapshotTrigger.takeSnapshotIfDue(host.diskHealth().getCondition().full());
       if (!corruptCopyDeleted && disk.canVote()) {
         corruptCopyDeleted = true;
         diskExecutor.execute(() -> failure.tryRun(disk::deleteCorruptCopy));
@@ -184,7 +187,8 @@ final class JraftReplica<R> implements RaftReplica<R> {
         slowDiskDetector.findReplacement(
             getVoters(), self, disk.getDurableIndex(), System.nanoTime());
     if (target != null && startTransfer(target)) {
-      host.diskLatency().markSlow();
+      host.diskHealth().markSlow();
+      host.meters().counter("tessera.raft.slow.disk.transfers").increment();
       LOG.warn(
           "The local disk is slow; group={} moves its leader to {}", node.getGroupId(), target);
     }
@@ -194,7 +198,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
   private boolean startTransfer(NodeRef target) {
     Followers.Follower follower = followers.get(target);
     return follower != null
-        && !follower.diskSlow()
+        && !follower.disk().slow()
         && follower.hasRespondedWithin(TRANSFER_TARGET_SILENCE_NANOS)
         && follower.matchIndex() + ReplicaOptions.MAX_PENDING_PROPOSALS >= log.getLastIndex()
         && node.transferLeadershipTo(PeerIds.toPeerId(target)).isOk();
@@ -247,6 +251,11 @@ final class JraftReplica<R> implements RaftReplica<R> {
   @Override
   public List<NodeRef> getVoters() {
     return driver.getVoters();
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    return host.diskHealth().getCondition().full() || followers.isAnyDiskFull();
   }
 
   @Override

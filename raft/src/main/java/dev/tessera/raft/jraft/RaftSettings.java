@@ -8,12 +8,18 @@ import java.time.Duration;
  * @param memoryBudgetBytes native memory for the block cache and the memtables of all replicas
  * @param snapshotLogBytes log growth that triggers a snapshot; the log holds about twice as much
  * @param maxRetainedLogBytes log growth that triggers one even while a follower is catching up
+ * @param minFreeBytes the disk counts as full below this, or below 1% of its size up to 32 GiB
  * @param scrubPeriod the pause between checksum passes over a replica's files
  */
 public record RaftSettings(
-    long memoryBudgetBytes, long snapshotLogBytes, long maxRetainedLogBytes, Duration scrubPeriod) {
+    long memoryBudgetBytes,
+    long snapshotLogBytes,
+    long maxRetainedLogBytes,
+    long minFreeBytes,
+    Duration scrubPeriod) {
   public static RaftSettings of(long memoryBudgetBytes) {
-    return new RaftSettings(memoryBudgetBytes, 128L << 20, 4L << 30, Duration.ofHours(6));
+    return new RaftSettings(
+        memoryBudgetBytes, 128L << 20, 4L << 30, 256L << 20, Duration.ofHours(6));
   }
 
   int getSegmentBytes() {

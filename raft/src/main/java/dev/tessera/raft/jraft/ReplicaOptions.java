@@ -24,9 +24,6 @@ final class ReplicaOptions extends NodeOptions {
   private static final int MAX_APPEND_BYTES = 256 << 10;
   private static final int MAX_BYTES_PER_FSYNC = 4 << 20;
 
-  /** A follower refuses appends while this much of its log is not yet durable or applied. */
-  private static final long MAX_PENDING_LOG_BYTES = 64L << 20;
-
   private static final Duration SNAPSHOT_INSTALLATION_TIMEOUT = Duration.ofHours(1);
   private static final int MAX_CALLBACK_THREADS = 6;
 
@@ -68,6 +65,5 @@ final class ReplicaOptions extends NodeOptions {
     raft.setMaxReplicatorInflightMsgs(MAX_APPENDS_IN_FLIGHT);
     raft.setMaxBodySize(MAX_APPEND_BYTES);
     raft.setMaxAppendBufferSize(MAX_BYTES_PER_FSYNC);
-    raft.setMaxLogsInMemoryBytes(MAX_PENDING_LOG_BYTES);
   }
 }

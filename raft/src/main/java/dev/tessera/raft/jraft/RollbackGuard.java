@@ -19,7 +19,7 @@ final class RollbackGuard {
   private final NodeRef self;
   private final NodeIdentity identity;
   private final ReplicaDisk disk;
-  private final DiskLatency latency;
+  private final DiskHealth diskHealth;
   private final ReplicaFailure failure;
 
   RollbackGuard(String groupName, HostResources host, ReplicaDisk disk, ReplicaFailure failure) {
@@ -27,7 +27,7 @@ final class RollbackGuard {
     this.disk = disk;
     this.failure = failure;
     identity = host.identity();
-    latency = host.diskLatency();
+    diskHealth = host.diskHealth();
     self = identity.getSelf();
   }
 
@@ -39,7 +39,7 @@ final class RollbackGuard {
         identity.createReport(receiverId),
         new DiskReport(
             disk.getProgress(), identity.getLedger().getObservation(receiverId, groupName)),
-        latency.isSlow(),
+        diskHealth.getCondition(),
         Envelope.Payload.of(message));
   }
 

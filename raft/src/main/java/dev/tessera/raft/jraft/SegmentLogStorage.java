@@ -19,16 +19,17 @@ import org.jspecify.annotations.Nullable;
 final class SegmentLogStorage implements LogStorage {
   private final ReplicaDisk disk;
   private final ReplicaFailure failure;
-  private final DiskLatency latency;
+  private final DiskHealth diskHealth;
   private final SegmentLog log;
   private final RecentEntries recentEntries = new RecentEntries();
   private final List<ConfigurationEntry> storedConfigurations = new ArrayList<>();
 
-  SegmentLogStorage(ReplicaDisk disk, int segmentBytes, DiskLatency latency, ReplicaFailure failure)
+  SegmentLogStorage(
+      ReplicaDisk disk, int segmentBytes, DiskHealth diskHealth, ReplicaFailure failure)
       throws IOException {
     this.disk = disk;
     this.failure = failure;
-    this.latency = latency;
+    this.diskHealth = diskHealth;
     log = SegmentLog.open(disk.getLogDirectory(), segmentBytes, this::recoverEntry);
     disk.setDurableIndex(log.getLastIndex());
     LogEntry last = getEntry(log.getLastIndex());
@@ -126,7 +127,7 @@ final class SegmentLogStorage implements LogStorage {
     }
     long startNanos = System.nanoTime();
     log.append(payloads);
-    latency.recordWrite(System.nanoTime() - startNanos);
+    diskHealth.recordWrite(System.nanoTime() - startNanos);
     entries.forEach(recentEntries::add);
     disk.setDurableIndex(log.getLastIndex());
     disk.recordDurableEntry(entries.getLast().getId());

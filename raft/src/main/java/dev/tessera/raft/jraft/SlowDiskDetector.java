@@ -30,7 +30,7 @@ final class SlowDiskDetector {
     List<Map.Entry<NodeRef, Long>> matches = new ArrayList<>();
     for (NodeRef voter : voters) {
       Followers.Follower follower = followers.get(voter);
-      if (!voter.equals(self) && follower != null && !follower.diskSlow()) {
+      if (!voter.equals(self) && follower != null && !follower.disk().slow()) {
         matches.add(Map.entry(voter, follower.matchIndex()));
       }
     }
@@ -42,7 +42,7 @@ final class SlowDiskDetector {
       awaitedSinceNanos = nowNanos;
       return null;
     }
-    return nowNanos - awaitedSinceNanos >= DiskLatency.SLOW_WRITE_NANOS
+    return nowNanos - awaitedSinceNanos >= DiskHealth.SLOW_WRITE_NANOS
         ? matches.getFirst().getKey()
         : null;
   }

@@ -11,6 +11,8 @@ final class SnapshotTrigger {
   /** A snapshot pins table files, so an old one keeps deleted data on disk. */
   private static final long MAX_SNAPSHOT_AGE_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  private static final long FULL_DISK_SNAPSHOT_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final NodeImpl node;
   private final SegmentLog log;
   private final StateMachineDriver<?> driver;
@@ -32,23 +34,30 @@ final class SnapshotTrigger {
     this.settings = settings;
   }
 
-  void takeSnapshotIfDue() {
+  void takeSnapshotIfDue(boolean diskFull) {
     long snapshotIndex = driver.getSnapshotIndex();
+    if (!saving
+        && isDue(snapshotIndex, diskFull)
+        && node.getLastAppliedLogIndex() > snapshotIndex) {
+      saving = true;
+      lastSnapshotNanos = System.nanoTime();
+      node.snapshot(_ -> saving = false);
+    }
+  }
+
+  private boolean isDue(long snapshotIndex, boolean diskFull) {
     long logBytes = log.countBytesAfter(snapshotIndex);
-    boolean due =
-        logBytes >= settings.snapshotLogBytes()
-            || (logBytes > 0 && System.nanoTime() - lastSnapshotNanos > MAX_SNAPSHOT_AGE_NANOS);
-    if (!due || saving || node.getLastAppliedLogIndex() <= snapshotIndex) {
-      return;
+    long ageNanos = logBytes == 0 ? 0 : System.nanoTime() - lastSnapshotNanos;
+    if (diskFull) {
+      // The log then cycles through the few segments that it already has.
+      return logBytes >= settings.getSegmentBytes() || ageNanos > FULL_DISK_SNAPSHOT_AGE_NANOS;
+    }
+    if (logBytes < settings.snapshotLogBytes() && ageNanos < MAX_SNAPSHOT_AGE_NANOS) {
+      return false;
     }
     // Under steady writes, a follower that needs one snapshot after another would never catch up.
-    if (driver.getLeaderTerm() != 0
-        && logBytes < settings.maxRetainedLogBytes()
-        && followers.isAnyBehind(snapshotIndex)) {
-      return;
-    }
-    saving = true;
-    lastSnapshotNanos = System.nanoTime();
-    node.snapshot(_ -> saving = false);
+    return driver.getLeaderTerm() == 0
+        || logBytes >= settings.maxRetainedLogBytes()
+        || !followers.isAnyBehind(snapshotIndex);
   }
 }

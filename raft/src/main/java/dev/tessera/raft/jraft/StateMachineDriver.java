@@ -19,6 +19,8 @@ import dev.tessera.raft.disk.CorruptDataException;
 import dev.tessera.raft.disk.DurableFiles;
 import dev.tessera.raft.store.RocksDbStore;
 import dev.tessera.rpc.NodeRef;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -39,6 +41,8 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   private final ReplicaDisk disk;
   private final ReplicaFailure failure;
   private final Executor checkpointExecutor;
+  private final Counter leaderStarts;
+  private final Counter snapshotInstallations;
 
   /** The term in which this replica leads, or 0. */
   private volatile long leaderTerm;
@@ -53,7 +57,10 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
       RocksDbStore store,
       ReplicaDisk disk,
       ReplicaFailure failure,
-      Executor checkpointExecutor) {
+      Executor checkpointExecutor,
+      MeterRegistry meters) {
+    leaderStarts = meters.counter("tessera.raft.leader.starts");
+    snapshotInstallations = meters.counter("tessera.raft.snapshot.installations");
     this.self = self;
     this.stateMachine = stateMachine;
     this.store = store;
@@ -147,6 +154,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
                 .formatted(index, store.getAppliedIndex()));
       }
       stateMachine.restore(store);
+      snapshotInstallations.increment();
     }
     snapshotIndex = index;
     setVoters(meta.getPeersList().stream().map(PeerId::parsePeer).toList());
@@ -168,6 +176,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
     failure.tryRun(() -> {
       leaderTerm = term;
       leader = self;
+      leaderStarts.increment();
       stateMachine.onLeaderStart(term);
     });
   }

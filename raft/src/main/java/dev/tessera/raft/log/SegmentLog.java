@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +85,10 @@ public final class SegmentLog implements AutoCloseable {
 
   /** Returns the size of the records above {@code index}. */
   public long countBytesAfter(long index) {
-    return segments.values().stream().mapToLong(segment -> segment.countBytesAfter(index)).sum();
+    long firstSegment = Objects.requireNonNullElse(segments.floorKey(index), index);
+    return segments.tailMap(firstSegment).values().stream()
+        .mapToLong(segment -> segment.countBytesAfter(index))
+        .sum();
   }
 
   /** Returns the verified payload of {@code index}, or null if the log does not hold it. */

@@ -155,13 +155,7 @@ class LostDiskTest {
     damaged.stop();
     Path table = FileDamage.findFiles(damaged.getReplicaDirectory(), ".sst").getFirst();
     FileDamage.flipByte(table, Files.size(table) / 2);
-    RaftSettings settings = damaged.settings;
-    damaged.settings =
-        new RaftSettings(
-            settings.memoryBudgetBytes(),
-            settings.snapshotLogBytes(),
-            settings.maxRetainedLogBytes(),
-            Duration.ofMillis(50));
+    damaged.scrubPeriod = Duration.ofMillis(50);
     group.restartNode(damaged);
     waitUntil(() -> hasFailed(damaged));
     assertThat(damaged.replica.getFailure().join()).isInstanceOf(CorruptDataException.class);

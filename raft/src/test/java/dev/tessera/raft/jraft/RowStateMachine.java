@@ -1,15 +1,18 @@
 package dev.tessera.raft.jraft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.raft.KeyValueStore;
 import dev.tessera.raft.KeyValueView;
 import dev.tessera.raft.StateMachine;
 import dev.tessera.raft.WriteSet;
+import dev.tessera.rpc.Empty;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Stores each entry as a key, counts the entries in a row, and returns the count. */
 final class RowStateMachine implements StateMachine<Long> {
@@ -21,6 +24,7 @@ final class RowStateMachine implements StateMachine<Long> {
   volatile long leaderTerm;
   volatile long entryCount;
   volatile boolean failsOnRequest;
+  volatile CompletableFuture<Empty> applyStall = completedFuture(Empty.INSTANCE);
 
   @Override
   public void restore(KeyValueStore restored) {
@@ -34,6 +38,7 @@ final class RowStateMachine implements StateMachine<Long> {
     if (failsOnRequest && new String(entry, UTF_8).equals(FAILING_ENTRY)) {
       throw new IllegalStateException("Requested failure");
     }
+    applyStall.join();
     long count = entryCount + 1;
     WriteSet changes = new WriteSet();
     changes.put(Arrays.copyOf(entry, Math.min(entry.length, 16)), new byte[VALUE_BYTES]);

@@ -54,7 +54,8 @@ class SlowDiskDetectorTest {
 
   private void acknowledgeIndex(NodeRef node, long index, boolean diskSlow) {
     followers.recordResponse(
-        new Envelope("test", node, SELF.id(), null, null, diskSlow, null),
+        new Envelope(
+            "test", node, SELF.id(), null, null, new DiskHealth.Condition(diskSlow, false), null),
         AppendEntriesRequest.newBuilder().setPrevLogIndex(index).buildPartial(),
         AppendEntriesResponse.newBuilder().setSuccess(true).buildPartial());
   }

@@ -1,13 +1,18 @@
 package dev.tessera.raft.jraft;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.tessera.raft.RaftReplica;
 import dev.tessera.raft.identity.NodeIdentity;
+import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import dev.tessera.rpc.netty.EventLoops;
 import dev.tessera.rpc.netty.NettyRpcClient;
 import dev.tessera.rpc.netty.NettyRpcServer;
 import dev.tessera.rpc.netty.NettyScheduler;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.noop.NoopTimer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -26,7 +31,12 @@ final class TestNode {
   private static final ClusterCredentials CREDENTIALS = generateCredentials();
 
   final Path directory;
-  RaftSettings settings = new RaftSettings(32 << 20, 256 << 10, 64 << 20, Duration.ofHours(1));
+  long minFreeBytes;
+  Duration scrubPeriod = Duration.ofHours(1);
+
+  /** While it is incomplete, the replica's log thread stalls after each write. */
+  volatile CompletableFuture<Empty> diskStall = completedFuture(Empty.INSTANCE);
+
   List<String> coordinatorAddresses = List.of();
 
   String address;
@@ -65,7 +75,9 @@ final class TestNode {
     identity = NodeIdentity.open(directory);
     identity.verify(address, coordinatorAddresses, server, scheduler, client);
     self = identity.getSelf();
-    host = new JraftHost(identity, server, scheduler, client, settings, new SimpleMeterRegistry());
+    RaftSettings settings =
+        new RaftSettings(32 << 20, 256 << 10, 64 << 20, minFreeBytes, scrubPeriod);
+    host = new JraftHost(identity, server, scheduler, client, settings, new StallingRegistry());
   }
 
   void openReplica(List<NodeRef> founders) {
@@ -84,12 +96,29 @@ final class TestNode {
 
   /** Cuts the network first, so that a leader cannot hand over. */
   void stop() throws IOException {
+    diskStall.complete(Empty.INSTANCE);
+    if (state != null) {
+      state.applyStall.complete(Empty.INSTANCE);
+    }
     if (host != null) {
       server.close();
       loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
       host.close();
       identity.close();
       host = null;
+    }
+  }
+
+  /** The log thread records each write's duration before it reports the write as durable. */
+  private final class StallingRegistry extends SimpleMeterRegistry {
+    @Override
+    public Timer timer(String name, String... tags) {
+      return new NoopTimer(super.timer(name, tags).getId()) {
+        @Override
+        public void record(long amount, TimeUnit unit) {
+          diskStall.join();
+        }
+      };
     }
   }
 }

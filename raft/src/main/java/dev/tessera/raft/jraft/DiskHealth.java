@@ -1,0 +1,57 @@
+package dev.tessera.raft.jraft;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+
+/** Whether the disk of a process is slow or nearly full. Thread-safe. */
+final class DiskHealth {
+  static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** Half of what blobs leave free, so that small objects still fit after blobs have stopped. */
+  private static final int RESERVE_PERCENT = 1;
+
+  private static final long MAX_RESERVE_BYTES = 32L << 30;
+
+  /** What a replica tells its peers. */
+  record Condition(boolean slow, boolean full) {}
+
+  private final Timer writeTimer;
+  private final FileStore fileSystem;
+  private final long reserveBytes;
+  private volatile long suspectedUntilNanos = System.nanoTime();
+  private volatile boolean full;
+
+  DiskHealth(Path directory, long minFreeBytes, MeterRegistry meters) throws IOException {
+    writeTimer = meters.timer("tessera.raft.log.sync");
+    fileSystem = Files.getFileStore(directory);
+    reserveBytes =
+        Math.max(
+            minFreeBytes,
+            Math.min(fileSystem.getTotalSpace() / 100 * RESERVE_PERCENT, MAX_RESERVE_BYTES));
+  }
+
+  void recordWrite(long durationNanos) {
+    writeTimer.record(durationNanos, TimeUnit.NANOSECONDS);
+    if (durationNanos > SLOW_WRITE_NANOS) {
+      markSlow();
+    }
+  }
+
+  void markSlow() {
+    suspectedUntilNanos = System.nanoTime() + SUSPICION_NANOS;
+  }
+
+  void sampleFreeSpace() throws IOException {
+    full = fileSystem.getUsableSpace() < reserveBytes;
+  }
+
+  Condition getCondition() {
+    return new Condition(suspectedUntilNanos - System.nanoTime() > 0, full);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.tessera.raft.jraft;
+
+import static dev.tessera.raft.jraft.TestGroup.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tessera.raft.disk.FileDamage;
+import dev.tessera.rpc.Empty;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskPressureTest {
+  @TempDir Path directory;
+  private TestGroup group;
+  private TestNode leader;
+  private TestNode follower;
+
+  @BeforeEach
+  void startGroup() throws IOException {
+    group = new TestGroup(directory);
+    leader = group.awaitLeader();
+    follower = group.getOthers(leader).getFirst();
+  }
+
+  @AfterEach
+  void stopGroup() throws IOException {
+    group.close();
+  }
+
+  @Test
+  void leaderWithAStalledDiskHandsOverAndIsNotChosenAgain() {
+    leader.diskStall = new CompletableFuture<>();
+    waitUntil(() -> {
+      group.writeKeys(10, 16);
+      return !leader.isLeader();
+    });
+    leader.diskStall.complete(Empty.INSTANCE);
+    group.writeKeys(10, 16);
+    group.assertComplete(leader);
+
+    TestNode successor = group.awaitLeader();
+    successor.replica.transferLeadership(leader.self);
+    await()
+        .during(Duration.ofSeconds(1))
+        .failFast(leader::isLeader)
+        .until(() -> !leader.isLeader());
+  }
+
+  @Test
+  void leaderLearnsWhileAFollowersDiskIsFull() throws IOException {
+    assertThat(leader.replica.isDiskFull()).isFalse();
+    follower.minFreeBytes = Long.MAX_VALUE;
+    group.restartNode(follower);
+    waitUntil(() -> group.awaitLeader().replica.isDiskFull());
+    group.writeKeys(100, 1000);
+    group.assertComplete(follower);
+
+    follower.minFreeBytes = 0;
+    group.restartNode(follower);
+    waitUntil(() -> !group.awaitLeader().replica.isDiskFull());
+  }
+
+  @Test
+  void failedLogWriteStopsTheReplica() throws IOException {
+    FileUtils.deleteDirectory(leader.getReplicaDirectory().resolve("log").toFile());
+    group.writeKeys(100, 4000);
+    waitUntil(leader.failure::isDone);
+    assertThat(leader.failure.join()).isInstanceOf(IOException.class);
+    waitUntil(() -> !leader.isLeader());
+    group.writeKeys(10, 16);
+  }
+
+  @Test
+  void followerThatCannotApplyStopsAcceptingEntriesAndThenCatchesUp() throws IOException {
+    follower.state.applyStall = new CompletableFuture<>();
+    for (int entry = 0; entry < 56; entry++) {
+      group.writeKeys(1, 1 << 20);
+    }
+    // Each of these entries fills one segment.
+    assertThat(FileDamage.findFiles(follower.getReplicaDirectory().resolve("log"), ".log"))
+        .hasSizeLessThan(52);
+    follower.state.applyStall.complete(Empty.INSTANCE);
+    group.assertComplete(follower);
+  }
+}
