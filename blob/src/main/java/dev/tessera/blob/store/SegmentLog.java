@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,10 @@ public final class SegmentLog implements AutoCloseable {
   /** The most bytes of records in one append. */
   static final int MAX_APPEND_BYTES = BlobRef.MAX_LENGTH + (64 << 10);
 
+  /** A commit costs far more CPU than a small record, so a busy log commits less often. */
+  private static final int BUSY_COMMIT_RECORDS = 12;
+
+  private static final long BUSY_INTERVAL_NANOS = 2_000_000;
   private static final long MAX_QUEUED_BYTES = 96 << 20;
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
 
@@ -68,6 +73,7 @@ public final class SegmentLog implements AutoCloseable {
   private @Nullable FileChannel segment;
   private volatile int segmentId;
   private int segmentLength;
+  private long nextCommitNanos = System.nanoTime();
 
   SegmentLog(
       String name,
@@ -139,6 +145,7 @@ public final class SegmentLog implements AutoCloseable {
         group.add(first);
         boolean stored = true;
         if (first.kind() == Kind.APPEND) {
+          TimeUnit.NANOSECONDS.sleep(nextCommitNanos - System.nanoTime());
           gatherAppends(group);
           stored = commitGroup(group);
         } else {
@@ -183,6 +190,9 @@ public final class SegmentLog implements AutoCloseable {
       segment = files.createSegment(segmentId);
     }
     List<NewRecord> records = fillBuffer(group);
+    if (records.size() >= BUSY_COMMIT_RECORDS && buffer.limit() < MAX_APPEND_BYTES / 4) {
+      nextCommitNanos = System.nanoTime() + BUSY_INTERVAL_NANOS;
+    }
     try {
       files.writeBlocks(segment, buffer, segmentLength);
     } catch (IOException failure) {

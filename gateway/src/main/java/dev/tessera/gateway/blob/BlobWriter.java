@@ -24,6 +24,8 @@ import java.util.random.RandomGenerator;
 final class BlobWriter {
   private static final int MAX_BATCH_BYTES = 512 << 10;
   private static final int MAX_BATCHES_IN_FLIGHT = 8;
+  private static final int BUSY_BATCH_BLOBS = 6;
+  private static final long BUSY_INTERVAL_MILLIS = 4;
   private static final long MAX_PENDING_BYTES = 256 << 20;
   private static final long WRITE_TIMEOUT_MILLIS = 15_000;
   private static final long RETRY_DELAY_MILLIS = 50;
@@ -35,10 +37,10 @@ final class BlobWriter {
   private final Counter retryCounter;
   private final Counter twoCopyCounter;
   private final ArrayDeque<Batch> queue = new ArrayDeque<>();
+  private final BatchPacer pacer;
   private long nextBatchId;
   private long pendingBytes;
   private int inFlightCount;
-  private boolean flushScheduled;
 
   BlobWriter(
       WriteContext context,
@@ -49,6 +51,9 @@ final class BlobWriter {
     this.context = context;
     this.cache = cache;
     this.maxBlobsPerBatch = maxBlobsPerBatch;
+    pacer =
+        new BatchPacer(
+            context.scheduler(), BUSY_BATCH_BLOBS, BUSY_INTERVAL_MILLIS, this::sendBatches);
     // Writers count up from random points among 2^57, so their ranges practically never meet.
     nextBatchId = random.nextLong() >>> (BlobRef.SLOT_BITS + 1);
     retryCounter = metrics.counter("tessera.blob.write.retries");
@@ -65,26 +70,26 @@ final class BlobWriter {
     if (queue.isEmpty() || queue.getLast().isFull()) {
       queue.add(new Batch());
     }
-    if (!flushScheduled && canSend()) {
-      flushScheduled = true;
-      context
-          .scheduler()
-          .execute(() -> {
-            flushScheduled = false;
-            sendBatches();
-          });
+    CompletableFuture<BlobRef> future = queue.getLast().addBlob(data);
+    requestSend();
+    return future;
+  }
+
+  private void requestSend() {
+    if (canSend()) {
+      pacer.requestSend(queue.element().isFull());
     }
-    return queue.getLast().addBlob(data);
   }
 
   private boolean canSend() {
-    boolean firstIsFull = queue.size() > 1 || maxBlobsPerBatch == 1;
-    return !queue.isEmpty() && inFlightCount < (firstIsFull ? MAX_BATCHES_IN_FLIGHT : 1);
+    return !queue.isEmpty()
+        && inFlightCount < (queue.element().isFull() ? MAX_BATCHES_IN_FLIGHT : 1);
   }
 
   private void sendBatches() {
     while (canSend()) {
       inFlightCount++;
+      pacer.recordBatch(queue.element().contents.size());
       queue.remove().startAttempt();
     }
   }
@@ -150,7 +155,6 @@ final class BlobWriter {
         }
       }
       releaseBatch();
-      sendBatches();
       for (int slot = 0; slot < blobs.size(); slot++) {
         futures.get(slot).complete(blobs.get(slot));
       }
@@ -158,7 +162,7 @@ final class BlobWriter {
 
     private void failBatch(Throwable failure) {
       releaseBatch();
-      context.scheduler().execute(BlobWriter.this::sendBatches);
+
       futures.forEach(future -> future.completeExceptionally(failure));
     }
 
@@ -166,6 +170,7 @@ final class BlobWriter {
       contents.forEach(ByteBuf::release);
       pendingBytes -= byteCount;
       inFlightCount--;
+      requestSend();
     }
   }
 }

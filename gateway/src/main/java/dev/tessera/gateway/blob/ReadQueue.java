@@ -58,6 +58,8 @@ final class ReadQueue {
   private static final long MAX_HEDGE_MILLIS = 400;
   private static final long RPC_TIMEOUT_MILLIS = 5_000;
   private static final long AVOID_AFTER_FAILURE_MILLIS = 1_000;
+  private static final int BUSY_BATCH_READS = 2;
+  private static final long BUSY_INTERVAL_MILLIS = 2;
   private static final int MAX_BATCH_READS = 128;
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int MAX_PARTIAL_BATCHES_IN_FLIGHT = 1;
@@ -69,11 +71,11 @@ final class ReadQueue {
   private final RpcMethod<ReadBlobs, ReadResult> method;
   private final Latency latency;
   private final ArrayDeque<Read> queue = new ArrayDeque<>();
+  private final BatchPacer pacer;
   private long queuedBytes;
   private int inFlightCount;
   private int overdueCount;
   private long avoidUntilMillis = Long.MIN_VALUE;
-  private boolean flushScheduled;
 
   ReadQueue(
       Scheduler scheduler,
@@ -86,6 +88,7 @@ final class ReadQueue {
     this.node = node;
     this.method = method;
     this.latency = latency;
+    pacer = new BatchPacer(scheduler, BUSY_BATCH_READS, BUSY_INTERVAL_MILLIS, this::sendBatches);
   }
 
   /** Returns whether a request is overdue, or one failed recently. */
@@ -96,19 +99,22 @@ final class ReadQueue {
   void addRead(Read read) {
     queue.add(read);
     queuedBytes += read.getRange().getEncodedLength();
-    if (!flushScheduled && canSend()) {
-      flushScheduled = true;
-      scheduler.execute(() -> {
-        flushScheduled = false;
-        sendBatches();
-      });
+    requestSend();
+  }
+
+  private void requestSend() {
+    if (canSend()) {
+      pacer.requestSend(hasFullBatch());
     }
   }
 
+  private boolean hasFullBatch() {
+    return queue.size() >= MAX_BATCH_READS || queuedBytes >= MAX_BATCH_BYTES;
+  }
+
   private boolean canSend() {
-    boolean full = queue.size() >= MAX_BATCH_READS || queuedBytes >= MAX_BATCH_BYTES;
     return !queue.isEmpty()
-        && inFlightCount < (full ? MAX_BATCHES_IN_FLIGHT : MAX_PARTIAL_BATCHES_IN_FLIGHT);
+        && inFlightCount < (hasFullBatch() ? MAX_BATCHES_IN_FLIGHT : MAX_PARTIAL_BATCHES_IN_FLIGHT);
   }
 
   private void sendBatches() {
@@ -125,6 +131,7 @@ final class ReadQueue {
       }
       queuedBytes -= byteCount;
       inFlightCount++;
+      pacer.recordBatch(reads.size());
       new Batch(reads).sendRequest();
     }
   }
@@ -192,7 +199,7 @@ final class ReadQueue {
       if (overdue) {
         overdueCount--;
       }
-      sendBatches();
+      requestSend();
     }
   }
 }
