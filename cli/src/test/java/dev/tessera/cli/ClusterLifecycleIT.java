@@ -1,0 +1,100 @@
+package dev.tessera.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.Bucket;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Starting and stopping whole clusters. */
+class ClusterLifecycleIT {
+  @TempDir Path directory;
+
+  @Test
+  void runsForegroundClusterBesideDetachedOne() throws Exception {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "cluster",
+                "start",
+                "--cores=2",
+                "--memory=4GiB",
+                "--groups=1",
+                "--gateways=1",
+                "--witnesses=1",
+                "--data-dir=" + directory.resolve("foreground")));
+    try (LocalCluster detached =
+            LocalCluster.start(
+                directory.resolve("detached"), "--groups=1", "--gateways=1", "--witnesses=1");
+        LocalCluster foreground = new LocalCluster(directory.resolve("foreground"))) {
+      Process launcher =
+          Launcher.createProcess(arguments).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+      try (BufferedReader output = launcher.inputReader(UTF_8)) {
+        assertThat(output.readLine())
+            .isEqualTo(
+                "Tessera is ready at " + foreground.readEnvironment().get("AWS_ENDPOINT_URL"));
+        assertIsolated(detached, foreground);
+      } finally {
+        launcher.destroy();
+        launcher.waitFor();
+      }
+      assertThat(foreground.getStatus().nodes()).extracting(NodeRow::pid).containsOnlyNulls();
+      assertThat(detached.getStatus().nodes()).extracting(NodeRow::pid).doesNotContainNull();
+
+      LocalCluster.sendSignal("STOP", detached.getNode("storage-2"));
+      assertThat(detached.runCommand("cluster", "stop").requireSuccess())
+          .startsWith("Stopped 8 nodes");
+      assertThat(detached.getStatus().nodes()).extracting(NodeRow::pid).containsOnlyNulls();
+    }
+  }
+
+  private static void assertIsolated(LocalCluster first, LocalCluster second) {
+    URI secondEndpoint = URI.create(second.readEnvironment().get("AWS_ENDPOINT_URL"));
+    try (S3Client firstClient = first.createClient(0);
+        S3Client secondClient = second.createClient(0);
+        S3Client foreignClient =
+            first.createClientBuilder(0).endpointOverride(secondEndpoint).build()) {
+      firstClient.createBucket(request -> request.bucket("first"));
+      secondClient.createBucket(request -> request.bucket("second"));
+      assertThat(firstClient.listBuckets().buckets())
+          .extracting(Bucket::name)
+          .containsExactly("first");
+      assertThat(secondClient.listBuckets().buckets())
+          .extracting(Bucket::name)
+          .containsExactly("second");
+      assertThatThrownBy(foreignClient::listBuckets)
+          .isInstanceOfSatisfying(
+              S3Exception.class, exception -> assertThat(exception.statusCode()).isEqualTo(403));
+    }
+    Launcher.Result foreignStatus =
+        Launcher.runTessera(
+            "status",
+            "--coordinators=" + second.getNode("coordinator-1").address(),
+            "--credentials=" + first.getDirectory().resolve("credentials.pem"));
+    assertThat(foreignStatus.exitStatus()).isEqualTo(1);
+    assertThat(foreignStatus.errors()).contains("another cluster");
+  }
+
+  @Test
+  void explainsNodeFailureAndLeavesNothingRunning() throws IOException {
+    try (LocalCluster cluster = new LocalCluster(directory)) {
+      Launcher.Result result =
+          cluster.runCommand(
+              "cluster", "start", "--detach", "--cores=2", "--node-flag=gateway:--threads=0");
+      assertThat(result.exitStatus()).isEqualTo(1);
+      assertThat(result.errors()).contains("exited", "'0' is not an integer");
+      assertThat(cluster.getStatus().nodes()).extracting(NodeRow::pid).containsOnlyNulls();
+    }
+  }
+}
