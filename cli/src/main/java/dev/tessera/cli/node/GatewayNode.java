@@ -113,7 +113,9 @@ public final class GatewayNode extends NodeCommand {
             id -> findAccessKey(coordinator, id),
             node.getMeters());
     createdGateway.complete(gateway);
-    new TrafficReporter(self, node.getServer(), controlLoop.scheduler(), node.getMeters());
+    TrafficReporter traffic =
+        new TrafficReporter(self, node.getServer(), controlLoop.scheduler(), node.getMeters());
+    gateway.sampleRequests(TrafficReporter.SAMPLE_PERIOD, traffic::recordSample);
     coordinator.start();
     directory.start();
     gateway.start();

@@ -33,6 +33,12 @@ final class VolumePlanner {
   /** What an empty volume weighs, so that an empty cluster is balanced by volume count. */
   private static final long EMPTY_VOLUME_BYTES = 256 * 1024;
 
+  /**
+   * A volume below this fraction of its node's mean stays. Moving it would hardly change the data
+   * balance, but would concentrate future writes on the emptiest node.
+   */
+  private static final double MIN_MOVE_FRACTION = 0.5;
+
   /** Bounds the size of one Raft entry. */
   private static final int MAX_NEW_VOLUMES = 2_000;
 
@@ -169,7 +175,7 @@ final class VolumePlanner {
     for (VolumeView volume : view.getVolumes()) {
       for (ObservedNode member : volume.getMembers()) {
         List<VolumeView> volumes = candidates.get(member.getId());
-        if (volumes != null && filter.test(volume)) {
+        if (volumes != null) {
           volumes.add(volume);
         }
       }
@@ -177,7 +183,14 @@ final class VolumePlanner {
     for (ObservedNode source : sources) {
       List<VolumeView> volumes = requireNonNull(candidates.get(source.getId()));
       volumes.sort(Comparator.comparingLong(VolumeView::getLiveBytes).reversed());
-      volumes.forEach(volume -> moveIfUnbalanced(volume, source));
+      double minWeight =
+          MIN_MOVE_FRACTION
+              * volumes.stream().mapToDouble(VolumePlanner::getWeight).average().orElse(0);
+      for (VolumeView volume : volumes) {
+        if (filter.test(volume) && getWeight(volume) >= minWeight) {
+          moveIfUnbalanced(volume, source);
+        }
+      }
     }
   }
 

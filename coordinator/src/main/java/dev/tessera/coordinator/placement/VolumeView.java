@@ -2,6 +2,7 @@ package dev.tessera.coordinator.placement;
 
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
 import dev.tessera.protocol.cluster.Volume;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ final class VolumeView {
     for (int index = 0; index < reports.length; index++) {
       if (members.get(index).getId() == node.getId()) {
         liveBytes = Math.max(liveBytes, report.liveBytes());
-        if (node.isLive() && report.membershipVersion() == volume.membershipVersion()) {
+        if (node.isLive()) {
           reports[index] = report;
         }
       }
@@ -60,7 +61,7 @@ final class VolumeView {
   boolean isTargetComplete() {
     for (int index = getOutgoingCount(); index < reports.length; index++) {
       VolumeReport report = reports[index];
-      if (report == null) {
+      if (report == null || report.membershipVersion() != volume.membershipVersion()) {
         return false;
       }
       for (int peerId : report.unsyncedPeers()) {
@@ -86,11 +87,22 @@ final class VolumeView {
 
   /** Returns whether fewer than three live replicas are known to hold every blob. */
   boolean isDegraded() {
-    if (isTargetComplete()) {
-      return false;
+    boolean allLive = members.stream().allMatch(ObservedNode::isLive);
+    if (hasOutgoing()) {
+      // A planned move keeps three complete replicas while the fourth is being filled.
+      return !allLive && !isTargetComplete();
     }
-    // A planned move keeps three complete replicas while the fourth is being filled.
-    return !hasOutgoing() || !members.stream().allMatch(ObservedNode::isLive);
+    return !allLive || !Arrays.stream(reports).allMatch(this::showsCompleteCopy);
+  }
+
+  /**
+   * A report lags a heartbeat behind the map: it lacks a new volume, or names a dropped replica.
+   */
+  private boolean showsCompleteCopy(@Nullable VolumeReport report) {
+    return report == null
+        ? volume.membershipVersion() == 1
+        : report.membershipVersion() >= volume.membershipVersion() - 1
+            && members.stream().noneMatch(node -> report.unsyncedPeers().contains(node.getId()));
   }
 
   /** Returns whether {@code node} is the newest replica, and has no space to finish its copy. */

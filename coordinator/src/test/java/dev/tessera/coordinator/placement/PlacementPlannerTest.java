@@ -187,6 +187,26 @@ class PlacementPlannerTest {
   }
 
   @Test
+  void reportsFullRedundancyDuringPlannedMoves() {
+    formCluster(3, 3);
+    cluster.addStorageNodes(3, 3);
+    for (int step = 0; step < 30; step++) {
+      cluster.runStep();
+      assertThat(cluster.getStatus().volumes().degradedCount()).isZero();
+    }
+    assertThat(cluster.getMap().volumes()).hasSize(24);
+  }
+
+  @Test
+  void keepsWritableVolumesEvenWhenDataCannotBe() {
+    formCluster(3, 100);
+    cluster.addStorageNodes(5, 100);
+    cluster.runUntilSteady();
+    assertThat(cluster.getAvailableNodes(Role.STORAGE))
+        .allSatisfy(node -> assertThat(node.volumeCount()).isBetween(8, 10));
+  }
+
+  @Test
   void replacesFullVolumes() {
     formCluster(3, 3);
     cluster.storage.volumeBytes.put(1, VolumePlanner.MAX_VOLUME_BYTES);
