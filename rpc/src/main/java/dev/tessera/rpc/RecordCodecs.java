@@ -44,6 +44,7 @@ final class RecordCodecs {
           long[].class, "readLongs",
           ByteBuf.class, "readBuffer");
 
+  private static final int MAX_PREALLOCATED_ELEMENTS = 1024;
   private static final Map<Class<?>, Encoding> ENCODINGS = new ConcurrentHashMap<>();
 
   /** The types whose derivation is in progress. */
@@ -215,7 +216,7 @@ final class RecordCodecs {
           if (size == 0) {
             return List.of();
           }
-          List<Object> list = new ArrayList<>(size);
+          List<Object> list = new ArrayList<>(Math.min(size, MAX_PREALLOCATED_ELEMENTS));
           for (int index = 0; index < size; index++) {
             list.add(element.read(input));
           }

@@ -1,8 +1,9 @@
 package dev.tessera.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.Stream;
+
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**

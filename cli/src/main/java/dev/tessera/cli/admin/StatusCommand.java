@@ -38,7 +38,12 @@ public final class StatusCommand implements Callable<Integer> {
   boolean printsJson;
 
   /** The output of {@code --json}. */
-  record Report(Diagnosis.Health health, List<String> advice, ClusterStatus cluster) {}
+  record Report(
+      Diagnosis.Health health,
+      List<String> advice,
+      int degradedGroupCount,
+      ClusterStatus.VolumeSummary volumes,
+      List<ClusterStatus.NodeStatus> nodes) {}
 
   @Override
   public Integer call() throws IOException {
@@ -48,7 +53,12 @@ public final class StatusCommand implements Callable<Integer> {
     if (printsJson) {
       output.println(
           Json.MAPPER.writeValueAsString(
-              new Report(diagnosis.health(), diagnosis.advice(), status)));
+              new Report(
+                  diagnosis.health(),
+                  diagnosis.advice(),
+                  status.degradedGroupCount(),
+                  status.volumes(),
+                  status.nodes())));
     } else {
       printSummary(status, diagnosis, output);
       printNodes(status, output);

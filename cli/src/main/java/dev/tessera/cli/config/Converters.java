@@ -2,9 +2,6 @@ package dev.tessera.cli.config;
 
 import dev.tessera.rpc.netty.Addresses;
 import java.time.Duration;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -41,32 +38,28 @@ public final class Converters {
     }
   }
 
-  /** A number of bytes with a binary unit, such as {@code 512MiB}. */
+  /** A size such as {@code 512MiB}. A bare number is refused, because its unit is a guess. */
   public static final class Size implements ITypeConverter<Long> {
-    private static final Pattern FORMAT =
-        Pattern.compile("(?i)(\\d{1,6}(?:\\.\\d{1,2})?) ?([KMGT])(?:iB)?");
-
     @Override
     public Long convert(String value) {
-      Matcher matcher = FORMAT.matcher(value);
-      if (!matcher.matches()) {
-        throw new TypeConversionException("'" + value + "' is not a size such as 512MiB or 4GiB");
-      }
-      int exponent = "KMGT".indexOf(matcher.group(2).toUpperCase(Locale.ROOT)) + 1;
-      return (long) Math.scalb(Double.parseDouble(matcher.group(1)), 10 * exponent);
+      return new Units.SizeConverter().convert(requireUnit(value, "size such as 512MiB or 4GiB"));
     }
   }
 
-  /** A positive duration with a unit, such as {@code 90s}. */
+  /** A duration such as {@code 90s}. A bare number is refused. */
   public static final class Period implements ITypeConverter<Duration> {
     @Override
     public Duration convert(String value) {
-      if (!value.matches("[1-9]\\d{0,5}[smh]")) {
-        throw new TypeConversionException(
-            "'" + value + "' is not a duration such as 30s, 5m or 1h");
-      }
-      return Duration.parse("PT" + value);
+      return new Units.DurationConverter()
+          .convert(requireUnit(value, "duration such as 30s, 5m or 1h"));
     }
+  }
+
+  private static String requireUnit(String value, String expected) {
+    if (!value.matches("[\\d.]*[1-9][\\d.]* ?[A-Za-z]+")) {
+      throw new TypeConversionException("'" + value + "' is not a positive " + expected);
+    }
+    return value.replace(" ", "");
   }
 
   /** A name that is safe in logs, tables and file names. */

@@ -2,6 +2,7 @@ package dev.tessera.cli.load;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.cli.config.Units;
 import dev.tessera.cli.support.CommandException;
 import dev.tessera.cli.support.Failures;
 import dev.tessera.cli.support.Json;

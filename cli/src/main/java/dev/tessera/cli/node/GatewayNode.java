@@ -1,7 +1,6 @@
 package dev.tessera.cli.node;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tessera.cli.config.Converters;
 import dev.tessera.cli.config.Settings;
@@ -25,7 +24,6 @@ import dev.tessera.rpc.netty.EventLoops;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +37,6 @@ import picocli.CommandLine.Option;
     name = "gateway",
     description = "Run a gateway, which serves the S3 API from its cache and from storage nodes.")
 public final class GatewayNode extends NodeCommand {
-  /** Requests that take longer than this after SIGTERM are cut off. */
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
 
   @Option(
       names = "--s3-listen",
@@ -119,13 +115,8 @@ public final class GatewayNode extends NodeCommand {
     coordinator.start();
     directory.start();
     gateway.start();
-    node.getLifecycle()
-        .addShutdownStep(() ->
-            gateway
-                .drain()
-                .thenApply(_ -> true)
-                .completeOnTimeout(false, DRAIN_TIMEOUT.toSeconds(), SECONDS)
-                .join());
+    node.getLifecycle().addShutdownStep(() -> gateway.drain().join());
+
     node.getLifecycle()
         .setReadiness(
             () -> coordinator.isFormed() && coordinator.isKeySetCurrent() && directory.isReady());

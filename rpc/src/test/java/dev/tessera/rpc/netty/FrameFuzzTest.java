@@ -1,24 +1,25 @@
 package dev.tessera.rpc.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import java.nio.ByteBuffer;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelInitializer;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import io.netty.buffer.Unpooled;
+
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.tessera.rpc.Mutations;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -57,9 +58,13 @@ class FrameFuzzTest {
   }
 
   static byte[] encodeFrames() {
-    ByteBuf frames = Unpooled.wrappedBuffer(IntStream.range(0, 3)
-        .mapToObj(index -> FrameWriter.encodeFrame(index, 7, ErrorMessage.CODEC, new ErrorMessage("x".repeat(index * 10))))
-        .toArray(ByteBuf[]::new));
+    ByteBuf frames =
+        Unpooled.wrappedBuffer(
+            IntStream.range(0, 3)
+                .mapToObj(index ->
+                    FrameWriter.encodeFrame(
+                        index, 7, ErrorMessage.CODEC, new ErrorMessage("x".repeat(index * 10))))
+                .toArray(ByteBuf[]::new));
     byte[] bytes = ByteBufUtil.getBytes(frames);
     frames.release();
     return bytes;
@@ -69,7 +74,8 @@ class FrameFuzzTest {
     Recorder recorder = new Recorder();
     EmbeddedChannel channel = new EmbeddedChannel(recorder);
     for (int offset = 0; offset < input.length && channel.isOpen(); offset += segmentBytes) {
-      ByteBuf segment = Unpooled.wrappedBuffer(input, offset, Math.min(segmentBytes, input.length - offset));
+      ByteBuf segment =
+          Unpooled.wrappedBuffer(input, offset, Math.min(segmentBytes, input.length - offset));
       channel.writeInbound(segment);
       assertThat(segment.refCnt()).isZero();
     }
@@ -106,19 +112,24 @@ class FrameFuzzTest {
   }
 
   static EmbeddedChannel openServerChannel(Recorder recorder) {
-    return new EmbeddedChannel(new ChannelInitializer<>() {
-      @Override
-      protected void initChannel(Channel channel) {
-        Handshake.install(channel, LOOPBACK, credentials, false);
-        channel.pipeline().addLast(recorder);
-      }
-    });
+    return new EmbeddedChannel(
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            Handshake.install(channel, LOOPBACK, credentials, false);
+            channel.pipeline().addLast(recorder);
+          }
+        });
   }
 
   static Stream<byte[]> createHandshakes() {
     byte[] frames = encodeFrames();
-    return Mutations.mutate(ByteBuffer.allocate(Handshake.HELLO_BYTES + frames.length)
-        .putInt(Handshake.MAGIC).putInt(Handshake.WIRE_VERSION).put(Handshake.HELLO_BYTES, frames).array());
+    return Mutations.mutate(
+        ByteBuffer.allocate(Handshake.HELLO_BYTES + frames.length)
+            .putInt(Handshake.MAGIC)
+            .putInt(Handshake.WIRE_VERSION)
+            .put(Handshake.HELLO_BYTES, frames)
+            .array());
   }
 
   @MethodSource("createHandshakes")
@@ -149,7 +160,12 @@ class FrameFuzzTest {
   @Test
   void namesIncompatibleWireVersion() {
     Recorder recorder = new Recorder();
-    openServerChannel(recorder).writeInbound(Unpooled.buffer().writeInt(Handshake.MAGIC).writeInt(99).writeZero(Handshake.HELLO_BYTES));
+    openServerChannel(recorder)
+        .writeInbound(
+            Unpooled.buffer()
+                .writeInt(Handshake.MAGIC)
+                .writeInt(99)
+                .writeZero(Handshake.HELLO_BYTES));
     assertThat(recorder.failure).contains("wire format version 99");
   }
 }

@@ -1,4 +1,4 @@
-package dev.tessera.cli.load;
+package dev.tessera.cli.config;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -10,13 +10,13 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Converters for option values with a unit. */
-final class Units {
+public final class Units {
   private static final Pattern QUANTITY = Pattern.compile("(\\d{1,12}(?:\\.\\d{1,9})?)([A-Za-z]*)");
 
   private Units() {}
 
   /** Parses a size such as {@code 4KiB} to bytes. */
-  static final class SizeConverter implements ITypeConverter<Long> {
+  public static final class SizeConverter implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) {
       return parse(
@@ -45,7 +45,7 @@ final class Units {
   }
 
   /** Parses a duration such as {@code 500ms}. A number without a unit means seconds. */
-  static final class DurationConverter implements ITypeConverter<Duration> {
+  public static final class DurationConverter implements ITypeConverter<Duration> {
     @Override
     public Duration convert(String text) {
       return Duration.ofMillis(
@@ -57,7 +57,7 @@ final class Units {
   }
 
   /** Parses the lower-case, hyphenated form of a constant's name. */
-  static <E extends Enum<E>> E parseEnum(Class<E> type, String text) {
+  public static <E extends Enum<E>> E parseEnum(Class<E> type, String text) {
     Map<String, E> constants = new LinkedHashMap<>();
     for (E constant : type.getEnumConstants()) {
       constants.put(constant.name().toLowerCase(Locale.ROOT).replace('_', '-'), constant);
