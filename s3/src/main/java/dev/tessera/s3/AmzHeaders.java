@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Names of frequent S3 headers. An {@link AsciiString} caches the hash that a lookup needs. */
 public final class AmzHeaders {
@@ -34,6 +37,24 @@ public final class AmzHeaders {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns the headers that start with {@code prefix}, by lowercase name, with repeated values
+   * joined.
+   */
+  public static NavigableMap<String, String> collect(S3Request request, String prefix) {
+    NavigableMap<String, String> values = new TreeMap<>();
+    for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
+      var header = headers.next();
+      if (hasPrefix(header.getKey(), prefix)) {
+        values.merge(
+            header.getKey().toString().toLowerCase(Locale.ROOT),
+            header.getValue().toString(),
+            (first, second) -> first + "," + second);
+      }
+    }
+    return values;
   }
 
   /**

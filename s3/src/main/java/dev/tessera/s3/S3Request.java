@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The head of a request. Paths are never normalized: {@code a//b} and {@code a/../b} are keys.
  *
  * @param rawPath the path as it was received
+ * @param virtualHosted whether the host, and not the path, names the bucket
  * @param bucket empty for a request to the service
  * @param key empty for a request to the service or to a bucket
  * @param headers values have one character per received byte
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record S3Request(
     HttpMethod method,
     String rawPath,
+    boolean virtualHosted,
     String bucket,
     String key,
     List<QueryParameter> query,
@@ -41,6 +43,7 @@ public record S3Request(
         questionMark < 0 ? List.of() : QueryParameter.parseAll(uri.substring(questionMark + 1));
     String path = PercentEncoding.decodePath(rawPath);
     String bucket = domain == null ? null : findHostBucket(request.headers(), domain);
+    boolean virtualHosted = bucket != null;
     String key;
     if (bucket != null) {
       key = path.substring(1);
@@ -49,7 +52,8 @@ public record S3Request(
       bucket = slash < 0 ? path.substring(1) : path.substring(1, slash);
       key = slash < 0 ? "" : path.substring(slash + 1);
     }
-    return new S3Request(request.method(), rawPath, bucket, key, query, request.headers());
+    return new S3Request(
+        request.method(), rawPath, virtualHosted, bucket, key, query, request.headers());
   }
 
   public @Nullable String getHeader(CharSequence name) {

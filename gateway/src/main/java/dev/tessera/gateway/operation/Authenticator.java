@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.s3.S3Error;
+import dev.tessera.s3.auth.LegacySignature;
 import dev.tessera.s3.auth.SignatureVerifier;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -26,7 +27,16 @@ final class Authenticator {
 
   /** Completes once {@code request} has its access key and its body has the signed framing. */
   CompletableFuture<?> authenticate(Request request) {
-    SignatureVerifier.Claim claim = verifier.parse(request.head, System.currentTimeMillis() / 1000);
+    long nowSeconds = System.currentTimeMillis() / 1000;
+    String legacyId = request.head.getParameter(LegacySignature.ACCESS_KEY_PARAMETER);
+    if (legacyId != null) {
+      return findKey(legacyId)
+          .thenAccept(key -> {
+            request.head = LegacySignature.verifyUrl(request.head, key.secret(), nowSeconds);
+            request.accessKey = key;
+          });
+    }
+    SignatureVerifier.Claim claim = verifier.parse(request.head, nowSeconds);
     return findKey(claim.getAccessKeyId())
         .thenAccept(key -> {
           request.signing = verifier.verify(request.head, claim, key.secret());

@@ -109,7 +109,7 @@ public final class Dispatcher implements RequestHandler {
         .authenticate(request)
         .thenCompose(_ -> {
           Operation operation = route(request);
-          Authorizer.authorize(request.getAccessKey(), operation, head);
+          Authorizer.authorize(request.getAccessKey(), operation, request.head);
           return execute(request, operation);
         });
   }

@@ -36,7 +36,7 @@ record FormUploads(Store store, Authenticator authenticator, ObjectWrites object
     return MultipartForm.open(contentType, request.exchange.getBody())
         .thenCompose(form ->
             authenticator
-                .findKey(PostPolicy.getCredential(form.getFields()).accessKeyId())
+                .findKey(PostPolicy.getAccessKeyId(form.getFields()))
                 .thenCompose(key -> upload(request, form, key)));
   }
 
@@ -93,6 +93,7 @@ record FormUploads(Store store, Authenticator authenticator, ObjectWrites object
         new S3Request(
             post.method(),
             post.rawPath(),
+            post.virtualHosted(),
             post.bucket(),
             name,
             List.of(),

@@ -3,9 +3,7 @@ package dev.tessera.gateway.operation;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.gateway.metadata.WriteDeadline;
-import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.AccessKey;
-import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.s3.Operation;
 import dev.tessera.s3.S3Request;
 import dev.tessera.s3.auth.PayloadSigning;
@@ -15,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The state of one request, filled in as it is parsed and authenticated. */
 final class Request {
   final Exchange exchange;
-  final S3Request head;
+  S3Request head;
   @Nullable Operation operation;
   @Nullable AccessKey accessKey;
   PayloadSigning signing = PayloadSigning.UNSIGNED;
@@ -30,9 +28,5 @@ final class Request {
 
   AccessKey getAccessKey() {
     return requireNonNull(accessKey);
-  }
-
-  ObjectKey getObjectKey(Bucket bucket) {
-    return ObjectKey.of(bucket.id(), head.key());
   }
 }

@@ -17,9 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -52,16 +50,7 @@ final class StoredHeaders {
         }
       }
     }
-    Map<String, String> metadata = new TreeMap<>();
-    for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
-      var header = headers.next();
-      if (AmzHeaders.hasPrefix(header.getKey(), AmzHeaders.METADATA_PREFIX)) {
-        metadata.merge(
-            header.getKey().toString().toLowerCase(Locale.ROOT),
-            header.getValue().toString(),
-            (first, second) -> first + "," + second);
-      }
-    }
+    Map<String, String> metadata = AmzHeaders.collect(request, AmzHeaders.METADATA_PREFIX);
     int metadataBytes = 0;
     for (Map.Entry<String, String> entry : metadata.entrySet()) {
       metadataBytes +=

@@ -101,8 +101,6 @@ public final class SignatureVerifier {
       return parseQuery(request, querySignature, nowSeconds);
     } else if (authorization != null && !authorization.isEmpty()) {
       return parseHeader(request, authorization, nowSeconds);
-    } else if (request.getParameter("AWSAccessKeyId") != null) {
-      throw createUnsupportedAlgorithm();
     }
     throw S3Error.ACCESS_DENIED.withMessage("The request is not signed.");
   }
@@ -135,7 +133,7 @@ public final class SignatureVerifier {
     return createPayloadSigning(claim, key);
   }
 
-  /** Returns the error for every signature version but 4. */
+  /** Returns the error for an algorithm other than {@link #ALGORITHM}. */
   public static S3Exception createUnsupportedAlgorithm() {
     return S3Error.INVALID_REQUEST.withMessage(
         "The authorization mechanism you have provided is not supported. Please use "
@@ -192,7 +190,8 @@ public final class SignatureVerifier {
               + ALGORITHM
               + ", X-Amz-Credential, X-Amz-Date, X-Amz-Expires and X-Amz-SignedHeaders.");
     }
-    long lifetimeSeconds = Decimals.parse(request.getParameter("X-Amz-Expires", ""));
+    String expires = request.getParameter("X-Amz-Expires", "");
+    long lifetimeSeconds = expires.startsWith("-") ? 0 : Decimals.parse(expires);
     if (lifetimeSeconds < 0 || lifetimeSeconds > MAX_PRESIGNED_SECONDS) {
       throw error.withMessage("X-Amz-Expires must be from 0 to " + MAX_PRESIGNED_SECONDS + ".");
     }

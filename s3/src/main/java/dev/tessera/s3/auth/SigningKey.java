@@ -23,9 +23,9 @@ public final class SigningKey {
     this.scope = credential.date() + "/" + credential.region() + "/s3/aws4_request";
     byte[] key = ("AWS4" + secret).getBytes(UTF_8);
     for (String part : scope.split("/", -1)) {
-      key = createMac(key).doFinal(part.getBytes(ISO_8859_1));
+      key = createMac(HMAC, key).doFinal(part.getBytes(ISO_8859_1));
     }
-    this.mac = createMac(key);
+    this.mac = createMac(HMAC, key);
   }
 
   /** Returns, in constant time, whether {@code signature} is that of {@code stringToSign}. */
@@ -50,10 +50,10 @@ public final class SigningKey {
     return secret.equals(currentSecret);
   }
 
-  private static Mac createMac(byte[] key) {
+  static Mac createMac(String algorithm, byte[] key) {
     try {
-      Mac mac = Mac.getInstance(HMAC);
-      mac.init(new SecretKeySpec(key, HMAC));
+      Mac mac = Mac.getInstance(algorithm);
+      mac.init(new SecretKeySpec(key, algorithm));
       return mac;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);

@@ -1,4 +1,4 @@
-/** Signature Version 4 for headers, presigned URLs, chunks and POST forms. */
+/** Signatures of headers, presigned URLs, chunks and POST forms. */
 @NullMarked
 package dev.tessera.s3.auth;
 

@@ -4,6 +4,7 @@ import dev.tessera.s3.Decimals;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.auth.Credential;
+import dev.tessera.s3.auth.LegacySignature;
 import dev.tessera.s3.auth.SignatureVerifier;
 import dev.tessera.s3.auth.SigningKey;
 import java.time.Instant;
@@ -20,15 +21,21 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The signed policy of a POST form, reduced to what remains to be enforced on the file. */
 public record PostPolicy(long minFileBytes, long maxFileBytes) {
-  private static final Set<String> EXEMPT_FIELDS = Set.of("policy", "x-amz-signature");
+  private static final String LEGACY_KEY_FIELD = "awsaccesskeyid";
+  private static final Set<String> EXEMPT_FIELDS =
+      Set.of("policy", "x-amz-signature", "signature", LEGACY_KEY_FIELD);
 
-  /** Returns the credential that the form claims to be signed with. */
-  public static Credential getCredential(Map<String, String> fields) {
-    if (fields.containsKey("awsaccesskeyid")) {
-      throw SignatureVerifier.createUnsupportedAlgorithm();
-    } else if (!fields.containsKey("policy")) {
+  /** Returns the access key that the form claims to be signed with. */
+  public static String getAccessKeyId(Map<String, String> fields) {
+    if (!fields.containsKey("policy")) {
       throw S3Error.ACCESS_DENIED.withMessage("The form has no signed policy.");
-    } else if (!getField(fields, "x-amz-algorithm").equals(SignatureVerifier.ALGORITHM)) {
+    }
+    String legacyId = fields.get(LEGACY_KEY_FIELD);
+    return legacyId != null ? legacyId : getCredential(fields).accessKeyId();
+  }
+
+  private static Credential getCredential(Map<String, String> fields) {
+    if (!getField(fields, "x-amz-algorithm").equals(SignatureVerifier.ALGORITHM)) {
       throw SignatureVerifier.createUnsupportedAlgorithm();
     }
     return Credential.parse(getField(fields, "x-amz-credential"), S3Error.INVALID_ARGUMENT);
@@ -50,8 +57,12 @@ public record PostPolicy(long minFileBytes, long maxFileBytes) {
    */
   public static PostPolicy verify(Map<String, String> fields, String secret, Instant now) {
     String encodedPolicy = getField(fields, "policy");
-    new SigningKey(getCredential(fields), secret)
-        .verify(encodedPolicy, getField(fields, "x-amz-signature"), "policy");
+    if (fields.containsKey(LEGACY_KEY_FIELD)) {
+      LegacySignature.verify(encodedPolicy, getField(fields, "signature"), secret);
+    } else {
+      new SigningKey(getCredential(fields), secret)
+          .verify(encodedPolicy, getField(fields, "x-amz-signature"), "policy");
+    }
     JsonNode document;
     try {
       document = JsonMapper.shared().readTree(Base64.getMimeDecoder().decode(encodedPolicy));

@@ -1,0 +1,95 @@
+package dev.tessera.s3.auth;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tessera.s3.AmzHeaders;
+import dev.tessera.s3.Decimals;
+import dev.tessera.s3.QueryParameter;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Request;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Signature Version 2 for presigned URLs and POST policies, which boto3 and the AWS CLI version 1
+ * generate by default. Amazon S3 leaves most query parameters unsigned; here all must be signed, so
+ * the holder of a URL cannot turn it into another request.
+ */
+public final class LegacySignature {
+  public static final String ACCESS_KEY_PARAMETER = "AWSAccessKeyId";
+  private static final Set<String> SIGNING_PARAMETERS =
+      Set.of(ACCESS_KEY_PARAMETER, "Expires", "Signature");
+
+  private LegacySignature() {}
+
+  /** Verifies a presigned URL, and returns {@code request} without the signing parameters. */
+  public static S3Request verifyUrl(S3Request request, String secret, long nowSeconds) {
+    String expires = request.getParameter("Expires", "");
+    if (Decimals.parse(expires) <= nowSeconds) {
+      throw S3Error.ACCESS_DENIED.withMessage("Request has expired.");
+    }
+    List<QueryParameter> query = new ArrayList<>();
+    for (QueryParameter parameter : request.query()) {
+      String name = parameter.name();
+      if (AmzHeaders.hasPrefix(name, AmzHeaders.PREFIX)
+          || name.equals("content-type")
+          || name.equals("content-md5")) {
+        if (!request.headers().contains(name)) {
+          AmzHeaders.addAsHeader(request, name, parameter.value());
+        }
+      } else if (!SIGNING_PARAMETERS.contains(name)) {
+        query.add(parameter);
+      }
+    }
+    query.sort(Comparator.comparing(QueryParameter::name));
+    S3Request signed =
+        new S3Request(
+            request.method(),
+            request.rawPath(),
+            request.virtualHosted(),
+            request.bucket(),
+            request.key(),
+            query,
+            request.headers());
+    verify(createStringToSign(signed, expires), request.getParameter("Signature", ""), secret);
+    return signed;
+  }
+
+  /** Throws unless {@code signature} is that of {@code stringToSign}. */
+  public static void verify(String stringToSign, String signature, String secret) {
+    byte[] expected =
+        SigningKey.createMac("HmacSHA1", secret.getBytes(UTF_8))
+            .doFinal(stringToSign.getBytes(ISO_8859_1));
+    if (!MessageDigest.isEqual(
+        Base64.getEncoder().encode(expected), signature.getBytes(ISO_8859_1))) {
+      throw S3Error.SIGNATURE_DOES_NOT_MATCH.withMessage(
+          "The Version 2 signature does not match. Check the secret key and Content-Type, or use Version 4.");
+    }
+  }
+
+  private static String createStringToSign(S3Request request, String expires) {
+    StringBuilder text = new StringBuilder(request.method().name()).append('\n');
+    for (String name : List.of("content-md5", "content-type")) {
+      text.append(String.join(",", request.headers().getAll(name))).append('\n');
+    }
+    text.append(expires).append('\n');
+    AmzHeaders.collect(request, AmzHeaders.PREFIX)
+        .forEach((name, value) -> text.append(name).append(':').append(value).append('\n'));
+    text.append(request.virtualHosted() ? "/" + request.bucket() : "").append(request.rawPath());
+    char separator = '?';
+    for (QueryParameter parameter : request.query()) {
+      String pair =
+          parameter.value().isEmpty()
+              ? parameter.name()
+              : parameter.name() + "=" + parameter.value();
+      text.append(separator).append(new String(pair.getBytes(UTF_8), ISO_8859_1));
+      separator = '&';
+    }
+    return text.toString();
+  }
+}
