@@ -15,6 +15,9 @@ public class SegmentFiles {
   private static final String SUFFIX = ".segment";
   private static final OpenOption DIRECT = loadDirectOption();
 
+  /** Keeps the disk's queue short, so that small commits do not wait behind large ones. */
+  private static final int MAX_WRITE_BYTES = 1 << 20;
+
   private final Path directory;
   private final java.nio.file.FileStore fileSystem;
 
@@ -49,10 +52,14 @@ public class SegmentFiles {
     return FileChannel.open(getPath(segmentId), StandardOpenOption.WRITE, DIRECT);
   }
 
-  /** Writes the remaining bytes of {@code data}, which are aligned in memory and in the file. */
+  /** Writes the bytes of {@code data}, which are aligned in memory and in the file. */
   protected void writeBlocks(FileChannel segment, ByteBuffer data, int offset) throws IOException {
-    while (data.hasRemaining()) {
-      segment.write(data, offset + data.position());
+    int start = 0;
+    while (start < data.limit()) {
+      start +=
+          segment.write(
+              data.slice(start, Math.min(MAX_WRITE_BYTES, data.limit() - start)),
+              (long) offset + start);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.tessera.blob.store;
 
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,8 +21,6 @@ final class SegmentFormat {
 
   /** Starts the padding. It is not zero, because that is what a torn write leaves. */
   private static final byte PADDING_MARKER = -1;
-
-  private static final byte[] ZEROS = new byte[ALIGNMENT];
 
   private SegmentFormat() {}
 
@@ -44,8 +43,13 @@ final class SegmentFormat {
   static void writePadding(ByteBuffer output) {
     if (output.position() == 0 || output.position() % ALIGNMENT != 0) {
       output.put(PADDING_MARKER);
-      output.put(ZEROS, 0, alignUp(output.position()) - output.position());
+      writeZeros(alignUp(output.position()) - output.position(), output);
     }
+  }
+
+  static void writeZeros(int length, ByteBuffer output) {
+    MemorySegment.ofBuffer(output).asSlice(0, length).fill((byte) 0);
+    output.position(output.position() + length);
   }
 
   /**

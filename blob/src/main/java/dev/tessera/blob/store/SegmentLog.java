@@ -55,6 +55,15 @@ public final class SegmentLog implements AutoCloseable {
   private static final int BUSY_COMMIT_RECORDS = 12;
 
   private static final long BUSY_INTERVAL_NANOS = 2_000_000;
+
+  /**
+   * Synchronizing a file that has grown takes twice as long, because its metadata is written too.
+   * So a short commit that extends the file also writes zeros for the next ones to overwrite.
+   */
+  private static final int SHORT_COMMIT_BYTES = 32 << 10;
+
+  private static final int ZEROS_AHEAD_BYTES = 512 << 10;
+
   private static final long MAX_QUEUED_BYTES = 96 << 20;
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
 
@@ -73,6 +82,7 @@ public final class SegmentLog implements AutoCloseable {
   private @Nullable FileChannel segment;
   private volatile int segmentId;
   private int segmentLength;
+  private int fileLength;
   private long nextCommitNanos = System.nanoTime();
 
   SegmentLog(
@@ -187,14 +197,20 @@ public final class SegmentLog implements AutoCloseable {
     if (segment == null) {
       segmentId = nextSegmentId.getAndIncrement();
       segmentLength = 0;
+      fileLength = 0;
       segment = files.createSegment(segmentId);
     }
     List<NewRecord> records = fillBuffer(group);
-    if (records.size() >= BUSY_COMMIT_RECORDS && buffer.limit() < MAX_APPEND_BYTES / 4) {
+    int length = buffer.position();
+    if (records.size() >= BUSY_COMMIT_RECORDS && length < MAX_APPEND_BYTES / 4) {
       nextCommitNanos = System.nanoTime() + BUSY_INTERVAL_NANOS;
     }
+    if (length <= SHORT_COMMIT_BYTES && segmentLength + length > fileLength) {
+      SegmentFormat.writeZeros(ZEROS_AHEAD_BYTES, buffer);
+    }
+    fileLength = Math.max(fileLength, segmentLength + buffer.position());
     try {
-      files.writeBlocks(segment, buffer, segmentLength);
+      files.writeBlocks(segment, buffer.flip(), segmentLength);
     } catch (IOException failure) {
       space.refreshUsableBytes();
       if (space.getFreeBytes() > 0) {
@@ -205,7 +221,7 @@ public final class SegmentLog implements AutoCloseable {
       return false;
     }
     files.syncBlocks(segment);
-    segmentLength += buffer.limit();
+    segmentLength += length;
     index.addRecords(segmentId, segmentLength, false, records);
     commitCounter.increment();
     byteCounter.increment(buffer.limit());
@@ -235,13 +251,12 @@ public final class SegmentLog implements AutoCloseable {
       }
     }
     SegmentFormat.writePadding(buffer);
-    buffer.flip();
     return records;
   }
 
   private void closeSegment() throws IOException {
     if (segment != null) {
-      segment.close();
+      segment.truncate(segmentLength).close();
       segment = null;
       index.addRecords(segmentId, segmentLength, true, List.of());
     }

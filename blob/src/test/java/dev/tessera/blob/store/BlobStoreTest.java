@@ -42,10 +42,10 @@ class BlobStoreTest {
   private BlobStore store;
   private long nextId;
 
-  /** Knows how much of each segment is durable, and can fail. */
+  /** Knows the durable content of each segment, and can fail. */
   private static final class TrackedFiles extends SegmentFiles {
     final Map<FileChannel, Integer> segmentIds = new ConcurrentHashMap<>();
-    final Map<Integer, Long> syncedLengths = new ConcurrentHashMap<>();
+    final Map<Integer, byte[]> syncedContents = new ConcurrentHashMap<>();
     volatile boolean failSync;
     volatile boolean fillDuringWrite;
     volatile long usableBytes = 1L << 40;
@@ -58,7 +58,7 @@ class BlobStoreTest {
     FileChannel createSegment(int segmentId) throws IOException {
       FileChannel segment = super.createSegment(segmentId);
       segmentIds.put(segment, segmentId);
-      syncedLengths.put(segmentId, 0L);
+      syncedContents.put(segmentId, new byte[0]);
       return segment;
     }
 
@@ -78,7 +78,8 @@ class BlobStoreTest {
         throw new IOException("Injected fdatasync failure");
       }
       if (segmentIds.containsKey(segment)) {
-        syncedLengths.put(segmentIds.get(segment), segment.size());
+        int segmentId = segmentIds.get(segment);
+        syncedContents.put(segmentId, Files.readAllBytes(getPath(segmentId)));
       }
     }
 
@@ -161,8 +162,8 @@ class BlobStoreTest {
     copyFiles(directory.resolve("segments"), image.resolve("segments"));
     for (int segmentId : files.listSegmentIds()) {
       Path copy = image.resolve("segments").resolve(files.getPath(segmentId).getFileName());
-      try (FileChannel segment = FileChannel.open(copy, StandardOpenOption.WRITE)) {
-        segment.truncate(files.syncedLengths.getOrDefault(segmentId, Long.MAX_VALUE));
+      if (files.syncedContents.containsKey(segmentId)) {
+        Files.write(copy, files.syncedContents.get(segmentId));
       }
     }
     store.close();
@@ -212,7 +213,7 @@ class BlobStoreTest {
   @Test
   void ignoresTornTail() throws IOException {
     List<BlobRef> acknowledged = writeBlobs(3, 5_000);
-    int acknowledgedLength = (int) Files.size(files.getPath(1));
+    int acknowledgedLength = store.getIndex().getSegment(1).length();
     List<BlobRef> torn = writeBlobs(3, 5_000);
     byte[] segment = Files.readAllBytes(files.getPath(1));
     for (int offset = acknowledgedLength; offset < acknowledgedLength + 15_000; offset += 512) {
@@ -228,7 +229,7 @@ class BlobStoreTest {
             .doesNotContain(torn.get((offset - acknowledgedLength) / 5_029));
       }
     }
-    files.syncedLengths.put(1, acknowledgedLength + 7_000L);
+    files.syncedContents.put(1, Arrays.copyOf(segment, acknowledgedLength + 7_000));
     cutPower(Files.createTempDirectory(directory, "image"));
     assertStatus(acknowledged, ReadStatus.FOUND);
     assertStatus(torn.subList(1, 3), ReadStatus.ABSENT);

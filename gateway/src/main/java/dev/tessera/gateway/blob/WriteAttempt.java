@@ -27,7 +27,7 @@ final class WriteAttempt {
   private static final long RPC_TIMEOUT_MILLIS = 5_000;
   private static final long MIN_SLOW_MILLIS = 400;
   private static final int SLOW_LATENCY_FACTOR = 3;
-  private static final long RECHECK_MILLIS = 100;
+  private static final long RECHECK_MILLIS = 50;
 
   private final WriteContext context;
   private final Target target;
@@ -40,6 +40,7 @@ final class WriteAttempt {
   private final long startMillis;
   private final CompletableFuture<Boolean> stored = new CompletableFuture<>();
   private Scheduler.@Nullable Timer slowTimer;
+  private long slowAfterMillis;
 
   WriteAttempt(WriteContext context, Target target, long batchId, List<ByteBuf> contents) {
     this.context = context;
@@ -118,9 +119,10 @@ final class WriteAttempt {
     if (waitingNodes.isEmpty()) {
       finishAttempt(true);
     } else {
-      long elapsedMillis = getElapsedMillis();
-      scheduleSlowCheck(
-          Math.max(MIN_SLOW_MILLIS, SLOW_LATENCY_FACTOR * elapsedMillis) - elapsedMillis);
+      slowAfterMillis = Math.max(MIN_SLOW_MILLIS, SLOW_LATENCY_FACTOR * getElapsedMillis());
+      if (slowTimer == null) {
+        scheduleSlowCheck();
+      }
     }
   }
 
@@ -142,26 +144,27 @@ final class WriteAttempt {
     }
   }
 
-  private void scheduleSlowCheck(long delayMillis) {
-    if (slowTimer != null) {
-      slowTimer.cancel();
-    }
-    slowTimer = context.scheduler().schedule(delayMillis, this::checkSlowNodes);
+  private void scheduleSlowCheck() {
+    slowTimer = context.scheduler().schedule(RECHECK_MILLIS, this::checkSlowNodes);
   }
 
   /** Gives up on the nodes that have not answered, if the batch can be stored without them. */
   private void checkSlowNodes() {
-    if (waitingNodes.size() == 1 || context.selector().canAvoid(waitingNodes)) {
+    if (getElapsedMillis() >= slowAfterMillis
+        && (waitingNodes.size() == 1 || context.selector().canAvoid(waitingNodes))) {
       waitingNodes.stream()
           .filter(node -> context.health().getState(node).compareTo(State.SLOW) < 0)
           .forEach(node -> context.health().reportFailure(node, State.SLOW));
+    }
+    // Another attempt may have reached its limit first.
+    if (waitingNodes.stream().allMatch(context.health()::isLagging)) {
       Target next = context.selector().selectTarget();
       if (next != null && Collections.disjoint(next.nodes(), waitingNodes)) {
         finishAttempt(false);
         return;
       }
     }
-    scheduleSlowCheck(RECHECK_MILLIS);
+    scheduleSlowCheck();
   }
 
   private void abandonNode(NodeRef node, State state) {
