@@ -33,6 +33,12 @@ final class Listings {
     if (commonPrefix != null && commonPrefix.isBefore(range.start())) {
       range = new KeyRange(commonPrefix.getPrefixEnd(), range.end());
     }
+    if (range.isEmpty()) {
+      // No key can match, but a read must still show that the bucket is open.
+      return reads
+          .read(new Query.GetObject(prefix))
+          .thenApply(_ -> new ObjectPage(List.of(), null));
+    }
     return listObjectSegments(
         new Query.ListObjects(prefix, range, new String(delimiter, UTF_8), maxEntries), List.of());
   }

@@ -103,7 +103,8 @@ public final class ValidatingMetadataClient implements MetadataClient {
   @Override
   public CompletableFuture<MutationStatus> reopenBucket(long bucketId, int attempt) {
     return writes.writeToEachPart(
-        KeyRange.ofBucket(bucketId), part -> new Mutation.ReopenBucket(part.start(), attempt));
+        KeyRange.ofBucket(bucketId),
+        part -> new Mutation.ReopenBucket(part.start(), part.end(), attempt));
   }
 
   private static int getPrefixSlot(ObjectKey key) {

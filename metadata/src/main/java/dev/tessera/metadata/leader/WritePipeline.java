@@ -53,6 +53,7 @@ final class WritePipeline {
     this.queue = queue;
     this.listener = listener;
     this.lastVersion = Versions.getOpenVersion(record.epoch());
+    this.lastAdvanceMillis = term.getMillis() - HEARTBEAT_PERIOD_MILLIS;
   }
 
   void start() {

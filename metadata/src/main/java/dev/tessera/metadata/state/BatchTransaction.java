@@ -44,10 +44,13 @@ final class BatchTransaction {
 
   MutationStatus apply(Mutation mutation) {
     ObjectKey key = mutation.key();
-    if (!record.owns(
-        mutation instanceof Mutation.CloseBucket close
-            ? new KeyRange(key, close.end())
-            : KeyRange.ofKey(key))) {
+    KeyRange range =
+        switch (mutation) {
+          case Mutation.CloseBucket close -> new KeyRange(key, close.end());
+          case Mutation.ReopenBucket reopen -> new KeyRange(key, reopen.end());
+          default -> KeyRange.ofKey(key);
+        };
+    if (!record.owns(range)) {
       return MutationStatus.WRONG_RANGE;
     }
     return switch (mutation) {

@@ -71,7 +71,10 @@ public sealed interface Mutation {
   @Tag(8)
   record CloseBucket(ObjectKey key, ObjectKey end, int attempt) implements Mutation {}
 
-  /** Undoes the closes up to {@code attempt}, after the coordinator has aborted that attempt. */
+  /**
+   * Undoes the closes up to {@code attempt}, after the coordinator has aborted that attempt, if the
+   * group owns all of [{@code key}, {@code end}).
+   */
   @Tag(9)
-  record ReopenBucket(ObjectKey key, int attempt) implements Mutation {}
+  record ReopenBucket(ObjectKey key, ObjectKey end, int attempt) implements Mutation {}
 }
