@@ -66,13 +66,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
           case ERROR -> Level.ERROR;
         });
     if (threshold != Threshold.DEBUG) {
-      // These repeat a warning for every heartbeat to a node that is down.
-      context.getLogger("com.alipay.sofa.jraft.core.Replicator").setLevel(Level.ERROR);
-      context.getLogger("com.alipay.sofa.jraft.util.ThreadId").setLevel(Level.ERROR);
-      // This warns that a new replica has no snapshot.
-      context
-          .getLogger("com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage")
-          .setLevel(Level.ERROR);
+      // JRaft warns about every late vote, and every heartbeat to a node that is down.
+      context.getLogger("com.alipay.sofa.jraft").setLevel(Level.ERROR);
     }
     context.getLogger("dev.tessera").setLevel(Level.toLevel(threshold.name()));
   }

@@ -57,7 +57,7 @@ public final class JraftHost implements RaftHost {
    * Registers the Raft procedures with {@code server}.
    *
    * @param identity an identity that has been verified
-   * @param scheduler an event loop for Raft alone: it reads the log for a lagging follower
+   * @param scheduler an event loop for Raft alone, so that other work cannot delay heartbeats
    * @param client the client of {@code scheduler}
    */
   public JraftHost(

@@ -84,7 +84,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
     node = new ReplicaNode(groupName, PeerIds.toPeerId(self));
     driver =
         new StateMachineDriver<>(
-            self, stateMachine, store, disk, failure, diskExecutor, host.meters());
+            groupName, self, stateMachine, store, disk, failure, diskExecutor, host.meters());
     RollbackGuard guard = new RollbackGuard(groupName, host, disk, failure);
     options =
         new ReplicaOptions(
@@ -92,7 +92,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
             failure,
             logStorage,
             driver,
-            new OutboundTransport(host, disk, failure, guard, followers));
+            new OutboundTransport(host, disk, logStorage, failure, guard, followers));
     inbound = new InboundTransport(node, disk, logStorage, guard);
     membership = new Membership(node, followers, control);
     snapshotTrigger = new SnapshotTrigger(node, log, driver, followers, host.settings());

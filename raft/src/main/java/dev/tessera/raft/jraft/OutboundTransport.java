@@ -15,6 +15,7 @@ import dev.tessera.rpc.RpcException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  * always count as open: the RPC client connects on demand and reports a failure asynchronously.
  */
 final class OutboundTransport {
+  /** The first founder leads a new group if it starts in time, which spreads the leaders. */
+  private static final long FIRST_FOUNDER_PRIORITY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final long startNanos = System.nanoTime();
   private final HostResources host;
+  private final SegmentLogStorage logStorage;
   private final ReplicaDisk disk;
   private final ReplicaFailure failure;
   private final RollbackGuard guard;
@@ -32,9 +38,11 @@ final class OutboundTransport {
   OutboundTransport(
       HostResources host,
       ReplicaDisk disk,
+      SegmentLogStorage logStorage,
       ReplicaFailure failure,
       RollbackGuard guard,
       Followers followers) {
+    this.logStorage = logStorage;
     this.host = host;
     this.disk = disk;
     this.failure = failure;
@@ -44,8 +52,8 @@ final class OutboundTransport {
 
   void sendRequest(String address, Message request, InvokeCallback callback, long timeoutMillis)
       throws RemotingException {
-    if (failure.hasFailed() || (request instanceof RequestVoteRequest && !disk.canVote())) {
-      throw new RemotingException("The replica has failed or is being rebuilt");
+    if (failure.hasFailed() || (request instanceof RequestVoteRequest && !canCampaign())) {
+      throw new RemotingException("The replica has failed or must not campaign yet");
     }
     // Encode now: JRaft recycles the request's buffer.
     Supplier<CompletableFuture<Message>> call;
@@ -64,14 +72,39 @@ final class OutboundTransport {
                   .call(address, Envelope.CALL, envelope, timeoutMillis)
                   .thenApply(response -> unwrapResponse(request, response));
     }
-    // An append's callback only updates the replicator, and a thread hand-off would delay commits.
-    Executor executor =
-        request instanceof AppendEntriesRequest ? Runnable::run : callback.executor();
+
     host.scheduler()
         .execute(() ->
             call.get()
-                .whenComplete(
-                    (response, error) -> deliverResult(executor, callback, response, error)));
+                .whenComplete((response, error) ->
+                    deliverResult(
+                        canCompleteWithoutDisk(request, response)
+                            ? Runnable::run
+                            : callback.executor(),
+                        callback,
+                        response,
+                        error)));
+  }
+
+  private boolean canCampaign() {
+    VoteRecord record = disk.getRecord();
+    boolean yieldsToFirstFounder =
+        record.term() == 0
+            && record.founders().indexOf(host.identity().getSelf()) > 0
+            && System.nanoTime() - startNanos < FIRST_FOUNDER_PRIORITY_NANOS;
+    return disk.canVote() && !yieldsToFirstFounder;
+  }
+
+  /**
+   * Such a callback runs on the event loop, since a thread hand-off would delay the commit. Any
+   * other may sync the vote file or read the log, which would stall the heartbeats of every group.
+   */
+  private boolean canCompleteWithoutDisk(Message request, @Nullable Message response) {
+    return request instanceof AppendEntriesRequest append
+        && response instanceof AppendEntriesResponse result
+        && result.getSuccess()
+        && result.getTerm() == append.getTerm()
+        && logStorage.isInMemoryFrom(append.getPrevLogIndex() + append.getEntriesCount());
   }
 
   private Message unwrapResponse(Message request, Envelope envelope) {

@@ -29,12 +29,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a {@link StateMachine} and its store on JRaft's apply thread. */
 final class StateMachineDriver<R> extends StateMachineAdapter {
   /** JRaft stores a snapshot's log ID and configuration without a checksum; a copy checks them. */
   private static final String META_COPY_FILE = "meta-copy";
 
+  private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
+
+  private final String groupName;
   private final NodeRef self;
   private final StateMachine<R> stateMachine;
   private final RocksDbStore store;
@@ -52,6 +57,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   private volatile long snapshotIndex;
 
   StateMachineDriver(
+      String groupName,
       NodeRef self,
       StateMachine<R> stateMachine,
       RocksDbStore store,
@@ -61,6 +67,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
       MeterRegistry meters) {
     leaderStarts = meters.counter("tessera.raft.leader.starts");
     snapshotInstallations = meters.counter("tessera.raft.snapshot.installations");
+    this.groupName = groupName;
     this.self = self;
     this.stateMachine = stateMachine;
     this.store = store;
@@ -155,6 +162,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
       }
       stateMachine.restore(store);
       snapshotInstallations.increment();
+      LOG.info("Installed the snapshot of group={} at index={}", groupName, index);
     }
     snapshotIndex = index;
     setVoters(meta.getPeersList().stream().map(PeerId::parsePeer).toList());
@@ -177,6 +185,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
       leaderTerm = term;
       leader = self;
       leaderStarts.increment();
+      LOG.info("Leading group={} in term={}", groupName, term);
       stateMachine.onLeaderStart(term);
     });
   }
@@ -185,6 +194,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   @Override
   public void onLeaderStop(Status status) {
     if (leaderTerm != 0) {
+      LOG.info("No longer leading group={}: {}", groupName, status.getErrorMsg());
       leaderTerm = 0;
       leader = null;
       try {
