@@ -202,11 +202,7 @@ public final class ChaosCommand implements Callable<Integer> {
       interrupted.thenRun(session::interrupt);
       FaultInjector injector =
           new FaultInjector(
-              cluster,
-              session.getFindings(),
-              new SplittableRandom(workload.seed),
-              interrupted,
-              getProgress());
+              cluster, session, new SplittableRandom(workload.seed), interrupted, getProgress());
       BenchReport bench = session.run(() -> runPhases(session, settings, injector, faults));
       return ChaosReport.of(bench, injections);
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
 import dev.tessera.cli.local.ClusterStatusCommand.Report;
 import dev.tessera.cli.support.CommandException;
+import dev.tessera.loadtest.bench.Session;
 import dev.tessera.loadtest.chaos.Fault;
 import dev.tessera.loadtest.chaos.Injection;
 import dev.tessera.loadtest.check.Anomaly;
@@ -28,23 +29,24 @@ import java.util.stream.Collectors;
 
 /** Injects one fault at a time into a healthy local cluster, and heals it. Methods block. */
 final class FaultInjector {
+  private static final Duration BACKLOG_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(20);
 
   private final ManagedCluster cluster;
-  private final Findings findings;
+  private final Session session;
   private final RandomGenerator random;
   private final CompletableFuture<?> interrupted;
   private final PrintWriter progress;
 
   FaultInjector(
       ManagedCluster cluster,
-      Findings findings,
+      Session session,
       RandomGenerator random,
       CompletableFuture<?> interrupted,
       PrintWriter progress) {
     this.cluster = cluster;
-    this.findings = findings;
+    this.session = session;
     this.random = random;
     this.interrupted = interrupted;
     this.progress = progress;
@@ -61,7 +63,7 @@ final class FaultInjector {
         .forEach(FaultInjector::getPid); // A node that has crashed by itself ends the run.
     List<NodeRow> nodes = chooseNodes(fault, status);
     List<String> names = nodes.stream().map(NodeRow::name).toList();
-    Findings.Summary before = findings.summarize();
+    Findings.Summary before = session.getFindings().summarize();
     long startMillis = System.currentTimeMillis();
     long healMillis = startMillis;
     long readyMillis = 0;
@@ -82,10 +84,14 @@ final class FaultInjector {
       cluster.start();
       readyMillis = System.currentTimeMillis();
       progress.println("== " + Instant.ofEpochMilli(readyMillis) + " ready");
+      // The backlog of this fault must not count as an outage of the next.
+      CompletableFuture.anyOf(
+              interrupted, session.awaitNormalLatency(), PhaseRunner.completeAfter(BACKLOG_TIMEOUT))
+          .join();
       sleep(interval);
     } finally {
       long endMillis = System.currentTimeMillis();
-      Findings.Summary after = findings.summarize();
+      Findings.Summary after = session.getFindings().summarize();
       observer.accept(
           new Injection(
               fault,

@@ -40,6 +40,7 @@ public final class Session {
   private static final RetryPolicy SINGLE_REQUEST_RETRIES =
       new RetryPolicy(8, Duration.ofSeconds(10));
   private static final RetryPolicy BULK_RETRIES = new RetryPolicy(40, Duration.ofSeconds(30));
+  private static final double NORMAL_LATENCY_MILLIS = 1000;
   private static final int BULK_CONNECTIONS_PER_THREAD = 64;
   private static final int MAX_BULK_BYTES_IN_FLIGHT = 128 * 1024 * 1024;
 
@@ -103,6 +104,12 @@ public final class Session {
             () -> CompletableFuture.anyOf(interrupted, endSignal.get()));
     phases.add(report);
     checkOutcome(LOAD_PHASE, report, report.countSucceeded() > 0 || report.countFailed() == 0);
+  }
+
+  /** Completes after a second of the load in which requests succeeded and none was slow. */
+  public CompletableFuture<?> awaitNormalLatency() {
+    return runner.awaitSample(
+        sample -> sample.succeeded() > 0 && sample.longestMillis() < NORMAL_LATENCY_MILLIS);
   }
 
   /** Takes over the data sets of an earlier run. */

@@ -21,6 +21,7 @@ public final class TimelinePage {
       h2 { font-size: 1.1em; margin: 1.6em 0 .3em }
       table { border-collapse: collapse; width: 100%; font-variant-numeric: tabular-nums }
       th, td { text-align: left; padding: .3em .8em .3em 0; border-bottom: 1px solid #e4e7eb }
+      td:nth-child(-n+2) { white-space: nowrap }
       svg text { font-size: 12px; fill: #52606d }
       polyline { fill: none; stroke: currentColor; stroke-width: 1.5; stroke-linejoin: round }
       small span { margin-left: 1em }

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ public final class PhaseRunner {
   private final SplittableRandom random;
   private final @Nullable History history;
   private final PrintWriter progress;
+  private volatile Consumer<TrafficReport.Sample> sampleListener = _ -> {};
 
   public PhaseRunner(
       Target target,
@@ -89,6 +92,19 @@ public final class PhaseRunner {
     }
   }
 
+  /** Returns a future of the first later sample that matches. Only the latest call is served. */
+  public CompletableFuture<TrafficReport.Sample> awaitSample(
+      Predicate<TrafficReport.Sample> condition) {
+    CompletableFuture<TrafficReport.Sample> result = new CompletableFuture<>();
+    sampleListener =
+        sample -> {
+          if (condition.test(sample)) {
+            result.complete(sample);
+          }
+        };
+    return result;
+  }
+
   public static CompletableFuture<Boolean> completeAfter(Duration delay) {
     return new CompletableFuture<Boolean>()
         .completeOnTimeout(true, delay.toNanos(), TimeUnit.NANOSECONDS);
@@ -111,6 +127,7 @@ public final class PhaseRunner {
       StringBuilder line = new StringBuilder(String.format(Locale.ROOT, "%s %4d s", name, index));
       for (Traffic traffic : traffics) {
         TrafficReport.Sample sample = traffic.takeSample(previousSeconds, seconds);
+        sampleListener.accept(sample);
         line.append(
             String.format(
                 Locale.ROOT,
