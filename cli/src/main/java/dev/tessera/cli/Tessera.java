@@ -16,9 +16,8 @@ import dev.tessera.cli.node.StorageNode;
 import dev.tessera.cli.node.WitnessNode;
 import dev.tessera.cli.statuspage.StatusPageCommand;
 import dev.tessera.cli.support.Failures;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -35,32 +34,43 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     sortOptions = false,
     showDefaultValues = true,
-    usageHelpAutoWidth = true,
-    subcommands = {
-      ClusterCommand.class,
-      StatusCommand.class,
-      StatusPageCommand.class,
-      KeyCommand.class,
-      BucketCommand.class,
-      DecommissionCommand.Parent.class,
-      CredentialsCommand.class,
-      GatewayNode.class,
-      WitnessNode.class,
-      StorageNode.class,
-      CoordinatorNode.class,
-      BenchCommand.class,
-      ChaosCommand.class,
-    })
+    usageHelpAutoWidth = true)
 public final class Tessera {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          ClusterCommand.class,
+          StatusCommand.class,
+          StatusPageCommand.class,
+          KeyCommand.class,
+          BucketCommand.class,
+          DecommissionCommand.Parent.class,
+          CredentialsCommand.class,
+          GatewayNode.class,
+          WitnessNode.class,
+          StorageNode.class,
+          CoordinatorNode.class,
+          BenchCommand.class,
+          ChaosCommand.class);
+
   private Tessera() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(System.getenv()).execute(arguments));
+    System.exit(createCommandLine(System.getenv(), arguments).execute(arguments));
   }
 
-  static CommandLine createCommandLine(Map<String, String> environment) {
-    return new CommandLine(new Tessera())
-        .setCaseInsensitiveEnumValuesAllowed(true)
+  /**
+   * Loads only the subcommand that {@code arguments} name, if any: loading all delays each start.
+   */
+  static CommandLine createCommandLine(Map<String, String> environment, String... arguments) {
+    CommandLine root = new CommandLine(new Tessera());
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(type ->
+                arguments.length > 0
+                    && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    (named.isEmpty() ? SUBCOMMANDS : named).forEach(root::addSubcommand);
+    return root.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionStrategy(result -> executeCommand(result, environment))
         .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
@@ -70,14 +80,17 @@ public final class Tessera {
   private static int executeCommand(ParseResult result, Map<String, String> environment) {
     CommandLine command = result.asCommandLineList().getLast();
     // An administrative command can read the cluster's address from any node's file.
-    Set<String> ignoredKeys = new HashSet<>();
-    if (!(command.getCommand() instanceof NodeCommand)) {
-      result.commandSpec().subcommands().values().stream()
-          .filter(subcommand -> subcommand.getCommand() instanceof NodeCommand)
-          .forEach(nodeCommand -> ignoredKeys.addAll(Settings.listKeys(nodeCommand)));
-    }
-    Settings.applyTo(command, environment, ignoredKeys);
+    Settings.applyTo(
+        command,
+        environment,
+        key -> !(command.getCommand() instanceof NodeCommand) && isNodeKey(key));
     return new CommandLine.RunLast().execute(result);
+  }
+
+  private static boolean isNodeKey(String key) {
+    return SUBCOMMANDS.stream()
+        .filter(NodeCommand.class::isAssignableFrom)
+        .anyMatch(type -> Settings.listKeys(new CommandLine(type)).contains(key));
   }
 
   private static int reportUsageError(ParameterException exception) {

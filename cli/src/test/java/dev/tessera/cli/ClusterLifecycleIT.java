@@ -8,6 +8,7 @@ import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,18 @@ class ClusterLifecycleIT {
       assertThat(foreground.getStatus().nodes()).extracting(NodeRow::pid).containsOnlyNulls();
       assertThat(detached.getStatus().nodes()).extracting(NodeRow::pid).doesNotContainNull();
 
+      assertThat(detached.runCommand("cluster", "remove", "storage-1").errors())
+          .contains("decommission");
+      assertThat(detached.runCommand("cluster", "remove", "gateway-1").errors())
+          .contains("only gateway");
+      detached.startMissingNodes("--witnesses=2");
+      detached.runCommand("cluster", "remove", "witness-1").requireSuccess();
+      detached.startMissingNodes();
+      assertThat(detached.getStatus().nodes())
+          .extracting(NodeRow::name)
+          .contains("witness-2")
+          .doesNotContain("witness-1");
+
       LocalCluster.sendSignal("STOP", detached.getNode("storage-2"));
       assertThat(detached.runCommand("cluster", "stop").requireSuccess())
           .startsWith("Stopped 8 nodes");
@@ -84,6 +97,14 @@ class ClusterLifecycleIT {
             "--credentials=" + first.getDirectory().resolve("credentials.pem"));
     assertThat(foreignStatus.exitStatus()).isEqualTo(1);
     assertThat(foreignStatus.errors()).contains("another cluster");
+  }
+
+  @Test
+  void keepsForeignEnvFile() throws IOException {
+    Path file = Files.writeString(directory.resolve("env"), "mine");
+    assertThat(new LocalCluster(directory).runCommand("cluster", "start").errors())
+        .contains("choose another --data-dir");
+    assertThat(file).hasContent("mine");
   }
 
   @Test

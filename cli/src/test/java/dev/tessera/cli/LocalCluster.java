@@ -15,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -32,7 +33,10 @@ public final class LocalCluster implements AutoCloseable {
   private final Path directory;
   private final List<String> startOptions;
 
-  /** Creates the fixture without starting anything. {@code options} go to {@code cluster start}. */
+  /**
+   * Creates the fixture without starting anything. {@code options} go to {@code cluster start},
+   * each as {@code --name=value}.
+   */
   public LocalCluster(Path directory, String... options) {
     this.directory = directory;
     startOptions = Stream.concat(SMALL_MACHINE.stream(), Stream.of(options)).toList();
@@ -50,8 +54,14 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Runs {@code cluster start --detach}, and returns its output. */
   public String startMissingNodes(String... options) {
+    // A later option replaces an earlier one of the same name, except for the repeatable ones.
+    Map<String, String> merged = new LinkedHashMap<>();
+    Stream.concat(startOptions.stream(), Stream.of(options))
+        .forEach(option ->
+            merged.put(
+                option.contains("-flag=") ? option : option.replaceFirst("=.*", ""), option));
     return runCommand(
-            Stream.of(List.of("cluster", "start", "--detach"), startOptions, List.of(options))
+            Stream.of(List.of("cluster", "start", "--detach"), List.copyOf(merged.values()))
                 .flatMap(List::stream)
                 .toArray(String[]::new))
         .requireSuccess();

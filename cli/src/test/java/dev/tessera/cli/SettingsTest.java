@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +26,7 @@ class SettingsTest {
   }
 
   int runCommand(Map<String, String> environment, String... arguments) {
-    return Tessera.createCommandLine(environment)
+    return Tessera.createCommandLine(environment, arguments)
         .setErr(new PrintWriter(errors, true))
         .execute(arguments);
   }
@@ -51,7 +50,7 @@ class SettingsTest {
             .asCommandLineList()
             .getLast();
     Settings.applyTo(
-        gateway, Map.of("TESSERA_NAME", "environment", "TESSERA_ZONE", "environment"), Set.of());
+        gateway, Map.of("TESSERA_NAME", "environment", "TESSERA_ZONE", "environment"), _ -> false);
     assertThat(
             Stream.of(
                     "name",

@@ -40,9 +40,9 @@ public record Diagnosis(Health health, List<String> advice) {
     int leaderlessCount = status.map().groups().size() - status.groups().size();
     if (status.map().groups().isEmpty()) {
       advice.add(
-          "The cluster forms once 3 storage nodes run; "
+          "The cluster forms once storage nodes run in 3 different zones (by default, hosts); "
               + countLive(status, Role.STORAGE)
-              + " do. Start the others.");
+              + " storage nodes run.");
     } else if (leaderlessCount > 0) {
       advice.add(
           leaderlessCount

@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tomlj.Toml;
@@ -50,7 +51,7 @@ public final class Settings {
    * @param ignoredKeys keys that the file may hold although the command has no such option
    */
   public static void applyTo(
-      CommandLine command, Map<String, String> environment, Set<String> ignoredKeys) {
+      CommandLine command, Map<String, String> environment, Predicate<String> ignoredKeys) {
     OptionSpec configOption = command.getCommandSpec().findOption(ConfigOption.NAME);
     if (configOption == null) {
       return;
@@ -95,7 +96,7 @@ public final class Settings {
     return "TESSERA_" + key.toUpperCase(Locale.ROOT).replace('-', '_');
   }
 
-  private Map<String, Setting> readFile(Path file, Set<String> ignoredKeys) {
+  private Map<String, Setting> readFile(Path file, Predicate<String> ignoredKeys) {
     TomlParseResult toml = parseFile(file);
     Set<String> validKeys = listKeys(command);
     Map<String, Setting> values = new LinkedHashMap<>();
@@ -110,7 +111,7 @@ public final class Settings {
             key,
             new Setting(
                 origin, option.type() == Path.class ? resolvePath(origin, file, value) : value));
-      } else if (!ignoredKeys.contains(key)) {
+      } else if (!ignoredKeys.test(key)) {
         throw createError(
             origin
                 + " is unknown. The keys of '"

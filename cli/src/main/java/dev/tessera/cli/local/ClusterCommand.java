@@ -6,5 +6,10 @@ import picocli.CommandLine.Command;
 @Command(
     name = "cluster",
     description = "Run a whole cluster on this machine.",
-    subcommands = {ClusterStartCommand.class, ClusterStatusCommand.class, ClusterStopCommand.class})
+    subcommands = {
+      ClusterStartCommand.class,
+      ClusterStatusCommand.class,
+      ClusterStopCommand.class,
+      ClusterRemoveCommand.class
+    })
 public final class ClusterCommand {}

@@ -46,7 +46,7 @@ public final class ClusterDirectory {
     return new NodeProcess(member.name(), path.resolve(member.name()));
   }
 
-  /** Creates the directory, and waits for other commands that start or stop this cluster. */
+  /** Creates the directory, and waits for other commands that start or change this cluster. */
   FileChannel acquireLock() throws IOException {
     PrivateFiles.createDirectories(path);
     FileChannel channel =
@@ -58,6 +58,22 @@ public final class ClusterDirectory {
 
   boolean hasLayout() {
     return Files.exists(getLayoutFile());
+  }
+
+  /** Creates the credentials of a new cluster, unless that would take over someone else's files. */
+  void createCredentials() throws IOException {
+    for (Path existing : List.of(getEnvironmentFile(), path.resolve("coordinator-1"))) {
+      if (Files.exists(existing)) {
+        throw new CommandException(
+            existing
+                + " exists, but "
+                + getLayoutFile()
+                + " does not. Restore that file, or choose another --data-dir.");
+      }
+    }
+    if (Files.notExists(getCredentialsFile())) {
+      PrivateFiles.replaceFile(getCredentialsFile(), ClusterCredentials.generate().toPem());
+    }
   }
 
   public ClusterLayout readLayout() throws IOException {

@@ -7,13 +7,17 @@ import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What stays the same across restarts of a local cluster.
  *
+ * @param removedNames never reused, because their directories may still hold data
  * @param keyInstalled whether the cluster has received {@code adminKey}; it is sent only once, so
  *     that a restart does not undo its deletion
  */
@@ -21,9 +25,14 @@ public record ClusterLayout(
     int formatVersion,
     int groupCount,
     List<Member> members,
+    List<String> removedNames,
     AccessKey adminKey,
     boolean keyInstalled) {
   static final int FORMAT_VERSION = 1;
+
+  public ClusterLayout {
+    removedNames = Objects.requireNonNullElse(removedNames, List.of());
+  }
 
   /** One node. It owns {@link #PORT_COUNT} consecutive ports: RPC, metrics and one for its role. */
   record Member(String name, Role role, int firstPort) {
@@ -51,6 +60,7 @@ public record ClusterLayout(
         FORMAT_VERSION,
         groupCount,
         List.of(),
+        List.of(),
         AccessKeys.generate("admin", List.of(AccessKeys.ADMIN_GRANT)),
         false);
   }
@@ -77,19 +87,33 @@ public record ClusterLayout(
   /** Returns a layout with at least {@code count} members of {@code role}. */
   ClusterLayout withMemberCount(Role role, int count) {
     List<Member> extended = new ArrayList<>(members);
-    for (int number = getMembers(role).size() + 1; number <= count; number++) {
+    List<String> newNames =
+        IntStream.iterate(1, number -> number + 1)
+            .mapToObj(number -> formatRole(role) + "-" + number)
+            .filter(name -> !removedNames.contains(name))
+            .limit(count)
+            .skip(getMembers(role).size())
+            .toList();
+    for (String name : newNames) {
       int lastPort = extended.isEmpty() ? 0 : extended.getLast().firstPort();
       Set<Integer> ownPorts = extended.stream().map(Member::firstPort).collect(Collectors.toSet());
-      extended.add(
-          new Member(
-              formatRole(role) + "-" + number,
-              role,
-              PortAllocator.findFreeBlock(lastPort, ownPorts)));
+      extended.add(new Member(name, role, PortAllocator.findFreeBlock(lastPort, ownPorts)));
     }
-    return new ClusterLayout(formatVersion, groupCount, extended, adminKey, keyInstalled);
+    return new ClusterLayout(
+        formatVersion, groupCount, extended, removedNames, adminKey, keyInstalled);
+  }
+
+  ClusterLayout withoutMember(Member removed) {
+    return new ClusterLayout(
+        formatVersion,
+        groupCount,
+        members.stream().filter(member -> !member.equals(removed)).toList(),
+        Stream.concat(removedNames.stream(), Stream.of(removed.name())).toList(),
+        adminKey,
+        keyInstalled);
   }
 
   ClusterLayout withKeyInstalled() {
-    return new ClusterLayout(formatVersion, groupCount, members, adminKey, true);
+    return new ClusterLayout(formatVersion, groupCount, members, removedNames, adminKey, true);
   }
 }

@@ -12,17 +12,19 @@ import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.CoordinatorAdmin;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
-import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -106,8 +108,14 @@ final class ClusterProbe implements AutoCloseable {
         return member.name() + " has an old cluster map";
       }
     }
-    if (status.map().volumes().stream().noneMatch(Volume::writable)) {
-      return "no volume is writable";
+    Set<NodeRef> liveNodes =
+        status.map().nodes().stream()
+            .filter(NodeInfo::live)
+            .map(NodeInfo::ref)
+            .collect(Collectors.toSet());
+    if (status.map().volumes().stream()
+        .noneMatch(volume -> volume.writable() && liveNodes.containsAll(volume.replicas()))) {
+      return "no writable volume has 3 live replicas";
     }
     return findGroupObstacle(status.map());
   }

@@ -5,14 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.tessera.cli.config.Converters;
 import dev.tessera.cli.local.ClusterLayout.Member;
 import dev.tessera.cli.support.CommandException;
-import dev.tessera.cli.support.PrivateFiles;
+import dev.tessera.cli.support.Json;
 import dev.tessera.coordinator.CoordinatorSettings;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -92,6 +91,8 @@ public final class ClusterStartCommand implements Callable<Integer> {
 
   @Mixin NodeArguments nodeArguments = new NodeArguments();
 
+  private boolean isExiting;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     CommandLine command = requireNonNull(spec).commandLine();
@@ -101,8 +102,7 @@ public final class ClusterStartCommand implements Callable<Integer> {
     try (FileChannel _ = directory.acquireLock()) {
       layout = prepareLayout(directory);
       if (!detach) {
-        Runtime.getRuntime()
-            .addShutdownHook(new Thread(() -> ClusterStopCommand.stopNodes(directory, layout)));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopOnExit(directory, layout)));
       }
       startNodes(directory, layout, command.getErr());
     }
@@ -135,10 +135,9 @@ public final class ClusterStartCommand implements Callable<Integer> {
       requireUnchanged("--coordinators", coordinatorCount, layout.getCoordinatorAddresses().size());
       requireUnchanged("--groups", groupCount, layout.groupCount());
     } else {
-      if (Files.notExists(directory.getCredentialsFile())) {
-        PrivateFiles.replaceFile(
-            directory.getCredentialsFile(), ClusterCredentials.generate().toPem());
-      }
+      // Loading Jackson takes about as long as keytool, so the two overlap.
+      Thread.startVirtualThread(() -> Json.MAPPER.writerFor(ClusterLayout.class));
+      directory.createCredentials();
       layout =
           ClusterLayout.createEmpty(
               Objects.requireNonNullElse(groupCount, CoordinatorSettings.DEFAULTS.groupCount()));
@@ -163,7 +162,7 @@ public final class ClusterStartCommand implements Callable<Integer> {
     int existingCount = layout.getMembers(role).size();
     if (requestedCount != null && requestedCount < existingCount) {
       throw new CommandException(
-          "The cluster has %d %s nodes; 'cluster start' does not remove nodes"
+          "The cluster has %d %s nodes; remove one with 'cluster remove'"
               .formatted(existingCount, ClusterLayout.formatRole(role)));
     }
     return layout.withMemberCount(
@@ -187,7 +186,7 @@ public final class ClusterStartCommand implements Callable<Integer> {
             + " nodes in "
             + directory.getPath());
     for (Member member : stopped) {
-      directory.getProcess(member).start(nodeArguments.buildArguments(directory, layout, member));
+      startNode(directory, layout, member);
     }
     try (ClusterProbe probe = new ClusterProbe(layout, credentials)) {
       waitUntilReady(directory, layout, probe, progress);
@@ -202,6 +201,19 @@ public final class ClusterStartCommand implements Callable<Integer> {
       }
       throw exception;
     }
+  }
+
+  private synchronized void startNode(
+      ClusterDirectory directory, ClusterLayout layout, Member member) throws IOException {
+    if (!isExiting) {
+      directory.getProcess(member).start(nodeArguments.buildArguments(directory, layout, member));
+    }
+  }
+
+  /** Excludes {@link #startNode}, so that an early Ctrl-C leaves no node behind. */
+  private synchronized void stopOnExit(ClusterDirectory directory, ClusterLayout layout) {
+    isExiting = true;
+    ClusterStopCommand.stopNodes(directory, layout);
   }
 
   private void waitUntilReady(

@@ -47,7 +47,7 @@ public final class ClusterStopCommand implements Callable<Integer> {
     return gatewayCount + stopMembers(directory, layout.members());
   }
 
-  private static int stopMembers(ClusterDirectory directory, List<Member> members) {
+  static int stopMembers(ClusterDirectory directory, List<Member> members) {
     List<NodeProcess> processes =
         members.stream().map(directory::getProcess).filter(NodeProcess::isRunning).toList();
     if (!signalAndWait(processes, ProcessHandle::destroy, SIGNAL_TIMEOUT)

@@ -1,0 +1,102 @@
+package dev.tessera.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.ClusterStatus;
+import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
+import dev.tessera.protocol.cluster.ClusterStatus.VolumeSummary;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.NodeHealth;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.cluster.NodeInfo.Role;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.rpc.Codec;
+import dev.tessera.rpc.NodeRef;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DiagnosisTest {
+  static final NodeRef NODE = new NodeRef(1, "host:1");
+  static final NodeStatus GATEWAY = createNode("gateway", Role.GATEWAY, NodeHealth.LIVE, 0);
+  static final NodeStatus WITNESS = createNode("witness", Role.WITNESS, NodeHealth.LIVE, 0);
+
+  static NodeStatus createNode(String name, Role role, NodeHealth health, long freeBytes) {
+    return new NodeStatus(
+        new NodeInfo(NODE, name, role, "zone", "", true, false),
+        health,
+        1,
+        0,
+        role == Role.STORAGE ? 100 : 0,
+        freeBytes,
+        0,
+        0,
+        0);
+  }
+
+  static Diagnosis diagnose(boolean hasLeader, int degradedVolumeCount, NodeStatus... nodes) {
+    ClusterMap map =
+        new ClusterMap(
+            1,
+            List.of(),
+            List.of(new GroupPlacement(1, List.of(), List.of(), List.of(), 0)),
+            List.of());
+    GroupStatus group = Codec.of(GroupStatus.class).decode(new byte[1]);
+    return Diagnosis.of(
+        new ClusterStatus(
+            1,
+            1,
+            map,
+            NODE,
+            List.of(),
+            List.of(nodes),
+            hasLeader ? List.of(group) : List.of(),
+            0,
+            new VolumeSummary(degradedVolumeCount, 0, 0, 0),
+            false));
+  }
+
+  @Test
+  void ignoresStoppedGatewayWhileAnotherRuns() {
+    assertThat(
+            diagnose(
+                true, 0, GATEWAY, WITNESS, createNode("old", Role.GATEWAY, NodeHealth.DOWN, 0)))
+        .isEqualTo(new Diagnosis(Diagnosis.Health.HEALTHY, List.of()));
+  }
+
+  @Test
+  void namesStorageNodeThatIsDown() {
+    Diagnosis diagnosis =
+        diagnose(
+            true, 0, GATEWAY, WITNESS, createNode("disk-7", Role.STORAGE, NodeHealth.DOWN, 50));
+    assertThat(diagnosis.health()).isEqualTo(Diagnosis.Health.DEGRADED);
+    assertThat(diagnosis.advice()).singleElement().asString().startsWith("disk-7 is down");
+  }
+
+  @Test
+  void isDegradedUntilVolumesAreRepaired() {
+    assertThat(diagnose(true, 1, GATEWAY, WITNESS).health()).isEqualTo(Diagnosis.Health.DEGRADED);
+  }
+
+  @Test
+  void isUnavailableWithoutLeaderOrGateway() {
+    assertThat(diagnose(false, 0, GATEWAY, WITNESS).health())
+        .isEqualTo(Diagnosis.Health.UNAVAILABLE);
+    assertThat(diagnose(true, 0, WITNESS).health()).isEqualTo(Diagnosis.Health.UNAVAILABLE);
+  }
+
+  @Test
+  void warnsOfNearlyFullDisk() {
+    assertThat(
+            diagnose(
+                    true,
+                    0,
+                    GATEWAY,
+                    WITNESS,
+                    createNode("disk-7", Role.STORAGE, NodeHealth.LIVE, 9))
+                .advice())
+        .singleElement()
+        .asString()
+        .contains("disk-7 has only 9 B free");
+  }
+}
