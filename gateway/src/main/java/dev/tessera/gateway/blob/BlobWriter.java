@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.tessera.gateway.blob.VolumeSelector.Target;
 import dev.tessera.protocol.blob.BlobCache;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.rpc.BatchPacer;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.Counter;

@@ -4,6 +4,7 @@ import dev.tessera.protocol.blob.BlobMethods.ReadBlobs;
 import dev.tessera.protocol.blob.BlobMethods.ReadResult;
 import dev.tessera.protocol.blob.BlobMethods.ReadStatus;
 import dev.tessera.protocol.blob.BlobRange;
+import dev.tessera.rpc.BatchPacer;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;

@@ -52,6 +52,8 @@ final class Failures {
       case NO_SUCH_UPLOAD -> throw createNoSuchUpload();
       case INVALID_PART ->
           throw S3Error.INVALID_PART.withMessage("A part was replaced during the completion.");
+      case STORAGE_FULL ->
+          throw S3Error.INSUFFICIENT_STORAGE.withMessage("The disk of a metadata replica is full.");
       case BUCKET_NOT_EMPTY ->
           throw S3Error.BUCKET_NOT_EMPTY.withMessage("The bucket is not empty.");
       case ATTEMPT_ABORTED, BUCKET_CLOSED, WRONG_RANGE, GENERATION_FENCED ->

@@ -1,6 +1,7 @@
 package dev.tessera.metadata.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.RangeChange;
@@ -10,6 +11,7 @@ import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.RpcException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +111,11 @@ public final class GroupLeader {
   }
 
   public CompletableFuture<Empty> commitCommand(GroupCommand command) {
+    if (command instanceof GroupCommand.ImportChunk && term.getLog().isDiskFull()) {
+      return failedFuture(
+          new RpcException(
+              RpcException.Code.INVALID, "A disk of groupId=" + term.getGroupId() + " is full"));
+    }
     return term.propose(command).thenApply(_ -> Empty.INSTANCE);
   }
 

@@ -22,7 +22,13 @@ final class ReplicaReconciler {
    */
   private static final long MIN_TENURE_MILLIS = 60_000;
 
-  private static final long MAX_HANDOVER_LAG_MILLIS = 20;
+  private static final long NEW_GROUP_MILLIS = 5_000;
+
+  /**
+   * A follower learns of a commit with the next entry or heartbeat, so it is always a little
+   * behind.
+   */
+  private static final long MAX_HANDOVER_LAG_MILLIS = 100;
 
   private final LeaderTerm term;
   private final EpochSupervisor epochs;
@@ -73,10 +79,17 @@ final class ReplicaReconciler {
           .findFirst()
           .ifPresent(term.getLog()::transferLeadership);
     } else if (!target.getFirst().equals(self)
-        && term.getMillis() - startMillis > MIN_TENURE_MILLIS) {
+        && (isNewGroup() || term.getMillis() - startMillis > MIN_TENURE_MILLIS)) {
       return handOverIfCaughtUp(target.getFirst());
     }
     return completedFuture(Empty.INSTANCE);
+  }
+
+  /**
+   * The first election ignores the preference. Correcting it at once spares a handover under load.
+   */
+  private boolean isNewGroup() {
+    return term.getState().clockMillis() < NEW_GROUP_MILLIS;
   }
 
   /** A transfer stops writes until the target has the whole log, so the target must be close. */

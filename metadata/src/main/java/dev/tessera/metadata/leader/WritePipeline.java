@@ -84,7 +84,9 @@ final class WritePipeline {
         hashes,
         () ->
             proposeBatch(
-                new GroupCommand.Batch(version, term.readGroupClock(), hashes, requests), writes),
+                new GroupCommand.Batch(
+                    version, term.readGroupClock(), hashes, requests, term.getLog().isDiskFull()),
+                writes),
         () ->
             WriteQueue.failWrites(
                 writes, "epoch=" + record.epoch() + " ended before the proposal"));

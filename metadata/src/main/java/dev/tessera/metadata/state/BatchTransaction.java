@@ -7,7 +7,6 @@ import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
-import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.raft.KeyValueView;
@@ -27,6 +26,7 @@ final class BatchTransaction {
   private final KeyValueView view;
   private final EpochRecord record;
   private final int minGeneration;
+  private final boolean diskFull;
   private final ObjectChanges objects;
   private final UploadChanges uploads;
   private final Map<Long, BucketFence> fences = new HashMap<>();
@@ -34,11 +34,12 @@ final class BatchTransaction {
   private final List<BlobRef> garbage = new ArrayList<>();
 
   BatchTransaction(
-      KeyValueView view, EpochRecord record, int minGeneration, List<WriteRequest> requests) {
+      KeyValueView view, EpochRecord record, int minGeneration, GroupCommand.Batch batch) {
+    this.diskFull = batch.diskFull();
     this.view = view;
     this.record = record;
     this.minGeneration = minGeneration;
-    this.objects = new ObjectChanges(view, requests);
+    this.objects = new ObjectChanges(view, batch.requests());
     this.uploads = new UploadChanges(view);
   }
 
@@ -67,6 +68,7 @@ final class BatchTransaction {
           objects.getSlot(key).getObject() == null
               ? MutationStatus.OK
               : putObject(delete, null, delete.condition());
+      case Mutation.SetTags _, Mutation.CreateUpload _ when diskFull -> MutationStatus.STORAGE_FULL;
       case Mutation.SetTags setTags -> setTags(setTags);
       case Mutation.CreateUpload create -> {
         uploads.createUpload(key, create.upload());
@@ -100,7 +102,10 @@ final class BatchTransaction {
     for (BlobRef blob : blobs) {
       fenced |= blob.generation() < minGeneration;
     }
-    MutationStatus status = fenced ? MutationStatus.GENERATION_FENCED : write.get();
+    MutationStatus status =
+        fenced
+            ? MutationStatus.GENERATION_FENCED
+            : diskFull ? MutationStatus.STORAGE_FULL : write.get();
     if (status != MutationStatus.OK) {
       garbage.addAll(blobs);
     }

@@ -12,9 +12,13 @@ import java.util.List;
 public sealed interface GroupCommand {
   Codec<GroupCommand> CODEC = Codec.of(GroupCommand.class);
 
-  /** Writes whose {@code hashes} the witness has already raised to {@code version}. */
+  /**
+   * Writes whose {@code hashes} the witness has already raised to {@code version}. With {@code
+   * diskFull}, only those that free space succeed.
+   */
   @Tag(1)
-  record Batch(long version, long clockMillis, int[] hashes, List<WriteRequest> requests)
+  record Batch(
+      long version, long clockMillis, int[] hashes, List<WriteRequest> requests, boolean diskFull)
       implements GroupCommand {}
 
   /** Advances the clock of a group that has no writes. */

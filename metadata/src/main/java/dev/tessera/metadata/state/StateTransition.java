@@ -86,8 +86,7 @@ final class StateTransition {
     }
     clockMillis = Math.max(clockMillis, batch.clockMillis());
     advanceVersion(batch.version(), batch.hashes());
-    BatchTransaction transaction =
-        new BatchTransaction(view, record, minGeneration, batch.requests());
+    BatchTransaction transaction = new BatchTransaction(view, record, minGeneration, batch);
     writeResults = new ArrayList<>(batch.requests().size());
     for (WriteRequest request : batch.requests()) {
       writeResults.add(applyRequest(request, transaction));

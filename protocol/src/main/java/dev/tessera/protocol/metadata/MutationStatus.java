@@ -15,5 +15,7 @@ public enum MutationStatus {
   /** The group does not own the key. */
   WRONG_RANGE,
   /** A blob belongs to an upload generation that is fenced for orphan collection. */
-  GENERATION_FENCED
+  GENERATION_FENCED,
+  /** The disk of a replica is nearly full, and the mutation would add data. */
+  STORAGE_FULL
 }

@@ -1,13 +1,11 @@
-package dev.tessera.gateway.blob;
-
-import dev.tessera.rpc.Scheduler;
+package dev.tessera.rpc;
 
 /**
  * Decides when a queue sends. A request costs far more CPU than an entry in it, so after a batch
  * that shows concurrent demand the next one collects entries for a short interval. Otherwise a
  * batch leaves at the end of the current loop iteration, and a lone client never waits.
  */
-final class BatchPacer {
+public final class BatchPacer {
   private final Scheduler scheduler;
   private final int busyBatchSize;
   private final long intervalMillis;
@@ -16,7 +14,8 @@ final class BatchPacer {
   private boolean flushScheduled;
   private boolean timerScheduled;
 
-  BatchPacer(Scheduler scheduler, int busyBatchSize, long intervalMillis, Runnable sendBatches) {
+  public BatchPacer(
+      Scheduler scheduler, int busyBatchSize, long intervalMillis, Runnable sendBatches) {
     this.scheduler = scheduler;
     this.busyBatchSize = busyBatchSize;
     this.intervalMillis = intervalMillis;
@@ -24,7 +23,7 @@ final class BatchPacer {
   }
 
   /** Arranges a call of {@code sendBatches}; without the interval if a batch is {@code full}. */
-  void requestSend(boolean full) {
+  public void requestSend(boolean full) {
     if (flushScheduled || (timerScheduled && !full)) {
       return;
     }
@@ -46,7 +45,7 @@ final class BatchPacer {
     }
   }
 
-  void recordBatch(int size) {
+  public void recordBatch(int size) {
     nextSendMillis = size < busyBatchSize ? Long.MIN_VALUE : scheduler.getMillis() + intervalMillis;
   }
 }
