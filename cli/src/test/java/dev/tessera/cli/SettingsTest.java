@@ -131,7 +131,7 @@ class SettingsTest {
   void readsClusterAddressFromNodeFile() throws IOException {
     Path file =
         writeConfig("threads = 2\ncoordinators = [\"a:1\"]\ncredentials = \"missing.pem\"\n");
-    assertThat(runCommand(Map.of(), "status", "--config=" + file)).isEqualTo(1);
+    assertThat(runCommand(Map.of("TESSERA_CONFIG", file.toString()), "status")).isEqualTo(1);
     assertThat(errors.toString()).contains(directory.resolve("missing.pem") + " does not exist");
   }
 }

@@ -32,14 +32,16 @@ public final class ClusterOptions {
   @Option(
       names = "--data-dir",
       paramLabel = "DIR",
-      description = "Directory of a local cluster, used unless the coordinators are given.")
+      description = "Directory of a local cluster; an alternative to --coordinators.")
   Path dataDirectory = ClusterDirectory.DEFAULT_PATH;
 
   /** Returns a connection whose thread lasts as long as the process. */
   public Connection connect() throws IOException {
     List<String> addresses;
     ClusterCredentials credentials;
-    if (membership.isEmpty()) {
+    // An explicit --data-dir wins over a cluster that the environment names.
+    if (membership.isEmpty()
+        || requireNonNull(spec).commandLine().getParseResult().hasMatchedOption("--data-dir")) {
       ClusterDirectory directory = new ClusterDirectory(dataDirectory);
       addresses = directory.readLayout().getCoordinatorAddresses();
       credentials = directory.readCredentials();

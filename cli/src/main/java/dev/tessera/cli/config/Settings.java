@@ -58,6 +58,9 @@ public final class Settings {
     }
     Settings settings = new Settings(command);
     Path file = configOption.getValue();
+    if (file == null && !environment.getOrDefault(getVariableName("config"), "").isEmpty()) {
+      file = Path.of(environment.get(getVariableName("config")));
+    }
     Map<String, Setting> values =
         file == null ? new HashMap<>() : settings.readFile(file, ignoredKeys);
     for (String key : listKeys(command)) {

@@ -7,7 +7,6 @@ import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,10 +28,6 @@ public record ClusterLayout(
     AccessKey adminKey,
     boolean keyInstalled) {
   static final int FORMAT_VERSION = 1;
-
-  public ClusterLayout {
-    removedNames = Objects.requireNonNullElse(removedNames, List.of());
-  }
 
   /** One node. It owns {@link #PORT_COUNT} consecutive ports: RPC, metrics and one for its role. */
   record Member(String name, Role role, int firstPort) {
