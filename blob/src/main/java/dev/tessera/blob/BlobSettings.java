@@ -33,28 +33,4 @@ public record BlobSettings(
           Duration.ofDays(1).toMillis(),
           Duration.ofMinutes(5).toMillis(),
           3 * BlobMethods.LEASE_RENEWAL_MILLIS);
-
-  public BlobSettings withCacheBytes(long newCacheBytes) {
-    return new BlobSettings(
-        newCacheBytes,
-        maxDiskBytes,
-        segmentBytes,
-        repairBytesPerSecond,
-        scrubBytesPerSecond,
-        scrubIntervalMillis,
-        orphanIntervalMillis,
-        graceMillis);
-  }
-
-  public BlobSettings withMaxDiskBytes(long newMaxDiskBytes) {
-    return new BlobSettings(
-        cacheBytes,
-        newMaxDiskBytes,
-        segmentBytes,
-        repairBytesPerSecond,
-        scrubBytesPerSecond,
-        scrubIntervalMillis,
-        orphanIntervalMillis,
-        graceMillis);
-  }
 }

@@ -63,12 +63,27 @@ final class SyncSchedule {
     if (previous != null && previous.membershipVersion() == volume.membershipVersion()) {
       return false;
     }
+    if (previous != null && endsMove(previous, volume)) {
+      pending.keySet().removeIf(key -> findPeer(key.volumeId(), key.nodeId()) == null);
+      return false;
+    }
     pending.keySet().removeIf(key -> key.volumeId() == volume.id());
     // Different volumes start with different peers, so that a repair draws on all of them.
     List<NodeRef> order = new ArrayList<>(peers.listPeers(volume));
     Collections.rotate(order, volume.id());
     order.forEach(peer -> addPending(volume.id(), peer.id(), 0, 0));
     return true;
+  }
+
+  /**
+   * Returns whether {@code next} only drops one of four replicas. Gateways do not write to a volume
+   * with four, so the comparisons that were made under {@code previous} remain valid.
+   */
+  private static boolean endsMove(Volume previous, Volume next) {
+    return next.membershipVersion() == previous.membershipVersion() + 1
+        && previous.replicas().size() == 4
+        && next.replicas().size() == 3
+        && previous.replicas().containsAll(next.replicas());
   }
 
   /** Forgets a volume, and returns whether no pass is still copying into it. */

@@ -137,6 +137,7 @@ public final class GatewayNode extends NodeCommand {
               loop.client(),
               loop.random(),
               coordinator::getMap,
+              () -> coordinator.refresh(loop.scheduler()),
               blobCache,
               meters),
           coordinator.createBucketRegistry(loop.scheduler()),

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tessera.blob.BlobService;
-import dev.tessera.blob.BlobSettings;
-import dev.tessera.cli.config.Converters;
 import dev.tessera.cli.config.Settings;
 import dev.tessera.cli.support.RpcLoop;
 import dev.tessera.coordinator.RecordFile;
@@ -22,7 +20,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -54,12 +51,7 @@ public final class StorageNode extends NodeCommand {
       description = "Run only one service: metadata or blobs.")
   @Nullable Service onlyService;
 
-  @Option(
-      names = "--max-blob-size",
-      paramLabel = "SIZE",
-      converter = Converters.Size.class,
-      description = "Limit on the disk space of all blobs. Default: the file system's size.")
-  @Nullable Long maxBlobBytes;
+  @Mixin BlobOptions blobOptions = new BlobOptions();
 
   @Mixin CapacityOptions capacity = new CapacityOptions();
 
@@ -102,11 +94,6 @@ public final class StorageNode extends NodeCommand {
   private void startBlobs(
       Node node, Node.Disk disk, CoordinatorClient coordinator, RpcLoop loop, long cacheBytes)
       throws IOException {
-    BlobSettings settings =
-        BlobSettings.DEFAULTS
-            .withCacheBytes(cacheBytes)
-            .withMaxDiskBytes(
-                Objects.requireNonNullElse(maxBlobBytes, BlobSettings.DEFAULTS.maxDiskBytes()));
     BlobService blobs =
         BlobService.start(
             disk.dataDirectory().resolve("blobs"),
@@ -115,7 +102,7 @@ public final class StorageNode extends NodeCommand {
             loop.scheduler(),
             loop.client(),
             coordinator::getMap,
-            settings,
+            blobOptions.createSettings(cacheBytes),
             node.getMeters());
     coordinator.reportBlobs(blobs::getReport);
   }

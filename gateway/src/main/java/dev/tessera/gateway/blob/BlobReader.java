@@ -85,6 +85,7 @@ final class BlobReader {
     private int outstandingCount;
     private boolean unanswered;
     private boolean deleted;
+    private boolean mapRefreshed;
 
     PendingRead(BlobRange range) {
       this.range = range;
@@ -177,8 +178,13 @@ final class BlobReader {
     }
 
     private void finishRound() {
-      boolean allAnswered = !unanswered && !askedNodes.isEmpty() && selectReplica() == null;
-      if (deleted || allAnswered) {
+      boolean allAnswered = !unanswered && selectReplica() == null;
+      if (allAnswered && !deleted && !mapRefreshed) {
+        // The writer may have had a newer map, with a volume or replicas that this one lacks.
+        mapRefreshed = true;
+        askedNodes.clear();
+        directory.refreshMap(this::tryNextReplica);
+      } else if (deleted || (allAnswered && !askedNodes.isEmpty())) {
         failRead(new BlobMissingException(range.blob()));
       } else if (scheduler.getMillis() > deadlineMillis) {
         failRead(

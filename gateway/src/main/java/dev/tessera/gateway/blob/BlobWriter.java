@@ -19,8 +19,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Groups one event loop's blobs of one size class into batches, and retries each batch until it is
- * stored. An idle writer sends at the end of the current loop iteration; while a batch is in flight
- * the next one grows. Every attempt has new blob IDs, and what a failed one leaves is an orphan.
+ * stored. While a batch is in flight the next one grows. Every attempt has new blob IDs, and what a
+ * failed one leaves is an orphan.
  */
 final class BlobWriter {
   private static final int MAX_BATCH_BYTES = 512 << 10;
@@ -42,6 +42,9 @@ final class BlobWriter {
   private long nextBatchId;
   private long pendingBytes;
   private int inFlightCount;
+
+  /** Halves when a node refuses a batch, because sending one again wastes more than waiting. */
+  private double inFlightLimit = MAX_BATCHES_IN_FLIGHT;
 
   BlobWriter(
       WriteContext context,
@@ -83,8 +86,7 @@ final class BlobWriter {
   }
 
   private boolean canSend() {
-    return !queue.isEmpty()
-        && inFlightCount < (queue.element().isFull() ? MAX_BATCHES_IN_FLIGHT : 1);
+    return !queue.isEmpty() && inFlightCount < (queue.element().isFull() ? (int) inFlightLimit : 1);
   }
 
   private void sendBatches() {
@@ -130,6 +132,11 @@ final class BlobWriter {
         Futures.onComplete(
             attempt.start(),
             stored -> {
+              inFlightLimit =
+                  Math.clamp(
+                      attempt.wasRefused() ? inFlightLimit / 2 : inFlightLimit + 1 / inFlightLimit,
+                      1,
+                      MAX_BATCHES_IN_FLIGHT);
               if (stored) {
                 completeBatch(target, attempt.getBlobs());
               } else {

@@ -7,6 +7,7 @@ import dev.tessera.protocol.blob.BlobMethods;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
@@ -45,6 +46,7 @@ public final class ReplicatedBlobClient implements BlobClient {
    * Creates a client that must be used on {@code scheduler}.
    *
    * @param random the source of blob IDs, which must be seeded differently for every client
+   * @param mapRefresher brings {@code mapSupplier} up to date, and completes on {@code scheduler}
    * @param cache shared by all clients of the process
    */
   public ReplicatedBlobClient(
@@ -52,10 +54,11 @@ public final class ReplicatedBlobClient implements BlobClient {
       RpcClient client,
       RandomGenerator random,
       Supplier<ClusterMap> mapSupplier,
+      Supplier<CompletableFuture<Empty>> mapRefresher,
       BlobCache cache,
       MeterRegistry metrics) {
     this.cache = cache;
-    VolumeDirectory directory = new VolumeDirectory(mapSupplier);
+    VolumeDirectory directory = new VolumeDirectory(mapSupplier, mapRefresher);
     NodeHealth health = new NodeHealth(scheduler, client, directory);
     VolumeSelector selector = new VolumeSelector(scheduler, directory, health, random);
     WriteContext context = new WriteContext(scheduler, client, health, selector, generations);

@@ -2,24 +2,30 @@ package dev.tessera.gateway.blob;
 
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up volumes and nodes in the latest cluster map. Confined to one scheduler. */
 final class VolumeDirectory {
   private final Supplier<ClusterMap> mapSupplier;
+  private final Supplier<CompletableFuture<Empty>> mapRefresher;
   private final Map<Integer, Volume> volumes = new HashMap<>();
   private final Set<Integer> deadNodeIds = new HashSet<>();
   private final Map<Integer, NodeRef> replicas = new HashMap<>();
   private ClusterMap map = ClusterMap.EMPTY;
 
-  VolumeDirectory(Supplier<ClusterMap> mapSupplier) {
+  VolumeDirectory(
+      Supplier<ClusterMap> mapSupplier, Supplier<CompletableFuture<Empty>> mapRefresher) {
+    this.mapRefresher = mapRefresher;
     this.mapSupplier = mapSupplier;
   }
 
@@ -39,6 +45,11 @@ final class VolumeDirectory {
           .forEach(node -> deadNodeIds.add(node.ref().id()));
     }
     return map;
+  }
+
+  /** Tries to fetch the latest map, and then runs {@code action}, also if that failed. */
+  void refreshMap(Runnable action) {
+    Futures.onComplete(mapRefresher.get(), _ -> action.run(), _ -> action.run());
   }
 
   /** Returns the replicas of a volume, or none if the map does not have it yet. */

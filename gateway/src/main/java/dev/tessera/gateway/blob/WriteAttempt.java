@@ -41,6 +41,8 @@ final class WriteAttempt {
   private final CompletableFuture<Boolean> stored = new CompletableFuture<>();
   private Scheduler.@Nullable Timer slowTimer;
   private long slowAfterMillis;
+  private long lastRefusalMillis;
+  private int refusalCount;
 
   WriteAttempt(WriteContext context, Target target, long batchId, List<ByteBuf> contents) {
     this.context = context;
@@ -64,6 +66,11 @@ final class WriteAttempt {
 
   List<BlobRef> getBlobs() {
     return blobs;
+  }
+
+  /** Returns whether a node's queue was full. */
+  boolean wasRefused() {
+    return refusalCount > 0;
   }
 
   /** Sends the batch. The result is false if another attempt is needed. */
@@ -131,8 +138,11 @@ final class WriteAttempt {
       return;
     }
     if (RpcException.hasCode(failure, RpcException.Code.OVERLOADED)) {
+      // Time outside a node's queue says nothing about its disk, so it does not make the node slow.
+      long delayMillis = Math.min(++refusalCount * RECHECK_MILLIS, MIN_SLOW_MILLIS / 2);
+      lastRefusalMillis = getElapsedMillis();
       if (getElapsedMillis() < RPC_TIMEOUT_MILLIS) {
-        context.scheduler().schedule(RECHECK_MILLIS, () -> sendRequest(node, false));
+        context.scheduler().schedule(delayMillis, () -> sendRequest(node, false));
       } else {
         finishAttempt(false);
       }
@@ -150,7 +160,8 @@ final class WriteAttempt {
 
   /** Gives up on the nodes that have not answered, if the batch can be stored without them. */
   private void checkSlowNodes() {
-    if (getElapsedMillis() >= slowAfterMillis
+    if (getElapsedMillis()
+            >= slowAfterMillis + (wasRefused() ? lastRefusalMillis + MIN_SLOW_MILLIS : 0)
         && (waitingNodes.size() == 1 || context.selector().canAvoid(waitingNodes))) {
       waitingNodes.stream()
           .filter(node -> context.health().getState(node).compareTo(State.SLOW) < 0)

@@ -12,6 +12,7 @@ import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcMethod;
@@ -144,6 +145,10 @@ final class BlobCluster implements AutoCloseable {
     private final Random random = new Random(resources.size());
 
     Client(Supplier<ClusterMap> mapSupplier) {
+      this(mapSupplier, () -> {});
+    }
+
+    Client(Supplier<ClusterMap> mapSupplier, Runnable refreshMap) {
       BlobCache cache = new BlobCache(0);
       resources.add(cache);
       blobs =
@@ -152,6 +157,8 @@ final class BlobCluster implements AutoCloseable {
               rpcClient,
               new SplittableRandom(random.nextLong()),
               mapSupplier,
+              () ->
+                  CompletableFuture.runAsync(refreshMap, scheduler).thenApply(_ -> Empty.INSTANCE),
               cache,
               metrics);
     }

@@ -10,6 +10,8 @@ import dev.tessera.protocol.blob.BlobMethods.ReadBlobs;
 import dev.tessera.protocol.blob.BlobMethods.WriteBlobs;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.Volume;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +73,18 @@ class BlobReplicationTest extends BlobClusterFixture {
     assertThat(client.getTwoCopyCount()).isZero();
     BlobCluster.Client reader = cluster.createClient();
     reader.assertReadable(contents);
+  }
+
+  @Test
+  void refreshesMapThatLacksVolumeOrItsReplicas() throws IOException {
+    startCluster(4);
+    var contents = client.writeMix(3);
+    Volume outdated = new Volume(1, 0, List.of(cluster.getNode(4).ref), false);
+    for (List<Volume> volumes : List.of(List.<Volume>of(), List.of(outdated))) {
+      AtomicReference<ClusterMap> map =
+          new AtomicReference<>(new ClusterMap(-1, List.of(), List.of(), volumes));
+      cluster.new Client(map::get, () -> map.set(cluster.getMap())).assertReadable(contents);
+    }
   }
 
   @Test
