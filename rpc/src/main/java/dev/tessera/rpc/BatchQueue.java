@@ -9,67 +9,81 @@ import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /**
- * Sends items in batches, from one scheduler. An item leaves at the end of the current loop
- * iteration if fewer than the limit of batches are in flight. Otherwise it waits, so batches grow
- * with the load.
+ * Sends items in batches, from one scheduler. An item waits while the limit of batches is in
+ * flight, or for the {@link BatchPacer}, so batches grow with the load.
  */
 public final class BatchQueue<T> {
-  private final Scheduler scheduler;
-  private final int maxBatchesInFlight;
-  private final int maxBatchWeight;
+  /**
+   * How a queue forms its batches.
+   *
+   * @param maxBatchWeight a batch ends with the item that reaches this weight
+   * @param busyBatchSize after a batch of this many items, the next waits for {@code
+   *     intervalMillis}
+   */
+  public record Policy(
+      int maxBatchesInFlight, int maxBatchWeight, int busyBatchSize, long intervalMillis) {}
+
+  private final Policy policy;
+  private final BatchPacer pacer;
   private final ToIntFunction<T> weigher;
   private final Function<List<T>, CompletableFuture<?>> sender;
   private final Queue<T> items = new ArrayDeque<>();
+  private long queuedWeight;
   private int batchesInFlight;
-  private boolean flushScheduled;
 
   /**
    * Creates an empty queue. The caller bounds the number of items.
    *
-   * @param maxBatchWeight a batch ends with the item that reaches this weight
    * @param sender returns a future that completes on {@code scheduler} when the batch has left
    *     flight
    */
   public BatchQueue(
       Scheduler scheduler,
-      int maxBatchesInFlight,
-      int maxBatchWeight,
+      Policy policy,
       ToIntFunction<T> weigher,
       Function<List<T>, CompletableFuture<?>> sender) {
-    this.scheduler = scheduler;
-    this.maxBatchesInFlight = maxBatchesInFlight;
-    this.maxBatchWeight = maxBatchWeight;
+    this.policy = policy;
+    this.pacer =
+        new BatchPacer(scheduler, policy.busyBatchSize(), policy.intervalMillis(), this::sendBatch);
     this.weigher = weigher;
     this.sender = sender;
   }
 
   public void add(T item) {
     items.add(item);
-    scheduleFlush();
+    queuedWeight += weigher.applyAsInt(item);
+    requestSend();
   }
 
-  private void scheduleFlush() {
-    if (!flushScheduled && batchesInFlight < maxBatchesInFlight && !items.isEmpty()) {
-      flushScheduled = true;
-      scheduler.execute(this::flush);
+  private boolean canSend() {
+    return batchesInFlight < policy.maxBatchesInFlight() && !items.isEmpty();
+  }
+
+  private void requestSend() {
+    if (canSend()) {
+      pacer.requestSend(queuedWeight >= policy.maxBatchWeight());
     }
   }
 
-  private void flush() {
-    List<T> batch = new ArrayList<>(Math.min(items.size(), maxBatchWeight));
-    for (int weight = 0;
-        weight < maxBatchWeight && !items.isEmpty();
-        weight += weigher.applyAsInt(batch.getLast())) {
+  private void sendBatch() {
+    if (!canSend()) {
+      return;
+    }
+    List<T> batch = new ArrayList<>(Math.min(items.size(), policy.maxBatchWeight()));
+    int weight = 0;
+    while (weight < policy.maxBatchWeight() && !items.isEmpty()) {
       batch.add(items.remove());
+      weight += weigher.applyAsInt(batch.getLast());
     }
-    flushScheduled = false;
+    queuedWeight -= weight;
+    pacer.recordBatch(batch.size());
     batchesInFlight++;
     sender
         .apply(batch)
         .whenComplete((_, _) -> {
           batchesInFlight--;
-          scheduleFlush();
+          requestSend();
         });
-    scheduleFlush();
+    requestSend();
   }
 }

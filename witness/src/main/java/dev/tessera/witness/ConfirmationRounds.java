@@ -4,6 +4,7 @@ import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.ConfirmRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.ConfirmResponse;
 import dev.tessera.protocol.metadata.MetadataRpc.GroupEpoch;
+import dev.tessera.rpc.BatchPacer;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
@@ -27,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 final class ConfirmationRounds {
   private static final long ROUND_TIMEOUT_MILLIS = 250;
   private static final long RETRY_DELAY_MILLIS = 10;
+  private static final int BUSY_ROUND_ANSWER_COUNT = 4;
+  private static final long BUSY_INTERVAL_MILLIS = 1;
 
   private final Scheduler scheduler;
   private final RpcClient rpc;
@@ -49,6 +52,9 @@ final class ConfirmationRounds {
   private final class NodeChannel {
     private final NodeRef node;
     private final Set<EpochConfirmation> waitingEpochs = new LinkedHashSet<>();
+    private final BatchPacer pacer =
+        new BatchPacer(scheduler, BUSY_ROUND_ANSWER_COUNT, BUSY_INTERVAL_MILLIS, this::startRound);
+    private int answerCount;
     private boolean busy;
 
     NodeChannel(NodeRef node) {
@@ -57,14 +63,16 @@ final class ConfirmationRounds {
 
     void addEpoch(EpochConfirmation epoch) {
       waitingEpochs.add(epoch);
+      answerCount++;
       if (!busy) {
         busy = true;
-        // Deferred, so that the round also serves the other requests of this loop iteration.
-        scheduler.execute(this::startRound);
+        pacer.requestSend(false);
       }
     }
 
     private void startRound() {
+      pacer.recordBatch(answerCount);
+      answerCount = 0;
       waitingEpochs.removeIf(epoch -> !epoch.needsConfirmationFrom(node));
       if (waitingEpochs.isEmpty()) {
         busy = false;
@@ -97,7 +105,7 @@ final class ConfirmationRounds {
         }
       }
       if (progressed) {
-        scheduler.execute(this::startRound);
+        pacer.requestSend(false);
       } else {
         scheduler.schedule(RETRY_DELAY_MILLIS, this::startRound);
       }

@@ -33,9 +33,8 @@ final class EpochChannel {
   /** How long an unreachable witness or replica is avoided. */
   private static final long DETOUR_MILLIS = 2_000;
 
-  private static final int MAX_VALIDATION_BATCH_SIZE = 4_096;
-  private static final int MAX_REFILL_BATCHES_IN_FLIGHT = 2;
-  private static final int MAX_REFILL_BATCH_WEIGHT = 256;
+  private static final BatchQueue.Policy VALIDATION_POLICY = new BatchQueue.Policy(1, 4_096, 6, 1);
+  private static final BatchQueue.Policy REFILL_POLICY = new BatchQueue.Policy(2, 256, 2, 1);
   private static final int SCAN_WEIGHT = 8;
 
   /** A read that waits for the witness or for a replica. */
@@ -76,8 +75,7 @@ final class EpochChannel {
     this.committedVersion = Versions.getOpenVersion(record.epoch());
     this.replicas = record.getReplicasLeaderFirst();
     this.validations =
-        new BatchQueue<>(
-            calls.getScheduler(), 1, MAX_VALIDATION_BATCH_SIZE, _ -> 1, this::sendValidations);
+        new BatchQueue<>(calls.getScheduler(), VALIDATION_POLICY, _ -> 1, this::sendValidations);
     this.immediateRefills = createRefillQueue();
     this.waitingRefills = createRefillQueue();
   }
@@ -105,8 +103,7 @@ final class EpochChannel {
   private BatchQueue<Reader> createRefillQueue() {
     return new BatchQueue<>(
         calls.getScheduler(),
-        MAX_REFILL_BATCHES_IN_FLIGHT,
-        MAX_REFILL_BATCH_WEIGHT,
+        REFILL_POLICY,
         reader -> reader.getQuery() instanceof Query.GetObject ? 1 : SCAN_WEIGHT,
         this::sendRefills);
   }

@@ -20,8 +20,7 @@ import java.util.concurrent.CompletableFuture;
  * unchanged at this group, whoever leads it, until the group commits a verdict.
  */
 final class GroupWriter {
-  private static final int MAX_REQUESTS_IN_FLIGHT = 4;
-  private static final int MAX_REQUEST_BYTES = 256 << 10;
+  private static final BatchQueue.Policy REQUEST_POLICY = new BatchQueue.Policy(4, 256 << 10, 3, 3);
   private static final long WRITE_TIMEOUT_MILLIS = 2_000;
 
   /** A write this close to its deadline fails alone, so that it cannot expire its whole batch. */
@@ -59,8 +58,7 @@ final class GroupWriter {
     this.queue =
         new BatchQueue<>(
             calls.getScheduler(),
-            MAX_REQUESTS_IN_FLIGHT,
-            MAX_REQUEST_BYTES,
+            REQUEST_POLICY,
             write -> write.mutation().estimateBytes(),
             this::sendBatch);
   }

@@ -91,8 +91,7 @@ public final class GroupLeader {
   public CompletableFuture<WriteResult> write(WriteRequest request) {
     CompletableFuture<WriteResult> result = queue.addRequest(request);
     if (pipeline != null) {
-      // Deferred, so that the batch also takes the other requests of this loop iteration.
-      term.getNode().scheduler().execute(pipeline::startBatch);
+      pipeline.requestBatch();
     }
     return result;
   }

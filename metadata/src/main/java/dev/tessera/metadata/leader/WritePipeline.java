@@ -8,6 +8,7 @@ import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.protocol.witness.WitnessRpc.AdvanceRequest;
+import dev.tessera.rpc.BatchPacer;
 import dev.tessera.rpc.Futures;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,6 +23,10 @@ final class WritePipeline {
   /** Batches grow while these are in flight, so the cost per write falls as the load rises. */
   private static final int MAX_BATCHES_IN_FLIGHT = 2;
 
+  /** A Raft entry costs as much CPU as dozens of writes, so a busy group spaces its entries out. */
+  private static final int BUSY_BATCH_MUTATION_COUNT = 16;
+
+  private static final long BUSY_INTERVAL_MILLIS = 3;
   private static final long HEARTBEAT_PERIOD_MILLIS = 50;
   static final long WITNESS_TIMEOUT_MILLIS = 500;
 
@@ -41,6 +46,7 @@ final class WritePipeline {
   private final EpochRecord record;
   private final WriteQueue queue;
   private final Listener listener;
+  private final BatchPacer pacer;
   private long lastVersion;
   private long lastAdvanceMillis;
   private int batchesInFlight;
@@ -52,12 +58,18 @@ final class WritePipeline {
     this.record = record;
     this.queue = queue;
     this.listener = listener;
+    this.pacer =
+        new BatchPacer(
+            term.getNode().scheduler(),
+            BUSY_BATCH_MUTATION_COUNT,
+            BUSY_INTERVAL_MILLIS,
+            this::startBatch);
     this.lastVersion = Versions.getOpenVersion(record.epoch());
     this.lastAdvanceMillis = term.getMillis() - HEARTBEAT_PERIOD_MILLIS;
   }
 
   void start() {
-    startBatch();
+    requestBatch();
     sendHeartbeats();
   }
 
@@ -65,9 +77,19 @@ final class WritePipeline {
     stopped = true;
   }
 
-  /** Starts a batch if there are queued writes and the pipeline has room. */
-  void startBatch() {
-    if (stopped || advancing || batchesInFlight == MAX_BATCHES_IN_FLIGHT || queue.isEmpty()) {
+  /** Starts a batch soon, if there are queued writes and the pipeline has room. */
+  void requestBatch() {
+    if (canStartBatch()) {
+      pacer.requestSend(queue.hasFullBatch());
+    }
+  }
+
+  private boolean canStartBatch() {
+    return !stopped && !advancing && batchesInFlight < MAX_BATCHES_IN_FLIGHT && !queue.isEmpty();
+  }
+
+  private void startBatch() {
+    if (!canStartBatch()) {
       return;
     }
     if (Versions.isLastOfEpoch(lastVersion)) {
@@ -78,6 +100,7 @@ final class WritePipeline {
     List<WriteRequest> requests = writes.stream().map(PendingWrite::request).toList();
     int[] hashes = BatchHashes.computeHashes(requests);
     long version = lastVersion + 1;
+    pacer.recordBatch(requests.stream().mapToInt(request -> request.mutations().size()).sum());
     batchesInFlight++;
     advanceWitness(
         version,
@@ -126,7 +149,7 @@ final class WritePipeline {
           advancing = false;
           listener.onValidations(response.validationCount());
           onWitnessed.run();
-          startBatch();
+          requestBatch();
         },
         failure -> abandon.accept("advance failed: " + failure.getMessage()));
   }
@@ -148,7 +171,7 @@ final class WritePipeline {
       GroupCommand.Batch batch, List<PendingWrite> writes, ApplyResult result) {
     batchesInFlight--;
     listener.onBatchFinished(batch.requests(), true);
-    startBatch();
+    requestBatch();
     for (int index = 0; index < writes.size(); index++) {
       writes.get(index).result().complete(result.writeResults().get(index));
     }

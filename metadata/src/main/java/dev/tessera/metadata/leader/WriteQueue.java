@@ -39,6 +39,10 @@ final class WriteQueue {
     return writes.isEmpty();
   }
 
+  boolean hasFullBatch() {
+    return queuedBytes >= MAX_BATCH_BYTES;
+  }
+
   List<PendingWrite> takeBatch() {
     List<PendingWrite> batch = new ArrayList<>();
     int initialBytes = queuedBytes;
