@@ -40,6 +40,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class BenchTest {
   private static final String WRITE_HEAVY_MIX =
       "get=30,head=20,conditional-get=20,list=10,put=6,overwrite=10,delete=4";
+  private static final ScenarioSettings MAIN_SCENARIO =
+      new ScenarioSettings(Scenario.MAIN, null, null, null, NameOrder.ASCENDING, 0, true);
   private static final int OBJECT_COUNT = 60;
 
   private FakeS3 store;
@@ -110,7 +112,7 @@ class BenchTest {
   void retriesOnAnotherEndpoint() {
     store.stopEndpoint(0);
 
-    BenchReport report = runScenario(ScenarioSettings.MAIN);
+    BenchReport report = runScenario(MAIN_SCENARIO);
 
     assertThat(report.error()).isNull();
     assertThat(getLoad(report).countFailed()).isZero();
@@ -142,9 +144,9 @@ class BenchTest {
 
   @Test
   void refusesPrefixWithForeignObjects() {
-    runScenario(ScenarioSettings.MAIN);
+    runScenario(MAIN_SCENARIO);
 
-    assertThat(runScenario(ScenarioSettings.MAIN).error()).contains("already has objects");
+    assertThat(runScenario(MAIN_SCENARIO).error()).contains("already has objects");
   }
 
   @ParameterizedTest
@@ -190,12 +192,11 @@ class BenchTest {
   private BenchReport runMain(Session session, Defect defect, int requestCount) {
     return session.run(() -> {
       int maxAttempts = defect == Defect.UNKNOWN_OUTCOMES ? 2 : 1;
-      TrafficSpec traffic =
-          new Scenarios(session, createSettings(ScenarioSettings.MAIN, maxAttempts))
-              .createMainTraffic();
+      List<TrafficSpec> traffic =
+          new Scenarios(session, createSettings(MAIN_SCENARIO, maxAttempts)).createLoadTraffic();
       store.defect = defect;
       session.runLoad(
-          List.of(traffic),
+          traffic,
           Duration.ZERO,
           () ->
               CompletableFuture.runAsync(() ->

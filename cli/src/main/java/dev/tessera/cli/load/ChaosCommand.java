@@ -107,6 +107,7 @@ public final class ChaosCommand implements Callable<Integer> {
   boolean skipsHistory;
 
   @Mixin WorkloadOptions workload = WorkloadOptions.createChaosDefaults();
+  @Mixin ScenarioOptions scenario = new ScenarioOptions();
 
   @Parameters(paramLabel = "START_FLAG", description = "Flags for 'cluster start', after --.")
   @Nullable List<String> startArguments;
@@ -126,7 +127,12 @@ public final class ChaosCommand implements Callable<Integer> {
     BenchSettings settings =
         BenchCommand.checkOptions(
             requireNonNull(spec),
-            () -> workload.createSettings(Duration.ZERO, BenchSettings.ScenarioSettings.MAIN));
+            () -> workload.createSettings(Duration.ZERO, scenario.createSettings()));
+    if (!settings.scenario().kind().isContinuous()) {
+      throw new ParameterException(
+          requireNonNull(spec).commandLine(),
+          "chaos runs only the scenarios main, viral, hot-object and photos");
+    }
     List<Fault> faults = selectFaults();
     Path outputDirectory = createOutputDirectory();
     ManagedCluster cluster =
@@ -210,7 +216,7 @@ public final class ChaosCommand implements Callable<Integer> {
 
   private void runPhases(
       Session session, BenchSettings settings, FaultInjector injector, List<Fault> faults) {
-    TrafficSpec traffic = new Scenarios(session, settings).createMainTraffic();
+    List<TrafficSpec> traffic = new Scenarios(session, settings).createLoadTraffic();
     CompletableFuture<Void> loadStarted = new CompletableFuture<>();
     CompletableFuture<Void> faultsEnded =
         loadStarted.thenRunAsync(
@@ -218,7 +224,7 @@ public final class ChaosCommand implements Callable<Integer> {
     try {
       try {
         session.runLoad(
-            List.of(traffic),
+            traffic,
             settings.warmUp(),
             () -> {
               loadStarted.complete(null);

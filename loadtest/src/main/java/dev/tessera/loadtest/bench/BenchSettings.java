@@ -33,9 +33,5 @@ public record BenchSettings(
       @Nullable Integer connections,
       DataSetSpec.NameOrder nameOrder,
       long multipartBytes,
-      boolean includesMainTraffic) {
-    public static final ScenarioSettings MAIN =
-        new ScenarioSettings(
-            Scenario.MAIN, null, null, null, DataSetSpec.NameOrder.ASCENDING, 0, true);
-  }
+      boolean includesMainTraffic) {}
 }

@@ -15,5 +15,10 @@ public enum Scenario {
   /** Paginated listings of the whole data set. */
   RECURSIVE_LIST,
   /** Deletion of the whole data set, 1,000 keys per request. */
-  DELETE_OBJECTS
+  DELETE_OBJECTS;
+
+  /** Returns whether the scenario runs for a given time, and not until its work is done. */
+  public boolean isContinuous() {
+    return this == MAIN || this == VIRAL || this == HOT_OBJECT || this == PHOTOS;
+  }
 }

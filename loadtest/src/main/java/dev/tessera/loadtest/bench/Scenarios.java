@@ -47,10 +47,7 @@ public final class Scenarios {
   /** Runs the scenario of the settings. */
   public void run() {
     switch (scenario.kind()) {
-      case MAIN -> runLoad(List.of());
-      case VIRAL -> runLoad(createViralTraffic());
-      case HOT_OBJECT -> runLoad(createHotObjectTraffic());
-      case PHOTOS -> runLoad(createPhotoTraffic());
+      case MAIN, VIRAL, HOT_OBJECT, PHOTOS -> runLoad();
       case MULTIPART -> transferMultipartObject();
       case RECURSIVE_LIST -> {
         DataSet dataSet = openMainDataSet();
@@ -68,20 +65,29 @@ public final class Scenarios {
     }
   }
 
-  /** Preloads the main data set if necessary, and returns the main traffic. */
-  public TrafficSpec createMainTraffic() {
-    return createTraffic("main", settings.pace(), openMainDataSet(), settings.workload());
+  /** Preloads the data sets if necessary, and returns the scenario's continuous traffic. */
+  public List<TrafficSpec> createLoadTraffic() {
+    List<TrafficSpec> traffic =
+        new ArrayList<>(
+            switch (scenario.kind()) {
+              case VIRAL -> createViralTraffic();
+              case HOT_OBJECT -> createHotObjectTraffic();
+              case PHOTOS -> createPhotoTraffic();
+              case MAIN, MULTIPART, RECURSIVE_LIST, DELETE_OBJECTS -> List.of();
+            });
+    if (traffic.isEmpty() || scenario.includesMainTraffic()) {
+      traffic.addFirst(
+          createTraffic("main", settings.pace(), openMainDataSet(), settings.workload()));
+    }
+    return traffic;
   }
 
   private DataSet openMainDataSet() {
     return session.openDataSet("main", settings.dataSet());
   }
 
-  private void runLoad(List<TrafficSpec> scenarioTraffic) {
-    List<TrafficSpec> traffic = new ArrayList<>(scenarioTraffic);
-    if (traffic.isEmpty() || scenario.includesMainTraffic()) {
-      traffic.addFirst(createMainTraffic());
-    }
+  private void runLoad() {
+    List<TrafficSpec> traffic = createLoadTraffic();
     if (settings.duration().isPositive()) {
       session.runLoad(
           traffic, settings.warmUp(), () -> PhaseRunner.completeAfter(settings.duration()));

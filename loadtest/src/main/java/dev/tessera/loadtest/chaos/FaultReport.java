@@ -28,7 +28,8 @@ public record FaultReport(
     double healSeconds = toSeconds(injection.healEpochMillis(), load);
     double endSeconds = toSeconds(injection.endEpochMillis(), load);
     List<Sample> samples =
-        load.traffic().getFirst().timeline().stream()
+        load.traffic().stream()
+            .flatMap(traffic -> traffic.timeline().stream())
             .filter(
                 sample -> sample.endSeconds() > startSeconds && sample.startSeconds() < endSeconds)
             .toList();
