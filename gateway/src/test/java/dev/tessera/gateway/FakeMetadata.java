@@ -91,8 +91,8 @@ final class FakeMetadata {
       }
 
       @Override
-      public boolean admitWrite(ObjectKey key) {
-        return admitting;
+      public Runnable admitWrite(ObjectKey key) {
+        return admitting ? () -> {} : null;
       }
 
       @Override

@@ -9,6 +9,7 @@ import dev.tessera.protocol.object.ObjectRecord;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Linearizable access to object metadata from one event loop. Futures complete on that loop. Calls
@@ -41,8 +42,11 @@ public interface MetadataClient {
   CompletableFuture<List<Upload>> listUploads(
       ObjectKey prefix, ObjectKey start, String afterUploadId, int maxEntries);
 
-  /** Returns whether a write to {@code key} is admitted. Ask before storing any of its bytes. */
-  boolean admitWrite(ObjectKey key);
+  /**
+   * Returns null if a write to {@code key} is shed, or else an action to run once it has ended. Ask
+   * before storing any of its bytes.
+   */
+  @Nullable Runnable admitWrite(ObjectKey key);
 
   /**
    * Fixes a write's deadline. Call it as soon as the request's last byte has been read, and once.

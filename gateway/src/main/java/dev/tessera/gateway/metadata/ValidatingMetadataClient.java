@@ -1,6 +1,5 @@
 package dev.tessera.gateway.metadata;
 
-import dev.tessera.protocol.KeyHashes;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
@@ -17,18 +16,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link MetadataClient} of one event loop. */
 public final class ValidatingMetadataClient implements MetadataClient {
-  private static final int PREFIX_SLOT_COUNT = 1 << 12;
-  private static final int MAX_PENDING_WRITES_PER_PREFIX = 2_048;
 
   private final GroupDirectory directory;
   private final MetadataCache cache;
   private final ValidatedReads reads;
   private final Listings listings;
   private final RoutedWrites writes;
-  private final int[] pendingWritesByPrefix = new int[PREFIX_SLOT_COUNT];
+  private final WriteAdmission admission;
 
   /** {@code rpc} is a client on {@code scheduler}. {@code random} makes request IDs unique. */
   public ValidatingMetadataClient(
@@ -41,6 +39,7 @@ public final class ValidatingMetadataClient implements MetadataClient {
     GroupCalls calls = new GroupCalls(scheduler, rpc, directory);
     this.directory = directory;
     this.cache = cache;
+    this.admission = new WriteAdmission(scheduler, metrics);
     this.reads = new ValidatedReads(calls, cache, metrics);
     this.listings = new Listings(reads);
     this.writes = new RoutedWrites(calls, random, this::cacheWrite);
@@ -77,8 +76,8 @@ public final class ValidatingMetadataClient implements MetadataClient {
   }
 
   @Override
-  public boolean admitWrite(ObjectKey key) {
-    return pendingWritesByPrefix[getPrefixSlot(key)] < MAX_PENDING_WRITES_PER_PREFIX;
+  public @Nullable Runnable admitWrite(ObjectKey key) {
+    return admission.admitWrite(key);
   }
 
   @Override
@@ -88,9 +87,7 @@ public final class ValidatingMetadataClient implements MetadataClient {
 
   @Override
   public CompletableFuture<MutationStatus> write(Mutation mutation, WriteDeadline deadline) {
-    int slot = getPrefixSlot(mutation.key());
-    pendingWritesByPrefix[slot]++;
-    return writes.write(mutation, deadline).whenComplete((_, _) -> pendingWritesByPrefix[slot]--);
+    return writes.write(mutation, deadline);
   }
 
   @Override
@@ -105,10 +102,6 @@ public final class ValidatingMetadataClient implements MetadataClient {
     return writes.writeToEachPart(
         KeyRange.ofBucket(bucketId),
         part -> new Mutation.ReopenBucket(part.start(), part.end(), attempt));
-  }
-
-  private static int getPrefixSlot(ObjectKey key) {
-    return KeyHashes.hashParent(key) & (PREFIX_SLOT_COUNT - 1);
   }
 
   /** Saves the refill when a client reads back what it wrote. */

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.transfer.ContentWriter.Limits;
 import dev.tessera.gateway.transfer.StoredContent;
-import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
@@ -105,11 +104,10 @@ record ObjectWrites(Store store) {
                 "Delete must name 1 to " + MAX_DELETED_KEYS + " non-empty keys.");
           }
           // One admission covers the batch, because SDKs do not retry the errors of single keys.
-          return store
-              .buckets()
-              .resolve(request.head.bucket())
-              .thenCompose(bucket -> {
-                store.admitWrite(ObjectKey.of(bucket.id(), objects.getFirst().getText("Key")));
+          return store.admitWrite(
+              request,
+              objects.getFirst().getText("Key"),
+              () -> {
                 List<CompletableFuture<Optional<S3Exception>>> errors =
                     objects.stream().map(object -> deleteListedObject(request, object)).toList();
                 return CompletableFuture.allOf(errors.toArray(CompletableFuture<?>[]::new))

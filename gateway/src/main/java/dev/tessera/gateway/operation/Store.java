@@ -1,6 +1,7 @@
 package dev.tessera.gateway.operation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.transfer.ContentWriter;
@@ -22,6 +23,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The steps that operations share: reading a body, storing bytes and committing a mutation. */
 record Store(
@@ -37,11 +39,20 @@ record Store(
         .thenApply(object -> object.orElseThrow(Failures::createNoSuchKey));
   }
 
-  /** Throws if writes to {@code key} are being shed. */
-  void admitWrite(ObjectKey key) {
-    if (!metadata.admitWrite(key)) {
-      throw Failures.createSlowDown();
-    }
+  /** Runs {@code write} for the object {@code name}, unless writes to its prefix are being shed. */
+  <T> CompletableFuture<T> admitWrite(
+      Request request, String name, Supplier<CompletableFuture<T>> write) {
+    return buckets
+        .resolve(request.head.bucket())
+        .thenCompose(bucket -> {
+          Runnable endWrite = metadata.admitWrite(ObjectKey.of(bucket.id(), name));
+          if (endWrite == null) {
+            throw Failures.createSlowDown();
+          }
+          return completedFuture(write)
+              .thenCompose(Supplier::get)
+              .whenComplete((_, _) -> endWrite.run());
+        });
   }
 
   /** Commits under the request's deadline, unless its client has already given up. */
@@ -65,13 +76,7 @@ record Store(
   /** Like {@link #commit}, for a write that has stored no bytes and so was not admitted yet. */
   CompletableFuture<?> admitAndCommit(
       Request request, String name, Function<ObjectKey, Mutation> mutation) {
-    return commit(
-        request,
-        name,
-        key -> {
-          admitWrite(key);
-          return mutation.apply(key);
-        });
+    return admitWrite(request, name, () -> commit(request, name, mutation));
   }
 
   /** Stores {@code source} for the object {@code name}, then runs {@code commit}. */
@@ -82,10 +87,10 @@ record Store(
       PayloadDigests digests,
       ContentWriter.Limits limits,
       Function<StoredContent, CompletableFuture<T>> commit) {
-    return buckets
-        .resolve(request.head.bucket())
-        .thenCompose(bucket -> {
-          admitWrite(ObjectKey.of(bucket.id(), name));
+    return admitWrite(
+        request,
+        name,
+        () -> {
           Runnable endUpload = transfers.blobs().beginUpload();
           return ContentWriter.write(
                   transfers, source, digests, request.exchange.getBody()::getTrailers, limits)

@@ -1,0 +1,92 @@
+package dev.tessera.gateway.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.rpc.Scheduler;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+class WriteAdmissionTest {
+  private static final ObjectKey HOT = ObjectKey.of(1, "viral/IMG_1.jpg");
+  private static final ObjectKey OTHER = ObjectKey.of(1, "album/IMG_1.jpg");
+  private static final int CAPACITY_PER_MILLI = 4;
+
+  private long nowMillis;
+  private final Queue<Runnable> backlog = new ArrayDeque<>();
+  private final WriteAdmission admission =
+      new WriteAdmission(
+          new Scheduler() {
+            @Override
+            public long getMillis() {
+              return nowMillis;
+            }
+
+            @Override
+            public Timer schedule(long delayMillis, Runnable task) {
+              throw new AssertionError("unexpected timer");
+            }
+
+            @Override
+            public void execute(Runnable task) {
+              throw new AssertionError("unexpected task");
+            }
+          },
+          new SimpleMeterRegistry());
+
+  @Test
+  void shedsOnlyTheHotPrefixAndKeepsTheQueueShort() {
+    offerWrites(2_000, 3 * CAPACITY_PER_MILLI, CAPACITY_PER_MILLI);
+
+    int acceptedCount = offerWrites(1_000, 3 * CAPACITY_PER_MILLI, CAPACITY_PER_MILLI);
+
+    assertThat(acceptedCount).isBetween(900 * CAPACITY_PER_MILLI, 1_100 * CAPACITY_PER_MILLI);
+    assertThat(backlog.size())
+        .isLessThan(2 * (int) WriteAdmission.TARGET_LATENCY_MILLIS * CAPACITY_PER_MILLI);
+    assertThat(admission.admitWrite(OTHER)).isNotNull();
+  }
+
+  @Test
+  void acceptsEverythingAgainAfterAnOverload() {
+    offerWrites(2_000, 3 * CAPACITY_PER_MILLI, CAPACITY_PER_MILLI);
+    offerWrites(200, 3, CAPACITY_PER_MILLI);
+
+    assertThat(offerWrites(1_000, 3, CAPACITY_PER_MILLI)).isEqualTo(3_000);
+  }
+
+  @Test
+  void holdsWritesThroughAStallUpToTheBound() {
+    assertThat(offerWrites(2_000, 1, 0)).isEqualTo(WriteAdmission.MAX_LIMIT);
+  }
+
+  @Test
+  void neverShedsSlowUploadsAtALowRate() {
+    for (int count = 0; count < 2 * WriteAdmission.MAX_LIMIT; count++) {
+      nowMillis += 10;
+      assertThat(admission.admitWrite(HOT)).isNotNull();
+    }
+  }
+
+  /**
+   * Runs a first-in, first-out store for {@code durationMillis}, and returns the admitted writes.
+   */
+  private int offerWrites(int durationMillis, int offeredPerMilli, int finishedPerMilli) {
+    int acceptedCount = 0;
+    for (int step = 0; step < durationMillis; step++) {
+      nowMillis++;
+      for (int count = 0; count < finishedPerMilli && !backlog.isEmpty(); count++) {
+        backlog.remove().run();
+      }
+      for (int count = 0; count < offeredPerMilli; count++) {
+        Runnable finish = admission.admitWrite(HOT);
+        if (finish != null) {
+          backlog.add(finish);
+          acceptedCount++;
+        }
+      }
+    }
+    return acceptedCount;
+  }
+}
