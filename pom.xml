@@ -19,6 +19,7 @@
     <module>blob</module>
     <module>coordinator</module>
     <module>gateway</module>
+    <module>simulation</module>
     <module>loadtest</module>
     <module>cli</module>
   </modules>

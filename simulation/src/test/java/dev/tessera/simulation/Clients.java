@@ -1,0 +1,197 @@
+package dev.tessera.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tessera.gateway.metadata.BucketClosedException;
+import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.ObjectPage;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** Sends requests to gateways, and passes each outcome to the checkers. */
+final class Clients {
+  private static final long FAILOVER_LIMIT_MILLIS = 5_000;
+
+  private final Simulator simulator;
+  private final Cluster cluster;
+  private final ReadChecker reads;
+  private final WriteChecker writes;
+
+  /** The invariant that a slow or failed request violates, or null while faults permit one. */
+  private Invariant availabilityInvariant;
+
+  // The times since which the deletable bucket is certainly open or closed. At most one is set.
+  private long bucketOpenTime;
+  private long bucketClosedTime = Long.MAX_VALUE;
+
+  Clients(Cluster cluster, ReadChecker reads, WriteChecker writes) {
+    this.simulator = cluster.getSimulator();
+    this.cluster = cluster;
+    this.reads = reads;
+    this.writes = writes;
+  }
+
+  void requireAvailability(Invariant invariant) {
+    availabilityInvariant = invariant;
+  }
+
+  void markBucketUndecided() {
+    bucketOpenTime = Long.MAX_VALUE;
+    bucketClosedTime = Long.MAX_VALUE;
+  }
+
+  void markBucketOpen() {
+    bucketOpenTime = simulator.nextSequence();
+  }
+
+  void markBucketClosed() {
+    bucketClosedTime = simulator.nextSequence();
+  }
+
+  CompletableFuture<MutationStatus> write(GatewayNode gateway, Mutation mutation) {
+    writes.recordRequest(mutation);
+    CompletableFuture<MutationStatus> status =
+        sendRequest(
+            gateway,
+            mutation.key(),
+            mutation,
+            client -> client.write(mutation, client.createDeadline()),
+            (startTime, verdict) -> writes.checkAcknowledgement(startTime, mutation, verdict));
+    Futures.onComplete(status, _ -> {}, _ -> writes.recordFailure(mutation));
+    return status;
+  }
+
+  void getObject(GatewayNode gateway, ObjectKey key) {
+    sendRead(
+        gateway,
+        key,
+        key,
+        client -> client.getObject(key),
+        (startTime, object) -> reads.checkObject(startTime, key, object));
+  }
+
+  void getUpload(GatewayNode gateway, ObjectKey key, String uploadId) {
+    sendRead(
+        gateway,
+        key,
+        uploadId,
+        client -> client.getUpload(key, uploadId, true),
+        (startTime, upload) -> reads.checkUpload(startTime, key, uploadId, upload));
+  }
+
+  void listUploads(GatewayNode gateway, ObjectKey prefix, int maxEntries) {
+    sendRead(
+        gateway,
+        prefix,
+        prefix,
+        client -> client.listUploads(prefix, prefix, "", maxEntries),
+        (startTime, uploads) -> reads.checkUploads(startTime, prefix, maxEntries, uploads));
+  }
+
+  /** Lists all pages from the start of {@code listing}, each through a random gateway. */
+  void listObjects(GatewayNode gateway, Listing listing) {
+    long adoptionCount = simulator.getPathCount(RarePath.RANGE_ADOPTED);
+    sendRead(
+        gateway,
+        listing.prefix(),
+        listing,
+        client ->
+            client.listObjects(
+                listing.prefix(),
+                listing.start(),
+                listing.delimiter().getBytes(UTF_8),
+                listing.maxEntries()),
+        (startTime, page) -> {
+          reads.checkPage(startTime, listing, page);
+          if (page.entries().size() > 1) {
+            simulator.countPathIf(
+                findOwnerId(listing, page.entries().getFirst())
+                    != findOwnerId(listing, page.entries().getLast()),
+                RarePath.LIST_ACROSS_GROUPS);
+          }
+          if (page.next() != null) {
+            simulator.countPathIf(
+                simulator.getPathCount(RarePath.RANGE_ADOPTED) > adoptionCount,
+                RarePath.LIST_CONTINUED_AFTER_MOVE);
+            listObjects(
+                simulator.drawElement(cluster.getGateways()),
+                new Listing(
+                    listing.prefix(), page.next(), listing.delimiter(), listing.maxEntries()));
+          }
+        });
+  }
+
+  private int findOwnerId(Listing listing, ObjectPage.Entry entry) {
+    return cluster.findOwnerId(ObjectKey.of(listing.prefix().getBucketId(), entry.name()));
+  }
+
+  private <T> void sendRead(
+      GatewayNode gateway,
+      ObjectKey key,
+      Object description,
+      Function<MetadataClient, CompletableFuture<T>> operation,
+      BiConsumer<Long, T> checkResult) {
+    sendRequest(
+        gateway,
+        key,
+        description,
+        operation,
+        (startTime, result) -> {
+          if (reads.isChecked(startTime)) {
+            simulator.countPath(RarePath.READ_CHECKED);
+            checkResult.accept(startTime, result);
+          }
+        });
+  }
+
+  private <T> CompletableFuture<T> sendRequest(
+      GatewayNode gateway,
+      ObjectKey key,
+      Object description,
+      Function<MetadataClient, CompletableFuture<T>> operation,
+      BiConsumer<Long, T> checkResult) {
+    long startTime = simulator.nextSequence();
+    long startMillis = simulator.getMillis();
+    Invariant availability = availabilityInvariant;
+    boolean deletable = key.getBucketId() == KeySpace.DELETABLE_BUCKET_ID;
+    simulator.trace(() -> "client -> " + gateway + " #" + startTime + " " + description);
+    CompletableFuture<T> response = gateway.sendRequest(operation);
+    Futures.onComplete(
+        response,
+        result -> {
+          simulator.trace(() -> "client #" + startTime + " = " + result);
+          checkResult.accept(startTime, result);
+          long latencyMillis = simulator.getMillis() - startMillis;
+          if (availability != null && latencyMillis > FAILOVER_LIMIT_MILLIS) {
+            simulator.reportViolation(
+                availability, description + " took latencyMillis=" + latencyMillis);
+          }
+          if (deletable
+              && bucketClosedTime < startTime
+              && !(description instanceof Mutation.AbortUpload)) {
+            simulator.reportViolation(
+                Invariant.BUCKET_STATE, "A closed bucket answered " + description);
+          }
+        },
+        failure -> {
+          simulator.trace(() -> "client #" + startTime + " = " + failure);
+          if (failure instanceof BucketClosedException) {
+            if (!deletable || bucketOpenTime < startTime) {
+              simulator.reportViolation(
+                  Invariant.BUCKET_STATE, "An open bucket refused " + description);
+            }
+          } else if (!(failure instanceof RpcException)) {
+            simulator.reportException(failure);
+          } else if (availability != null) {
+            simulator.reportViolation(availability, description + " got failure=" + failure);
+          }
+        });
+    return response;
+  }
+}

@@ -1,0 +1,191 @@
+package dev.tessera.simulation;
+
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.rpc.NodeRef;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The nodes and groups of one run, and the coordinator's map of them. */
+final class Cluster {
+  static final int VOLUME_ID = 1;
+  private static final int REPLICA_COUNT = 3;
+
+  private final Simulator simulator;
+  private final SimulatedNetwork network;
+  private final MeterRegistry metrics = new SimpleMeterRegistry();
+  private final int slotCount;
+  private final List<StorageNode> storageNodes = new ArrayList<>();
+  private final List<WitnessNode> witnesses = new ArrayList<>();
+  private final List<GatewayNode> gateways = new ArrayList<>();
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<SimulatedGroup> groups = new ArrayList<>();
+  private final List<GroupPlacement> placements = new ArrayList<>();
+  private double proposalFailureProbability;
+  private int lastNodeId;
+  private long mapVersion;
+
+  Cluster(Simulator simulator, SimulatedNetwork network) {
+    this.simulator = simulator;
+    this.network = network;
+    this.slotCount = simulator.drawElement(List.of(4, 16, 16, 1024));
+  }
+
+  void start() {
+    for (int index = simulator.drawInt(4, 5); index > 0; index--) {
+      storageNodes.add(new StorageNode(this, "storage" + index));
+    }
+    for (int index = 1; index <= 2; index++) {
+      witnesses.add(new WitnessNode(this, "witness" + index));
+      gateways.add(new GatewayNode(this, "gateway" + index));
+    }
+    Stream.of(storageNodes, witnesses, gateways).forEach(nodes::addAll);
+    nodes.forEach(Node::start);
+    createGroups();
+    ClusterMap map = createMap();
+    nodes.forEach(node -> node.receiveMap(map));
+  }
+
+  /** Divides the key space between two groups. A third, if there is one, starts without a range. */
+  private void createGroups() {
+    ObjectKey boundary = simulator.drawElement(KeySpace.BOUNDARIES);
+    List<List<KeyRange>> ranges =
+        List.of(
+            List.of(new KeyRange(ObjectKey.MIN, boundary)),
+            List.of(new KeyRange(boundary, ObjectKey.MAX)),
+            List.of());
+    for (List<KeyRange> initialRanges : ranges.subList(0, simulator.drawInt(2, 3))) {
+      int groupId = groups.size() + 1;
+      List<NodeRef> founders = drawReplicas();
+      groups.add(new SimulatedGroup(this, groupId, founders));
+      placements.add(new GroupPlacement(groupId, founders, initialRanges, founders, 0));
+    }
+  }
+
+  private List<NodeRef> drawReplicas() {
+    return simulator.drawElements(storageNodes, REPLICA_COUNT).stream()
+        .map(StorageNode::getSelf)
+        .toList();
+  }
+
+  void changeReplicas(SimulatedGroup group) {
+    updatePlacement(group, drawReplicas(), getPlacement(group).preferredWitness());
+  }
+
+  void changePreferredWitness(SimulatedGroup group) {
+    updatePlacement(
+        group, getPlacement(group).replicas(), simulator.drawElement(witnesses).getSelf().id());
+  }
+
+  private void updatePlacement(SimulatedGroup group, List<NodeRef> replicas, int witnessId) {
+    GroupPlacement old = getPlacement(group);
+    placements.set(
+        group.getId() - 1,
+        new GroupPlacement(old.id(), old.founders(), old.initialRanges(), replicas, witnessId));
+    simulator.trace(() -> "placement " + getPlacement(group));
+    publishMap();
+  }
+
+  /** Sends the current map, which reaches each node after a delay of its own. */
+  void publishMap() {
+    ClusterMap map = createMap();
+    for (Node node : nodes) {
+      simulator.scheduleWithin(
+          0, simulator.drawBoolean(0.1) ? 3_000 : 200, () -> node.receiveMap(map));
+    }
+  }
+
+  private ClusterMap createMap() {
+    List<NodeInfo> infos = new ArrayList<>();
+    storageNodes.forEach(node -> infos.add(describeNode(node, NodeInfo.Role.STORAGE)));
+    witnesses.forEach(node -> infos.add(describeNode(node, NodeInfo.Role.WITNESS)));
+    Volume volume = new Volume(VOLUME_ID, 1, placements.getFirst().founders(), true);
+    return new ClusterMap(++mapVersion, infos, List.copyOf(placements), List.of(volume));
+  }
+
+  private static NodeInfo describeNode(WitnessNode node, NodeInfo.Role role) {
+    String name = node.getAddress();
+    return new NodeInfo(node.getSelf(), name, role, name, "", node.getProcess().isAlive(), false);
+  }
+
+  int allocateNodeId() {
+    return ++lastNodeId;
+  }
+
+  GroupPlacement getPlacement(SimulatedGroup group) {
+    return placements.get(group.getId() - 1);
+  }
+
+  /** Returns the witness process or storage node at the address of {@code node}. */
+  WitnessNode findNode(NodeRef node) {
+    return (WitnessNode)
+        nodes.stream()
+            .filter(other -> other.getAddress().equals(node.address()))
+            .findAny()
+            .orElseThrow();
+  }
+
+  /** Returns the ID of the group that owns {@code key}, or 0 between a handoff and its adoption. */
+  int findOwnerId(ObjectKey key) {
+    return groups.stream()
+        .filter(group -> group.getRecord().owns(KeyRange.ofKey(key)))
+        .mapToInt(SimulatedGroup::getId)
+        .findAny()
+        .orElse(0);
+  }
+
+  SimulatedGroup getGroup(int groupId) {
+    return groups.get(groupId - 1);
+  }
+
+  List<SimulatedGroup> getGroups() {
+    return groups;
+  }
+
+  List<Node> getNodes() {
+    return nodes;
+  }
+
+  List<StorageNode> getStorageNodes() {
+    return storageNodes;
+  }
+
+  List<WitnessNode> getWitnesses() {
+    return witnesses;
+  }
+
+  List<GatewayNode> getGateways() {
+    return gateways;
+  }
+
+  Simulator getSimulator() {
+    return simulator;
+  }
+
+  SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  MeterRegistry getMetrics() {
+    return metrics;
+  }
+
+  int getSlotCount() {
+    return slotCount;
+  }
+
+  double getProposalFailureProbability() {
+    return proposalFailureProbability;
+  }
+
+  void setProposalFailureProbability(double probability) {
+    proposalFailureProbability = probability;
+  }
+}

@@ -1,0 +1,31 @@
+package dev.tessera.simulation;
+
+/** The faults and administrative changes that a scenario draws from. */
+enum Fault {
+  CRASH_WITNESS,
+  CRASH_ALL_WITNESSES,
+  /** A restart within milliseconds, after which delayed requests reach the new process. */
+  RESTART_WITNESS,
+  PAUSE_WITNESS,
+  PARTITION_WITNESS,
+  CHANGE_PREFERRED_WITNESS,
+  CRASH_NODE,
+  CRASH_LEADER,
+  PAUSE_NODE,
+  PAUSE_WITNESS_AND_GATEWAY,
+  /** All storage nodes restart from older states, while a replaced witness is still cut off. */
+  RESTART_STORAGE_BEHIND_WITNESS,
+  /** A PUT waits in a paused gateway while its client retries elsewhere and deletes the object. */
+  BUFFER_WRITE_IN_PAUSED_GATEWAY,
+  PARTITION_NODES,
+  JUMP_CLOCK,
+  REDELIVER_REQUESTS,
+  DEPOSE_LEADER,
+  TRANSFER_LEADERSHIP,
+  STALL_REPLICAS,
+  FAIL_REPLICA,
+  CHANGE_REPLICAS,
+  MOVE_RANGE,
+  DELETE_BUCKET,
+  RAISE_GENERATION
+}

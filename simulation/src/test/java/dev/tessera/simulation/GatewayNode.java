@@ -1,0 +1,112 @@
+package dev.tessera.simulation;
+
+import dev.tessera.gateway.metadata.GroupDirectory;
+import dev.tessera.gateway.metadata.MetadataCache;
+import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.gateway.metadata.ValidatingMetadataClient;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.Scheduler;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A gateway without HTTP: two event loops, their shared cache, and the clients' connections. */
+final class GatewayNode extends Node {
+  /** Large enough that nothing is evicted, because eviction is not deterministic. */
+  private static final long CACHE_BYTES = 1L << 30;
+
+  private static final int LOOP_COUNT = 2;
+
+  private record EventLoop(Scheduler scheduler, MetadataClient client) {}
+
+  private final List<EventLoop> loops = new ArrayList<>();
+  private final Set<CompletableFuture<?>> pendingResponses = new LinkedHashSet<>();
+  private GroupDirectory directory;
+  private int connectionGeneration;
+  private boolean listening;
+
+  GatewayNode(Cluster cluster, String address) {
+    super(cluster, address);
+  }
+
+  @Override
+  void startServices() {
+    Scheduler control = getProcess().createThread();
+    directory =
+        new GroupDirectory(control, createClient(control), this::getMap, this::closeConnections);
+    directory.start();
+    MetadataCache cache = new MetadataCache(CACHE_BYTES, cluster.getMetrics());
+    loops.clear();
+    for (int index = 0; index < LOOP_COUNT; index++) {
+      Scheduler loop = getProcess().createThread();
+      loops.add(
+          new EventLoop(
+              loop,
+              new ValidatingMetadataClient(
+                  loop,
+                  createClient(loop),
+                  directory,
+                  cache,
+                  simulator.splitRandom(),
+                  cluster.getMetrics())));
+    }
+  }
+
+  @Override
+  void crash() {
+    super.crash();
+    listening = false;
+    List.copyOf(pendingResponses).forEach(GatewayNode::resetConnection);
+  }
+
+  /** A gateway binds its port once it is ready. A paused one still accepts into its backlog. */
+  boolean isListening() {
+    listening = listening || (getProcess().isRunning() && directory.isReady());
+    return listening;
+  }
+
+  int getPendingCount() {
+    return pendingResponses.size();
+  }
+
+  /** Puts a request into a socket buffer, from which an event loop reads it when it next runs. */
+  <T> CompletableFuture<T> sendRequest(Function<MetadataClient, CompletableFuture<T>> operation) {
+    CompletableFuture<T> response = new CompletableFuture<>();
+    if (!isListening()) {
+      resetConnection(response);
+      return response;
+    }
+    pendingResponses.add(response);
+    response.whenComplete((_, _) -> pendingResponses.remove(response));
+    EventLoop loop = simulator.drawElement(loops);
+    int generation = connectionGeneration;
+    loop.scheduler()
+        .execute(() -> {
+          if (generation == connectionGeneration) {
+            Futures.onComplete(
+                operation.apply(loop.client()),
+                response::complete,
+                response::completeExceptionally);
+          } else {
+            simulator.countPath(RarePath.BUFFERED_REQUEST_DISCARDED);
+            resetConnection(response);
+          }
+        });
+    return response;
+  }
+
+  private CompletableFuture<?> closeConnections() {
+    simulator.trace(() -> this + " closes its connections");
+    simulator.countPath(RarePath.CLOCK_GAP_CLOSED_CONNECTIONS);
+    return CompletableFuture.runAsync(() -> connectionGeneration++, getProcess().getServerThread());
+  }
+
+  private static void resetConnection(CompletableFuture<?> response) {
+    response.completeExceptionally(
+        new RpcException(RpcException.Code.DISCONNECTED, "Connection reset"));
+  }
+}

@@ -1,0 +1,35 @@
+package dev.tessera.simulation;
+
+/** The properties that every run checks. */
+public enum Invariant {
+  /** An acknowledged write has committed, and the replicas of its owner store its effect. */
+  P1_DURABILITY,
+  /** A read reflects every write that was acknowledged before the read started. */
+  P2_FRESHNESS,
+  /** A read returns no version older than one that an earlier read has returned. */
+  P3_MONOTONIC_READS,
+  /** While only witnesses fail, every request succeeds within 5 s. */
+  P4_FAILOVER,
+  /** No node validates a read or commits a write under an epoch that has a successor. */
+  P5_FENCING,
+  /** A mutation takes effect at most once, and only if a client sent it. */
+  EXACTLY_ONCE,
+  /** A write does not commit after its client may have retried it elsewhere. */
+  NO_LATE_WRITE,
+  /** Each committed verdict equals that of the sequential reference model. */
+  CORRECT_VERDICT,
+  /** A page is ordered, within its limit, and full unless it is the last. */
+  WELL_FORMED_PAGE,
+  /** A blob that an object or a part references is never deleted. */
+  REFERENCED_BLOB_RETAINED,
+  /** No two groups own the same key. */
+  SINGLE_OWNER,
+  /** A closed bucket is empty and refuses every request; an open one refuses none. */
+  BUCKET_STATE,
+  /** The audit replaces a corrupt witness, and no other. */
+  ACCURATE_AUDIT,
+  /** After the faults end, requests succeed, changes finish and garbage is deleted. */
+  LIVENESS,
+  /** Production code throws no unexpected exception. */
+  NO_EXCEPTION
+}

@@ -1,0 +1,70 @@
+package dev.tessera.simulation;
+
+import dev.tessera.protocol.blob.BlobMethods;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.protocol.witness.WitnessRpc;
+import dev.tessera.rpc.RpcMethod;
+import java.util.function.Consumer;
+
+/** Checks P5 and blob deletions on the wire, and counts the rare responses. */
+final class MessageChecker implements SimulatedNetwork.Observer {
+  private final Simulator simulator;
+  private final Cluster cluster;
+  private final WriteChecker writes;
+
+  MessageChecker(Cluster cluster, WriteChecker writes) {
+    this.simulator = cluster.getSimulator();
+    this.cluster = cluster;
+    this.writes = writes;
+  }
+
+  @Override
+  public Consumer<Object> observeRequest(Node server, RpcMethod<?, ?> method, Object request) {
+    if (request instanceof BlobMethods.DeleteBlobs deletion) {
+      writes.checkBlobDeletion(deletion.blobs());
+    }
+    if (request instanceof WitnessRpc.ValidateRequest validation
+        && validation.epoch() < cluster.getGroup(validation.groupId()).getRecord().epoch()) {
+      return response -> checkOldEpochValidation(server, validation, response);
+    }
+    return response -> countResponse(method, response);
+  }
+
+  private void checkOldEpochValidation(
+      Node server, WitnessRpc.ValidateRequest request, Object response) {
+    if (response == null) {
+      simulator.countPath(RarePath.OLD_EPOCH_VALIDATION_REFUSED);
+    } else {
+      simulator.reportViolation(
+          Invariant.P5_FENCING,
+          "%s validated groupId=%d epoch=%d for a request that arrived after the next epoch opened"
+              .formatted(server, request.groupId(), request.epoch()));
+    }
+  }
+
+  private void countResponse(RpcMethod<?, ?> method, Object response) {
+    switch (response) {
+      case null -> {
+        simulator.countPathIf(method.id() == WitnessRpc.GRANT.id(), RarePath.GRANT_REFUSED);
+        simulator.countPathIf(method.id() == MetadataRpc.READ.id(), RarePath.REFILL_TIMED_OUT);
+      }
+      case WitnessRpc.ValidateResponse _ ->
+          simulator.countPathIf(
+              method.id() == MetadataRpc.RELAY_VALIDATE.id(), RarePath.VALIDATION_RELAYED);
+      case WitnessRpc.AdvanceResponse advance ->
+          simulator.countPathIf(!advance.confirming(), RarePath.WITNESS_WITHOUT_CONFIRMATIONS);
+      case MetadataRpc.ConfirmResponse confirmation ->
+          simulator.countPathIf(
+              confirmation.verdicts().contains(MetadataRpc.EpochVerdict.UNKNOWN),
+              RarePath.CONFIRMATION_WITHHELD);
+      case MetadataRpc.ChangeLogPage page ->
+          simulator.countPathIf(page.records().size() > 1, RarePath.CHANGE_LOG_REPLAYED);
+      case MetadataRpc.ReadResponse read ->
+          simulator.countPathIf(
+              read.results().contains(new QueryResult.WrongRange()),
+              RarePath.REFILL_OF_MOVED_RANGE);
+      default -> {}
+    }
+  }
+}

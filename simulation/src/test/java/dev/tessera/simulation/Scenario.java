@@ -1,0 +1,94 @@
+package dev.tessera.simulation;
+
+import static dev.tessera.simulation.Fault.BUFFER_WRITE_IN_PAUSED_GATEWAY;
+import static dev.tessera.simulation.Fault.CHANGE_PREFERRED_WITNESS;
+import static dev.tessera.simulation.Fault.CHANGE_REPLICAS;
+import static dev.tessera.simulation.Fault.CRASH_ALL_WITNESSES;
+import static dev.tessera.simulation.Fault.CRASH_LEADER;
+import static dev.tessera.simulation.Fault.CRASH_WITNESS;
+import static dev.tessera.simulation.Fault.DELETE_BUCKET;
+import static dev.tessera.simulation.Fault.DEPOSE_LEADER;
+import static dev.tessera.simulation.Fault.FAIL_REPLICA;
+import static dev.tessera.simulation.Fault.JUMP_CLOCK;
+import static dev.tessera.simulation.Fault.MOVE_RANGE;
+import static dev.tessera.simulation.Fault.PARTITION_NODES;
+import static dev.tessera.simulation.Fault.PARTITION_WITNESS;
+import static dev.tessera.simulation.Fault.PAUSE_NODE;
+import static dev.tessera.simulation.Fault.PAUSE_WITNESS;
+import static dev.tessera.simulation.Fault.PAUSE_WITNESS_AND_GATEWAY;
+import static dev.tessera.simulation.Fault.RAISE_GENERATION;
+import static dev.tessera.simulation.Fault.REDELIVER_REQUESTS;
+import static dev.tessera.simulation.Fault.RESTART_STORAGE_BEHIND_WITNESS;
+import static dev.tessera.simulation.Fault.RESTART_WITNESS;
+import static dev.tessera.simulation.Fault.STALL_REPLICAS;
+import static dev.tessera.simulation.Fault.TRANSFER_LEADERSHIP;
+
+import java.util.List;
+
+/** A family of runs. A seed selects one, and then a random subset of its faults. */
+public enum Scenario {
+  /** Only witnesses fail, so P4 applies. */
+  WITNESS_FAILOVER(
+      CRASH_WITNESS,
+      CRASH_ALL_WITNESSES,
+      RESTART_WITNESS,
+      PAUSE_WITNESS,
+      PARTITION_WITNESS,
+      CHANGE_PREFERRED_WITNESS),
+  OLD_EPOCHS(
+      RESTART_WITNESS,
+      PARTITION_WITNESS,
+      CHANGE_PREFERRED_WITNESS,
+      RESTART_STORAGE_BEHIND_WITNESS,
+      REDELIVER_REQUESTS,
+      STALL_REPLICAS,
+      DEPOSE_LEADER,
+      TRANSFER_LEADERSHIP),
+  PAUSES(
+      PAUSE_NODE,
+      PAUSE_WITNESS_AND_GATEWAY,
+      BUFFER_WRITE_IN_PAUSED_GATEWAY,
+      JUMP_CLOCK,
+      STALL_REPLICAS),
+  MOVES(
+      MOVE_RANGE,
+      MOVE_RANGE,
+      MOVE_RANGE,
+      DELETE_BUCKET,
+      DELETE_BUCKET,
+      RAISE_GENERATION,
+      REDELIVER_REQUESTS),
+  REPLICA_CHANGES(
+      CHANGE_REPLICAS, CHANGE_REPLICAS, MOVE_RANGE, CRASH_LEADER, FAIL_REPLICA, PARTITION_NODES),
+  /** The only fault is a corrupt marker table. */
+  CORRUPT_WITNESS,
+  ALL_FAULTS(Fault.values());
+
+  private static final List<Scenario> ROTATION =
+      List.of(
+          ALL_FAULTS,
+          WITNESS_FAILOVER,
+          MOVES,
+          OLD_EPOCHS,
+          ALL_FAULTS,
+          PAUSES,
+          MOVES,
+          REPLICA_CHANGES,
+          ALL_FAULTS,
+          CORRUPT_WITNESS);
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+  private final List<Fault> faults;
+
+  Scenario(Fault... faults) {
+    this.faults = List.of(faults);
+  }
+
+  static Scenario selectScenario(long seed) {
+    return ROTATION.get(Math.floorMod(seed, ROTATION.size()));
+  }
+
+  List<Fault> getFaults() {
+    return faults;
+  }
+}

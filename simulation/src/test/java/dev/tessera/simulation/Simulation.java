@@ -1,0 +1,228 @@
+package dev.tessera.simulation;
+
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcMethod;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * One run: it starts a cluster, injects faults under load, and checks that the cluster recovers.
+ */
+public final class Simulation {
+  private static final int FAULT_PHASE_MILLIS = 4_000;
+  private static final int RECOVERY_TIMEOUT_MILLIS = 30_000;
+
+  /** Longer than the periods of upload expiry and of the handover to the preferred leader. */
+  private static final int LONG_IDLE_MILLIS = 130_000;
+
+  /**
+   * The outcome of a run.
+   *
+   * @param digest a hash of every message and its time
+   * @param violation null if every invariant held
+   */
+  record Result(
+      long seed, long digest, Map<RarePath, Long> pathCounts, InvariantViolation violation) {}
+
+  private final Simulator simulator;
+  private final Scenario scenario;
+  private final Cluster cluster;
+  private final WriteChecker writes;
+  private final MessageChecker messages;
+  private final GroupChecker groups;
+  private final Clients clients;
+  private final Workload workload;
+  private final BucketDeleter bucketDeleter;
+  private final NodeFaults nodeFaults;
+  private final FaultInjector injector;
+  private final CommitFaults commitFaults;
+  private final TableCorruption corruption;
+
+  private Simulation(Simulator simulator, Scenario scenario) {
+    this.simulator = simulator;
+    this.scenario = scenario;
+    cluster = new Cluster(simulator, new SimulatedNetwork(simulator, this::observeRequest));
+    ReadChecker reads = new ReadChecker(simulator);
+    writes = new WriteChecker(cluster, reads);
+    messages = new MessageChecker(cluster, writes);
+    groups = new GroupChecker(cluster, writes.getModel());
+    clients = new Clients(cluster, reads, writes);
+    workload = new Workload(cluster, clients, writes.getModel());
+    bucketDeleter = new BucketDeleter(cluster, clients, writes.getModel());
+    nodeFaults = new NodeFaults(cluster, workload);
+    injector = new FaultInjector(cluster, nodeFaults, workload, clients, bucketDeleter);
+    commitFaults = new CommitFaults(cluster, nodeFaults, injector);
+    corruption = new TableCorruption(cluster, reads, clients, workload);
+  }
+
+  /** Runs {@code seed} on the calling thread. With {@code tracing}, it prints every event. */
+  static Result runSeed(long seed, Scenario scenario, boolean tracing) {
+    Simulator simulator = new Simulator(seed, tracing);
+    Thread thread = Thread.currentThread();
+    Thread.UncaughtExceptionHandler previousHandler = thread.getUncaughtExceptionHandler();
+    thread.setUncaughtExceptionHandler((_, exception) -> simulator.reportException(exception));
+    InvariantViolation violation = null;
+    try {
+      new Simulation(simulator, scenario).run();
+    } catch (InvariantViolation found) {
+      violation = found;
+    } finally {
+      thread.setUncaughtExceptionHandler(previousHandler);
+    }
+    Map<RarePath, Long> pathCounts = new EnumMap<>(RarePath.class);
+    for (RarePath path : RarePath.values()) {
+      pathCounts.put(path, simulator.getPathCount(path));
+    }
+    return new Result(seed, simulator.getDigest(), pathCounts, violation);
+  }
+
+  private Consumer<Object> observeRequest(Node server, RpcMethod<?, ?> method, Object request) {
+    return messages.observeRequest(server, method, request).andThen(_ -> corruption.clearSlots());
+  }
+
+  private void run() {
+    cluster.start();
+    for (SimulatedGroup group : cluster.getGroups()) {
+      List.of(groups, writes, commitFaults).forEach(group::addObserver);
+    }
+    awaitConvergence();
+    workload.raiseRate(FAULT_PHASE_MILLIS / 8);
+    workload.start();
+    simulator.runFor(FAULT_PHASE_MILLIS / 8);
+    if (scenario == Scenario.CORRUPT_WITNESS) {
+      corruptWitness();
+    } else {
+      injectFaults();
+    }
+    workload.stop();
+    awaitConvergence();
+    checkService();
+    checkBackgroundWork();
+    checkFinalState();
+  }
+
+  private void corruptWitness() {
+    if (simulator.drawBoolean(0.5)) {
+      // The leader then hosts the corrupt table itself, and has no other witness to choose.
+      cluster.getWitnesses().forEach(Node::crash);
+      simulator.runFor(1_000);
+    }
+    corruption.run();
+  }
+
+  private void injectFaults() {
+    if (scenario == Scenario.WITNESS_FAILOVER) {
+      clients.requireAvailability(Invariant.P4_FAILOVER);
+    } else {
+      cluster
+          .getNetwork()
+          .setFaultProbability(simulator.drawElement(List.of(0.0, 0.002, 0.01, 0.04)));
+      cluster.setProposalFailureProbability(simulator.drawElement(List.of(0.0, 0.0, 0.01, 0.05)));
+      commitFaults.setCrashProbability(simulator.drawElement(List.of(0.0, 0.03, 0.15)));
+    }
+    List<Fault> faults = scenario.getFaults();
+    List<Fault> enabled = simulator.drawElements(faults, simulator.drawInt(2, faults.size()));
+    int maxGapMillis = simulator.drawElement(List.of(200, 500, 1_200));
+    for (long endMillis = simulator.getMillis() + FAULT_PHASE_MILLIS;
+        simulator.getMillis() < endMillis; ) {
+      workload.raiseRate(300);
+      injector.injectFault(simulator.drawElement(enabled));
+      simulator.runFor(simulator.drawInt(1, maxGapMillis));
+    }
+    commitFaults.setCrashProbability(0);
+    while (nodeFaults.getActiveCount() > 0) {
+      simulator.runFor(100);
+    }
+    simulator.runFor(300);
+    cluster.getNetwork().setFaultProbability(0);
+    cluster.setProposalFailureProbability(0);
+  }
+
+  private void awaitConvergence() {
+    simulator.runUntil(Invariant.LIVENESS, RECOVERY_TIMEOUT_MILLIS, this::findUnfinishedWork);
+  }
+
+  private String findUnfinishedWork() {
+    for (SimulatedGroup group : cluster.getGroups()) {
+      Set<NodeRef> target = Set.copyOf(cluster.getPlacement(group).replicas());
+      if (group.getRecord().sealed()
+          || group.getState().moves().isMoving()
+          || !Set.copyOf(group.getVoters()).equals(target)
+          || !Set.copyOf(group.getRecord().fenceSet()).equals(target)) {
+        return "groupId=%d has voters=%s, %s and %s"
+            .formatted(
+                group.getId(), group.getVoters(), cluster.getPlacement(group), group.getState());
+      }
+    }
+    for (GatewayNode gateway : cluster.getGateways()) {
+      if (!gateway.isListening() || gateway.getPendingCount() > 0) {
+        return gateway + " is not ready, or has pendingCount=" + gateway.getPendingCount();
+      }
+    }
+    return bucketDeleter.isActive() ? "the bucket is not reopened" : null;
+  }
+
+  /** Reads every key through every gateway, and writes a few. No request may fail. */
+  private void checkService() {
+    simulator.runFor(1_000);
+    clients.requireAvailability(Invariant.LIVENESS);
+    for (GatewayNode gateway : cluster.getGateways()) {
+      for (ObjectKey key : KeySpace.KEYS) {
+        clients.getObject(gateway, key);
+        if (simulator.drawBoolean(0.3)) {
+          clients.write(gateway, workload.createPut(key, Condition.NONE));
+        }
+      }
+    }
+    awaitConvergence();
+  }
+
+  /** Waits for garbage collection and upload expiry. That takes long, so only some runs do it. */
+  private void checkBackgroundWork() {
+    if (simulator.drawBoolean(0.02)) {
+      simulator.runUntil(
+          Invariant.LIVENESS,
+          LONG_IDLE_MILLIS,
+          () ->
+              writes.getModel().getUploads().stream()
+                      .anyMatch(upload ->
+                          upload.record().initiatedMillis() == WriteChecker.EXPIRED_UPLOAD_MILLIS)
+                  ? "an old upload is not aborted"
+                  : null);
+    }
+    if (simulator.drawBoolean(0.15)) {
+      simulator.runUntil(Invariant.LIVENESS, RECOVERY_TIMEOUT_MILLIS, writes::findLeakedBlob);
+    }
+  }
+
+  private void checkFinalState() {
+    for (SimulatedGroup group : cluster.getGroups()) {
+      simulator.runUntil(
+          Invariant.LIVENESS,
+          RECOVERY_TIMEOUT_MILLIS,
+          () ->
+              group.getVotingReplicas().size() == group.getVoters().size()
+                      && group.getVotingReplicas().stream()
+                          .allMatch(replica -> replica.getAppliedIndex() == group.getCommitIndex())
+                  ? null
+                  : "a replica of groupId=" + group.getId() + " lags");
+      group
+          .getVotingReplicas()
+          .forEach(replica -> groups.checkStore(group.getRecord(), replica.getStore()));
+    }
+    if (scenario != Scenario.CORRUPT_WITNESS && readCounter("tessera.audit.mismatches") > 0) {
+      simulator.reportViolation(Invariant.ACCURATE_AUDIT, "The audit reported a correct witness");
+    }
+    simulator.countPath(RarePath.CACHE_HIT, readCounter("tessera.cache.hits"));
+    simulator.runFor(0);
+  }
+
+  private long readCounter(String name) {
+    return (long) cluster.getMetrics().get(name).counter().count();
+  }
+}

@@ -1,0 +1,87 @@
+package dev.tessera.simulation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.metadata.GroupHost;
+import dev.tessera.metadata.MetadataService;
+import dev.tessera.metadata.leader.NodeContext;
+import dev.tessera.metadata.state.ApplyResult;
+import dev.tessera.protocol.blob.BlobMethods;
+import dev.tessera.raft.RaftHost;
+import dev.tessera.raft.RaftReplica;
+import dev.tessera.raft.StateMachine;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.Scheduler;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A storage node: metadata replicas, the fallback witness, and a recorder of blob deletions. */
+final class StorageNode extends WitnessNode implements RaftHost {
+  private final int nodeId;
+
+  /** The durable state of each replica, by name. It is usually behind the applied state. */
+  private final Map<String, SimulatedReplica.Checkpoint> disk = new TreeMap<>();
+
+  StorageNode(Cluster cluster, String address) {
+    super(cluster, address);
+    nodeId = cluster.allocateNodeId();
+  }
+
+  @Override
+  int selectNodeId() {
+    return nodeId;
+  }
+
+  @Override
+  void startServices() {
+    super.startServices();
+    SimulatedProcess process = getProcess();
+    Scheduler scheduler = process.createThread();
+    List<Scheduler> readThreads = List.of(process.createThread(), process.createThread());
+    InstantSource wallClock = () -> Instant.ofEpochMilli(scheduler.getMillis());
+    MetadataService service =
+        new MetadataService(
+            new NodeContext(
+                getSelf(),
+                scheduler,
+                createClient(scheduler),
+                task -> simulator.drawElement(readThreads).execute(task),
+                this::getMap,
+                wallClock,
+                simulator.splitRandom(),
+                cluster.getMetrics()));
+    service.start(process);
+    process.register(BlobMethods.DELETE_BLOBS, _ -> completedFuture(Empty.INSTANCE));
+    new GroupHost(service, this, process.createThread()).updatePlacement(getMap());
+  }
+
+  @Override
+  public List<String> listGroups() {
+    return List.copyOf(disk.keySet());
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // Only metadata groups are simulated.
+  public <R> RaftReplica<R> openReplica(
+      String groupName, List<NodeRef> founders, StateMachine<R> stateMachine) {
+    SimulatedGroup group =
+        cluster.getGroup(Integer.parseInt(groupName.substring(groupName.lastIndexOf('-') + 1)));
+    SimulatedReplica replica =
+        new SimulatedReplica(group, this, groupName, (StateMachine<ApplyResult>) stateMachine);
+    group.addReplica(replica);
+    return (RaftReplica<R>) replica;
+  }
+
+  Map<String, SimulatedReplica.Checkpoint> getDisk() {
+    return disk;
+  }
+
+  @Override
+  public void close() {
+    crash();
+  }
+}

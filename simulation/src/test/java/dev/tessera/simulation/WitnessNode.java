@@ -1,0 +1,56 @@
+package dev.tessera.simulation;
+
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.Scheduler;
+import dev.tessera.witness.WitnessService;
+import java.util.Map;
+
+/** A node that runs a {@link WitnessService}. */
+class WitnessNode extends Node {
+  private NodeRef self;
+  private WitnessService witness;
+
+  WitnessNode(Cluster cluster, String address) {
+    super(cluster, address);
+  }
+
+  /** Returns the ID of the process that is starting. A witness process has no disk to keep one. */
+  int selectNodeId() {
+    return cluster.allocateNodeId();
+  }
+
+  @Override
+  void startServices() {
+    self = new NodeRef(selectNodeId(), getAddress());
+    Scheduler scheduler = getProcess().createThread();
+    witness =
+        new WitnessService(
+            self,
+            cluster.getSlotCount(),
+            scheduler,
+            createClient(scheduler),
+            simulator.splitRandom(),
+            cluster.getMetrics());
+    witness.start(getProcess());
+  }
+
+  public final NodeRef getSelf() {
+    return self;
+  }
+
+  /** Returns the memory of the marker table of {@code groupId}, for a fault to overwrite. */
+  final long[] getKeySlots(int groupId) {
+    Object shard = ((Map<?, ?>) readField(witness, "shards")).get(groupId);
+    return (long[]) readField(readField(shard, "table"), "keySlots");
+  }
+
+  private static Object readField(Object owner, String name) {
+    try {
+      java.lang.reflect.Field field = owner.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      return field.get(owner);
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError(owner.getClass() + " has no field name=" + name, exception);
+    }
+  }
+}

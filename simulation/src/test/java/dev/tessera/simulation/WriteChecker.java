@@ -1,0 +1,234 @@
+package dev.tessera.simulation;
+
+import dev.tessera.metadata.state.ApplyResult;
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.GroupState;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.rpc.Codec;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Applies committed mutations to the reference model, and matches them with clients' requests. */
+final class WriteChecker implements SimulatedGroup.Observer {
+  /** Uploads that were initiated at this time are old enough for the leader to abort. */
+  static final long EXPIRED_UPLOAD_MILLIS = -Duration.ofDays(8).toMillis();
+
+  /** A client may retry elsewhere once the group's clock has advanced by this much. */
+  static final int CLIENT_TIMEOUT_MILLIS = 10_000;
+
+  private static final Codec<Mutation> MUTATION_CODEC = Codec.of(Mutation.class);
+
+  private record Commit(long time, MutationStatus status, List<VersionHistory.Version> versions) {}
+
+  /** The requests with one content, and their commits. Only deletions and aborts can be equal. */
+  private static final class Requests {
+    final List<Commit> commits = new ArrayList<>();
+    int sentCount;
+    boolean failed;
+    long[] lastSentClocks;
+  }
+
+  private final Simulator simulator;
+  private final Cluster cluster;
+  private final ReadChecker reads;
+  private final ReferenceModel model = new ReferenceModel();
+  private final Map<ByteBuffer, Requests> requestsByContent = new HashMap<>();
+  private final Map<ObjectKey, Integer> minGenerations = new HashMap<>();
+  private final Set<BlobRef> committedBlobs = new LinkedHashSet<>();
+  private final Set<BlobRef> deletedBlobs = new HashSet<>();
+
+  WriteChecker(Cluster cluster, ReadChecker reads) {
+    this.simulator = cluster.getSimulator();
+    this.cluster = cluster;
+    this.reads = reads;
+  }
+
+  ReferenceModel getModel() {
+    return model;
+  }
+
+  void recordRequest(Mutation mutation) {
+    Requests requests = getRequests(mutation);
+    requests.sentCount++;
+    requests.lastSentClocks =
+        cluster.getGroups().stream().mapToLong(group -> group.getState().clockMillis()).toArray();
+  }
+
+  void recordFailure(Mutation mutation) {
+    getRequests(mutation).failed = true;
+    simulator.countPathIf(
+        getRequests(mutation).sentCount == 1 && !getRequests(mutation).commits.isEmpty(),
+        RarePath.FAILED_WRITE_COMMITTED);
+  }
+
+  void checkAcknowledgement(long startTime, Mutation mutation, MutationStatus status) {
+    simulator.countPath(RarePath.WRITE_ACKNOWLEDGED);
+    getRequests(mutation).commits.stream()
+        .filter(commit -> commit.time() > startTime && commit.status() == status)
+        .findFirst()
+        .ifPresentOrElse(
+            commit ->
+                commit
+                    .versions()
+                    .forEach(version -> version.markAcknowledged(simulator.nextSequence())),
+            () ->
+                simulator.reportViolation(
+                    Invariant.P1_DURABILITY,
+                    "No commit has status=" + status + " for " + mutation));
+  }
+
+  void checkBlobDeletion(List<BlobRef> blobs) {
+    simulator.countPath(RarePath.BLOB_DELETED, blobs.size());
+    deletedBlobs.addAll(blobs);
+    checkReferencedBlobs();
+  }
+
+  /** Returns a description of a blob that has no reference and is not deleted, or null. */
+  String findLeakedBlob() {
+    Set<BlobRef> referenced = model.getReferencedBlobs();
+    return committedBlobs.stream()
+        .filter(blob -> !referenced.contains(blob) && !deletedBlobs.contains(blob))
+        .map(blob -> blob + " has no reference and is not deleted")
+        .findFirst()
+        .orElse(null);
+  }
+
+  @Override
+  public void onCommitted(
+      SimulatedGroup group, GroupCommand command, GroupState before, ApplyResult result) {
+    if (command instanceof GroupCommand.RaiseGeneration raise) {
+      KeySpace.KEYS.stream()
+          .filter(key -> before.record().owns(KeyRange.ofKey(key)))
+          .forEach(key -> minGenerations.merge(key, raise.minGeneration(), Math::max));
+    } else if (command instanceof GroupCommand.Batch batch && result.accepted()) {
+      for (int index = 0; index < batch.requests().size(); index++) {
+        checkRequest(group, batch.requests().get(index), result.writeResults().get(index));
+      }
+    }
+  }
+
+  private void checkRequest(SimulatedGroup group, WriteRequest request, WriteResult result) {
+    if (!(result instanceof WriteResult.Applied applied)) {
+      simulator.countPath(RarePath.EXPIRED_REQUEST);
+    } else if (applied.version() == 0) {
+      simulator.countPath(RarePath.DUPLICATE_REQUEST);
+    } else {
+      simulator.countPath(RarePath.WRITE_SUPERSEDED_IN_BATCH, applied.supersededIndexes().size());
+      for (int index = 0; index < request.mutations().size(); index++) {
+        Mutation mutation = request.mutations().get(index);
+        MutationStatus status = applied.statuses().get(index);
+        simulator.countPathIf(status == MutationStatus.WRONG_RANGE, RarePath.WRITE_TO_MOVED_RANGE);
+        if (status != MutationStatus.WRONG_RANGE
+            && status != MutationStatus.BUCKET_CLOSED
+            && !(mutation instanceof Mutation.CloseBucket
+                || mutation instanceof Mutation.ReopenBucket)) {
+          checkOrigin(group, mutation);
+          checkVerdict(group, mutation, status);
+          recordCommit(mutation, status);
+        }
+      }
+    }
+  }
+
+  private void checkOrigin(SimulatedGroup group, Mutation mutation) {
+    if (mutation instanceof Mutation.AbortUpload abort && abort.uploadId().endsWith("expired")) {
+      simulator.countPath(RarePath.UPLOAD_EXPIRED);
+      return;
+    }
+    Requests requests = getRequests(mutation);
+    if (requests.commits.size() >= requests.sentCount) {
+      simulator.reportViolation(
+          Invariant.EXACTLY_ONCE,
+          mutation + " committed more often than sentCount=" + requests.sentCount);
+      return;
+    }
+    long ageMillis = group.getState().clockMillis() - requests.lastSentClocks[group.getId() - 1];
+    if (ageMillis > CLIENT_TIMEOUT_MILLIS) {
+      simulator.reportViolation(
+          Invariant.NO_LATE_WRITE, mutation + " committed at ageMillis=" + ageMillis);
+    }
+  }
+
+  private void checkVerdict(SimulatedGroup group, Mutation mutation, MutationStatus status) {
+    List<BlobRef> blobs =
+        switch (mutation) {
+          case Mutation.PutObject put -> put.object().content().blobs();
+          case Mutation.PutPart put -> put.part().blobs();
+          default -> List.of();
+        };
+    committedBlobs.addAll(blobs);
+    // A group may apply the limit of one of its ranges to the others.
+    int minGeneration =
+        Math.max(minGenerations.getOrDefault(mutation.key(), 0), group.getState().minGeneration());
+    MutationStatus expected;
+    if (!group.getRecord().owns(KeyRange.ofKey(mutation.key()))) {
+      expected = MutationStatus.WRONG_RANGE;
+    } else if (blobs.stream().anyMatch(blob -> blob.generation() < minGeneration)) {
+      expected = MutationStatus.GENERATION_FENCED;
+    } else {
+      expected = model.apply(mutation);
+    }
+    if (status != expected) {
+      simulator.reportViolation(
+          Invariant.CORRECT_VERDICT, mutation + " got status=" + status + ", expected=" + expected);
+    }
+    if (mutation instanceof Mutation.CompleteUpload && status == MutationStatus.OK) {
+      simulator.countPath(RarePath.UPLOAD_COMPLETED);
+    }
+    simulator.countPathIf(
+        status == MutationStatus.PRECONDITION_FAILED, RarePath.PRECONDITION_FAILED);
+    simulator.countPathIf(status == MutationStatus.INVALID_PART, RarePath.INVALID_PART);
+    simulator.countPathIf(status == MutationStatus.GENERATION_FENCED, RarePath.GENERATION_FENCED);
+    if (!deletedBlobs.isEmpty()) {
+      checkReferencedBlobs();
+    }
+  }
+
+  private void recordCommit(Mutation mutation, MutationStatus status) {
+    ObjectKey key = mutation.key();
+    List<VersionHistory.Version> versions = new ArrayList<>();
+    versions.add(
+        reads.getObjectHistory(key).recordValue(ReadChecker.describeObject(model.getObject(key))));
+    String uploadId = ReferenceModel.findUploadId(mutation);
+    if (uploadId != null) {
+      ReferenceModel.OpenUpload upload = model.getUpload(uploadId);
+      versions.add(
+          reads
+              .getUploadHistory(key, uploadId)
+              .recordValue(
+                  upload == null
+                      ? VersionHistory.ABSENT
+                      : ReadChecker.describeParts(upload.parts().values())));
+    }
+    Requests requests = getRequests(mutation);
+    simulator.countPathIf(
+        requests.failed && requests.sentCount == 1, RarePath.FAILED_WRITE_COMMITTED);
+    requests.commits.add(new Commit(simulator.nextSequence(), status, versions));
+  }
+
+  private void checkReferencedBlobs() {
+    for (BlobRef blob : model.getReferencedBlobs()) {
+      if (deletedBlobs.contains(blob)) {
+        simulator.reportViolation(Invariant.REFERENCED_BLOB_RETAINED, blob + " is deleted");
+      }
+    }
+  }
+
+  private Requests getRequests(Mutation mutation) {
+    return requestsByContent.computeIfAbsent(
+        ByteBuffer.wrap(MUTATION_CODEC.encode(mutation)), _ -> new Requests());
+  }
+}
