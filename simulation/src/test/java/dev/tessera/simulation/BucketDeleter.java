@@ -1,5 +1,6 @@
 package dev.tessera.simulation;
 
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
@@ -15,15 +16,18 @@ final class BucketDeleter {
   private final Cluster cluster;
   private final Clients clients;
   private final ReferenceModel model;
+  private final Administrator administrator;
   private int attempt;
   private long adoptionCountAtStart;
   private boolean active;
 
-  BucketDeleter(Cluster cluster, Clients clients, ReferenceModel model) {
+  BucketDeleter(
+      Cluster cluster, Clients clients, ReferenceModel model, Administrator administrator) {
     this.simulator = cluster.getSimulator();
     this.cluster = cluster;
     this.clients = clients;
     this.model = model;
+    this.administrator = administrator;
   }
 
   boolean isActive() {
@@ -42,7 +46,27 @@ final class BucketDeleter {
             .map(
                 key -> clients.write(drawGateway(), new Mutation.DeleteObject(key, Condition.NONE)))
             .toArray(CompletableFuture<?>[]::new);
-    Futures.onComplete(CompletableFuture.allOf(deletions), _ -> closeBucket(), _ -> closeBucket());
+    Futures.onComplete(
+        CompletableFuture.allOf(deletions),
+        _ -> runBesideMove(this::closeBucket),
+        _ -> closeBucket());
+  }
+
+  /** Runs {@code step} soon, often while a part of the bucket changes its owner. */
+  private void runBesideMove(Runnable step) {
+    if (simulator.drawBoolean(0.6)) {
+      administrator.moveRange(simulator.drawElement(KeySpace.DELETABLE_KEYS));
+    }
+    simulator.scheduleWithin(0, 60, step);
+  }
+
+  /** Reads each key, and lists from each, so also from beyond the end of the prefix. */
+  private void readBucket() {
+    ObjectKey prefix = ObjectKey.of(KeySpace.DELETABLE_BUCKET_ID, "a/");
+    for (ObjectKey key : KeySpace.DELETABLE_KEYS) {
+      clients.getObject(drawGateway(), key);
+      clients.listObjects(drawGateway(), new Listing(prefix, key, "/", 1));
+    }
   }
 
   private void closeBucket() {
@@ -68,15 +92,16 @@ final class BucketDeleter {
   private void keepBucketClosed() {
     simulator.countPath(RarePath.BUCKET_CLOSED);
     clients.markBucketClosed();
+    runBesideMove(this::readBucket);
     simulator.scheduleWithin(
         50,
-        1_000,
+        300,
         () -> {
           if (KeySpace.DELETABLE_KEYS.stream().anyMatch(key -> model.getObject(key) != null)) {
             simulator.reportViolation(Invariant.BUCKET_STATE, "The closed bucket has an object");
           }
           clients.markBucketUndecided();
-          reopenBucket(attempt);
+          runBesideMove(() -> reopenBucket(attempt));
         });
   }
 
@@ -91,6 +116,7 @@ final class BucketDeleter {
               simulator.getPathCount(RarePath.RANGE_ADOPTED) > adoptionCountAtStart,
               RarePath.BUCKET_ATTEMPT_ACROSS_MOVE);
           clients.markBucketOpen();
+          readBucket();
           active = false;
         },
         _ -> simulator.scheduleWithin(50, 200, () -> reopenBucket(number)));

@@ -23,9 +23,12 @@ enum Fault {
   DEPOSE_LEADER,
   TRANSFER_LEADERSHIP,
   STALL_REPLICAS,
+  /** A gateway loses the leader while the followers apply no entries. */
+  REFILL_FROM_LAGGING_FOLLOWER,
   FAIL_REPLICA,
   CHANGE_REPLICAS,
   MOVE_RANGE,
+  MOVE_RANGE_AND_BACK,
   DELETE_BUCKET,
   RAISE_GENERATION
 }

@@ -1,30 +1,21 @@
 package dev.tessera.simulation;
 
-import dev.tessera.metadata.leader.MoveRpc;
-import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.EpochRecord;
-import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.Mutation;
-import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.rpc.Futures;
-import dev.tessera.rpc.NodeRef;
-import dev.tessera.rpc.RpcMethod;
-import dev.tessera.rpc.Scheduler;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** Carries out each {@link Fault}, on random targets. */
 final class FaultInjector {
-  private static final long ADMINISTRATION_TIMEOUT_MILLIS = 5_000;
-
   private final Simulator simulator;
   private final Cluster cluster;
   private final NodeFaults nodes;
   private final Workload workload;
   private final Clients clients;
+  private final Administrator administrator;
   private final BucketDeleter bucketDeleter;
 
   FaultInjector(
@@ -32,12 +23,14 @@ final class FaultInjector {
       NodeFaults nodes,
       Workload workload,
       Clients clients,
+      Administrator administrator,
       BucketDeleter bucketDeleter) {
     this.simulator = cluster.getSimulator();
     this.cluster = cluster;
     this.nodes = nodes;
     this.workload = workload;
     this.clients = clients;
+    this.administrator = administrator;
     this.bucketDeleter = bucketDeleter;
   }
 
@@ -87,23 +80,17 @@ final class FaultInjector {
       case STALL_REPLICAS -> stallReplicas(group);
       case FAIL_REPLICA -> drawReplica(group).ifPresent(SimulatedReplica::injectFailure);
       case CHANGE_REPLICAS -> cluster.changeReplicas(group);
-      case MOVE_RANGE -> moveRange(group);
+      case MOVE_RANGE -> administrator.moveRange(workload.drawKey());
+      case MOVE_RANGE_AND_BACK ->
+          administrator.moveRangeAndBack(simulator.drawElement(KeySpace.KEYS));
+      case RAISE_GENERATION -> administrator.raiseGeneration(group);
+      case REFILL_FROM_LAGGING_FOLLOWER -> {
+        stallReplicas(group);
+        nodes.partitionNode(
+            gateway, List.of(group.getLeader().getNode()), simulator.drawInt(500, 2_000));
+      }
       case DELETE_BUCKET -> bucketDeleter.startAttempt();
-      case RAISE_GENERATION ->
-          callNode(
-              group.getLeader().getSelf(),
-              MetadataRpc.RAISE_GENERATION,
-              new MetadataRpc.RaiseGenerationRequest(group.getId(), workload.raiseGeneration()));
     }
-  }
-
-  /** Asks the witness of {@code record} to validate, as a gateway with that old route would. */
-  void requestValidation(int groupId, EpochRecord record) {
-    callNode(
-        record.witness().node(),
-        WitnessRpc.VALIDATE,
-        new WitnessRpc.ValidateRequest(
-            groupId, record.epoch(), new int[WitnessRpc.ValidateRequest.HASHES_PER_READ]));
   }
 
   private void restartStorageBehindWitness(SimulatedGroup group, WitnessNode witness) {
@@ -114,7 +101,7 @@ final class FaultInjector {
         restartMillis,
         () -> {
           cluster.getStorageNodes().forEach(node -> nodes.crashNode(node, 1, () -> {}));
-          requestValidation(group.getId(), record);
+          administrator.requestValidation(group.getId(), record);
         });
   }
 
@@ -148,37 +135,6 @@ final class FaultInjector {
         nodes.scheduleEnd(durationMillis, () -> {});
       }
     }
-  }
-
-  /** Moves all or part of an owned range. A move next to a range of the destination is a merge. */
-  private void moveRange(SimulatedGroup source) {
-    if (source.getRecord().ranges().isEmpty()) {
-      return;
-    }
-    KeyRange owned = simulator.drawElement(source.getRecord().ranges()).range();
-    List<ObjectKey> positions =
-        new ArrayList<>(List.of(owned.start(), owned.start(), owned.end(), owned.end()));
-    KeySpace.BOUNDARIES.stream().filter(owned::contains).forEach(positions::add);
-    List<ObjectKey> bounds = simulator.drawElements(positions, 2).stream().sorted().toList();
-    KeyRange range = new KeyRange(bounds.getFirst(), bounds.getLast());
-    int destinationId =
-        (source.getId() + simulator.drawInt(0, cluster.getGroups().size() - 2))
-                % cluster.getGroups().size()
-            + 1;
-    workload.sendWriteBurst();
-    callNode(
-        source.getLeader().getSelf(),
-        MoveRpc.MOVE_RANGE,
-        new MoveRpc.MoveRequest(source.getId(), range.isEmpty() ? owned : range, destinationId));
-  }
-
-  private <Q> void callNode(NodeRef target, RpcMethod<Q, ?> method, Q request) {
-    GatewayNode sender = simulator.drawElement(cluster.getGateways());
-    Scheduler thread = sender.getProcess().getServerThread();
-    thread.execute(() ->
-        sender
-            .createClient(thread)
-            .call(target.address(), method, request, ADMINISTRATION_TIMEOUT_MILLIS));
   }
 
   private Optional<SimulatedReplica> drawReplica(SimulatedGroup group) {

@@ -8,9 +8,7 @@ import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -24,7 +22,7 @@ final class GatewayNode extends Node {
   private record EventLoop(Scheduler scheduler, MetadataClient client) {}
 
   private final List<EventLoop> loops = new ArrayList<>();
-  private final Set<CompletableFuture<?>> pendingResponses = new LinkedHashSet<>();
+  private final List<CompletableFuture<?>> pendingResponses = new ArrayList<>();
   private GroupDirectory directory;
   private int connectionGeneration;
   private boolean listening;
@@ -81,7 +79,7 @@ final class GatewayNode extends Node {
       return response;
     }
     pendingResponses.add(response);
-    response.whenComplete((_, _) -> pendingResponses.remove(response));
+    response.whenComplete((_, _) -> pendingResponses.removeIf(CompletableFuture::isDone));
     EventLoop loop = simulator.drawElement(loops);
     int generation = connectionGeneration;
     loop.scheduler()

@@ -22,6 +22,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
   @Override
   public Consumer<Object> observeRequest(Node server, RpcMethod<?, ?> method, Object request) {
     if (request instanceof BlobMethods.DeleteBlobs deletion) {
+      simulator.countPath(RarePath.BLOB_DELETED, deletion.blobs().size());
       writes.checkBlobDeletion(deletion.blobs());
     }
     if (request instanceof WitnessRpc.ValidateRequest validation

@@ -5,12 +5,14 @@ import static dev.tessera.simulation.Fault.CHANGE_PREFERRED_WITNESS;
 import static dev.tessera.simulation.Fault.CHANGE_REPLICAS;
 import static dev.tessera.simulation.Fault.CRASH_ALL_WITNESSES;
 import static dev.tessera.simulation.Fault.CRASH_LEADER;
+import static dev.tessera.simulation.Fault.CRASH_NODE;
 import static dev.tessera.simulation.Fault.CRASH_WITNESS;
 import static dev.tessera.simulation.Fault.DELETE_BUCKET;
 import static dev.tessera.simulation.Fault.DEPOSE_LEADER;
 import static dev.tessera.simulation.Fault.FAIL_REPLICA;
 import static dev.tessera.simulation.Fault.JUMP_CLOCK;
 import static dev.tessera.simulation.Fault.MOVE_RANGE;
+import static dev.tessera.simulation.Fault.MOVE_RANGE_AND_BACK;
 import static dev.tessera.simulation.Fault.PARTITION_NODES;
 import static dev.tessera.simulation.Fault.PARTITION_WITNESS;
 import static dev.tessera.simulation.Fault.PAUSE_NODE;
@@ -18,6 +20,7 @@ import static dev.tessera.simulation.Fault.PAUSE_WITNESS;
 import static dev.tessera.simulation.Fault.PAUSE_WITNESS_AND_GATEWAY;
 import static dev.tessera.simulation.Fault.RAISE_GENERATION;
 import static dev.tessera.simulation.Fault.REDELIVER_REQUESTS;
+import static dev.tessera.simulation.Fault.REFILL_FROM_LAGGING_FOLLOWER;
 import static dev.tessera.simulation.Fault.RESTART_STORAGE_BEHIND_WITNESS;
 import static dev.tessera.simulation.Fault.RESTART_WITNESS;
 import static dev.tessera.simulation.Fault.STALL_REPLICAS;
@@ -50,32 +53,25 @@ public enum Scenario {
       BUFFER_WRITE_IN_PAUSED_GATEWAY,
       JUMP_CLOCK,
       STALL_REPLICAS),
-  MOVES(
-      MOVE_RANGE,
-      MOVE_RANGE,
-      MOVE_RANGE,
-      DELETE_BUCKET,
-      DELETE_BUCKET,
-      RAISE_GENERATION,
-      REDELIVER_REQUESTS),
+  MOVES(MOVE_RANGE, MOVE_RANGE, MOVE_RANGE_AND_BACK, MOVE_RANGE_AND_BACK, RAISE_GENERATION),
+  BUCKET_DELETION(DELETE_BUCKET, DELETE_BUCKET, DELETE_BUCKET, MOVE_RANGE, CRASH_NODE),
+  LAGGING_REPLICAS(
+      REFILL_FROM_LAGGING_FOLLOWER,
+      REFILL_FROM_LAGGING_FOLLOWER,
+      CRASH_LEADER,
+      RESTART_WITNESS,
+      FAIL_REPLICA),
+  EPOCH_CHANGES(
+      CHANGE_PREFERRED_WITNESS,
+      CHANGE_PREFERRED_WITNESS,
+      STALL_REPLICAS,
+      DEPOSE_LEADER,
+      TRANSFER_LEADERSHIP),
   REPLICA_CHANGES(
       CHANGE_REPLICAS, CHANGE_REPLICAS, MOVE_RANGE, CRASH_LEADER, FAIL_REPLICA, PARTITION_NODES),
   /** The only fault is a corrupt marker table. */
   CORRUPT_WITNESS,
   ALL_FAULTS(Fault.values());
-
-  private static final List<Scenario> ROTATION =
-      List.of(
-          ALL_FAULTS,
-          WITNESS_FAILOVER,
-          MOVES,
-          OLD_EPOCHS,
-          ALL_FAULTS,
-          PAUSES,
-          MOVES,
-          REPLICA_CHANGES,
-          ALL_FAULTS,
-          CORRUPT_WITNESS);
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<Fault> faults;
@@ -85,7 +81,8 @@ public enum Scenario {
   }
 
   static Scenario selectScenario(long seed) {
-    return ROTATION.get(Math.floorMod(seed, ROTATION.size()));
+    // The last scenario gets the three remaining shares.
+    return values()[Math.min(Math.floorMod(seed, values().length + 2), values().length - 1)];
   }
 
   List<Fault> getFaults() {

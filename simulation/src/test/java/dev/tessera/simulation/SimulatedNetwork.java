@@ -8,6 +8,7 @@ import dev.tessera.rpc.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,7 @@ final class SimulatedNetwork {
   private final int[][] partitionCounts = new int[MAX_NODE_COUNT][MAX_NODE_COUNT];
   private final Map<Node, Map<Integer, Deque<Runnable>>> retainedRequests = new HashMap<>();
   private double faultProbability;
+  private List<RpcMethod<?, ?>> slowMethods = List.of();
 
   SimulatedNetwork(Simulator simulator, Observer observer) {
     this.simulator = simulator;
@@ -46,6 +48,13 @@ final class SimulatedNetwork {
   /** Sets the probability of each of loss, duplication and a long delay. */
   void setFaultProbability(double probability) {
     faultProbability = probability;
+  }
+
+  /**
+   * Delays half of the messages of {@code methods}, which widens the protocol steps that use them.
+   */
+  void setSlowMethods(List<RpcMethod<?, ?>> methods) {
+    slowMethods = methods;
   }
 
   /** Drops what {@code sender} sends to {@code receiver}, until the returned action runs. */
@@ -78,15 +87,19 @@ final class SimulatedNetwork {
     };
   }
 
-  private void transmit(Node sender, Node receiver, Runnable delivery) {
+  private void transmit(Node sender, Node receiver, boolean slow, Runnable delivery) {
     if (!canSend(sender, receiver) || simulator.drawBoolean(faultProbability)) {
       return;
     }
     for (int copyCount = simulator.drawBoolean(faultProbability) ? 2 : 1;
         copyCount > 0;
         copyCount--) {
-      int maxDelayMicros =
-          simulator.drawBoolean(faultProbability) ? 10_000 << simulator.drawInt(0, 10) : 2_000;
+      int maxDelayMicros = 2_000;
+      if (simulator.drawBoolean(faultProbability)) {
+        maxDelayMicros = 10_000 << simulator.drawInt(0, 10);
+      } else if (slow && simulator.drawBoolean(0.5)) {
+        maxDelayMicros = 20_000 << simulator.drawInt(0, 3);
+      }
       simulator.scheduleMicros(simulator.drawInt(50, maxDelayMicros), delivery);
     }
   }
@@ -97,6 +110,7 @@ final class SimulatedNetwork {
     private final Node server;
     private final RpcMethod<Q, R> method;
     private final byte[] encodedRequest;
+    private final boolean slow;
     private final CompletableFuture<R> result = new CompletableFuture<>();
 
     Call(Node client, Scheduler scheduler, Node server, RpcMethod<Q, R> method, Q request) {
@@ -104,13 +118,14 @@ final class SimulatedNetwork {
       this.scheduler = scheduler;
       this.server = server;
       this.method = method;
+      this.slow = slowMethods.stream().anyMatch(other -> other.id() == method.id());
       this.encodedRequest = method.requestCodec().encode(request);
     }
 
     CompletableFuture<R> start(long timeoutMillis) {
       simulator.updateDigest(encodedRequest);
       scheduler.schedule(timeoutMillis, this::failWithTimeout);
-      transmit(client, server, this::deliverRequest);
+      transmit(client, server, slow, this::deliverRequest);
       Deque<Runnable> retained =
           retainedRequests.get(server).computeIfAbsent(method.id(), _ -> new ArrayDeque<>());
       retained.add(this::deliverRequest);
@@ -164,7 +179,7 @@ final class SimulatedNetwork {
     }
 
     private void sendReply(Runnable completion) {
-      transmit(server, client, () -> scheduler.execute(completion));
+      transmit(server, client, slow, () -> scheduler.execute(completion));
     }
   }
 }

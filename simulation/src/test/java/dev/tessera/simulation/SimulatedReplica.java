@@ -12,9 +12,7 @@ import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -36,8 +34,9 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   private final Scheduler applyThread;
   private final StateMachine<ApplyResult> stateMachine;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-  private final Set<CompletableFuture<?>> pendingProposals = new LinkedHashSet<>();
+  private final List<CompletableFuture<?>> pendingProposals = new ArrayList<>();
   private final List<ReadIndexWaiter> readIndexWaiters = new ArrayList<>();
+  private final double checkpointProbability;
   private InMemoryKeyValueStore store;
   private List<NodeRef> voters;
   private int appliedIndex;
@@ -62,6 +61,7 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
     this.process = node.getProcess();
     this.applyThread = process.createThread();
     this.stateMachine = stateMachine;
+    this.checkpointProbability = simulator.drawElement(List.of(0.0, 0.02, 0.2));
     simulator.countPathIf(node.getDisk().containsKey(name), RarePath.RESTART_FROM_OLDER_STATE);
     List<NodeRef> founders = group.getCommitIndex() == 0 ? group.getVoters() : List.of();
     restoreCheckpoint(
@@ -115,7 +115,6 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   void becomeLeader(long term, int startIndex) {
     electedTerm = term;
     termStartIndex = startIndex;
-    applyThread.execute(this::stopLeading);
   }
 
   /**
@@ -273,7 +272,7 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
     }
     readIndexWaiters.removeIf(
         waiter -> waiter.index() <= appliedIndex && waiter.result().complete(Empty.INSTANCE));
-    if (simulator.drawBoolean(0.02)) {
+    if (simulator.drawBoolean(checkpointProbability)) {
       node.getDisk().put(name, new Checkpoint(store.copy(), appliedIndex, voters));
     }
   }
@@ -292,11 +291,12 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
       result = stateMachine.apply(appliedIndex, entry.term(), entry.command());
     }
     if (equals(entry.proposer())) {
-      pendingProposals.remove(entry.result());
       entry.result().complete(result);
+      pendingProposals.removeIf(CompletableFuture::isDone);
     }
     if (appliedIndex == termStartIndex) {
       voters = voters.isEmpty() ? group.getFounders() : voters;
+      stopLeading();
       startLeadingIfCaughtUp();
     }
   }

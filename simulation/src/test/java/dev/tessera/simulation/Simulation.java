@@ -1,7 +1,10 @@
 package dev.tessera.simulation;
 
+import dev.tessera.metadata.leader.MoveRpc;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcMethod;
 import java.util.EnumMap;
@@ -16,6 +19,19 @@ import java.util.function.Consumer;
 public final class Simulation {
   private static final int FAULT_PHASE_MILLIS = 4_000;
   private static final int RECOVERY_TIMEOUT_MILLIS = 30_000;
+  private static final List<RpcMethod<?, ?>> DELAYABLE_METHODS =
+      List.of(
+          WitnessRpc.GRANT,
+          WitnessRpc.ADVANCE,
+          WitnessRpc.VALIDATE,
+          MetadataRpc.CONFIRM,
+          MetadataRpc.FENCE,
+          MetadataRpc.READ,
+          MetadataRpc.READ_CHANGE_LOG,
+          MetadataRpc.WRITE,
+          MetadataRpc.DESCRIBE_GROUPS,
+          MoveRpc.IMPORT,
+          MoveRpc.ADOPT);
 
   /** Longer than the periods of upload expiry and of the handover to the preferred leader. */
   private static final int LONG_IDLE_MILLIS = 130_000;
@@ -53,10 +69,12 @@ public final class Simulation {
     groups = new GroupChecker(cluster, writes.getModel());
     clients = new Clients(cluster, reads, writes);
     workload = new Workload(cluster, clients, writes.getModel());
-    bucketDeleter = new BucketDeleter(cluster, clients, writes.getModel());
+    Administrator administrator = new Administrator(cluster, workload, clients);
+    bucketDeleter = new BucketDeleter(cluster, clients, writes.getModel(), administrator);
     nodeFaults = new NodeFaults(cluster, workload);
-    injector = new FaultInjector(cluster, nodeFaults, workload, clients, bucketDeleter);
-    commitFaults = new CommitFaults(cluster, nodeFaults, injector);
+    injector =
+        new FaultInjector(cluster, nodeFaults, workload, clients, administrator, bucketDeleter);
+    commitFaults = new CommitFaults(cluster, nodeFaults, administrator, workload);
     corruption = new TableCorruption(cluster, reads, clients, workload);
   }
 
@@ -79,6 +97,12 @@ public final class Simulation {
       pathCounts.put(path, simulator.getPathCount(path));
     }
     return new Result(seed, simulator.getDigest(), pathCounts, violation);
+  }
+
+  /** Returns the message of the first violation, or null. Its types cross class loaders. */
+  public static String findViolation(long seed, String scenarioName) {
+    InvariantViolation violation = runSeed(seed, Scenario.valueOf(scenarioName), false).violation();
+    return violation == null ? null : violation.getMessage();
   }
 
   private Consumer<Object> observeRequest(Node server, RpcMethod<?, ?> method, Object request) {
@@ -110,8 +134,9 @@ public final class Simulation {
     if (simulator.drawBoolean(0.5)) {
       // The leader then hosts the corrupt table itself, and has no other witness to choose.
       cluster.getWitnesses().forEach(Node::crash);
-      simulator.runFor(1_000);
     }
+    // Leaders and witnesses settle first, so that only the audit replaces the corrupt table.
+    simulator.runFor(3_000);
     corruption.run();
   }
 
@@ -121,9 +146,14 @@ public final class Simulation {
     } else {
       cluster
           .getNetwork()
-          .setFaultProbability(simulator.drawElement(List.of(0.0, 0.002, 0.01, 0.04)));
-      cluster.setProposalFailureProbability(simulator.drawElement(List.of(0.0, 0.0, 0.01, 0.05)));
-      commitFaults.setCrashProbability(simulator.drawElement(List.of(0.0, 0.03, 0.15)));
+          .setFaultProbability(simulator.drawElement(List.of(0.0, 0.0, 0.002, 0.01, 0.04)));
+      cluster.setProposalFailureProbability(
+          simulator.drawElement(List.of(0.0, 0.0, 0.01, 0.05, 0.1)));
+      cluster
+          .getNetwork()
+          .setSlowMethods(
+              DELAYABLE_METHODS.stream().filter(_ -> simulator.drawBoolean(0.3)).toList());
+      commitFaults.enable();
     }
     List<Fault> faults = scenario.getFaults();
     List<Fault> enabled = simulator.drawElements(faults, simulator.drawInt(2, faults.size()));
@@ -134,12 +164,13 @@ public final class Simulation {
       injector.injectFault(simulator.drawElement(enabled));
       simulator.runFor(simulator.drawInt(1, maxGapMillis));
     }
-    commitFaults.setCrashProbability(0);
+    commitFaults.disable();
     while (nodeFaults.getActiveCount() > 0) {
       simulator.runFor(100);
     }
     simulator.runFor(300);
     cluster.getNetwork().setFaultProbability(0);
+    cluster.getNetwork().setSlowMethods(List.of());
     cluster.setProposalFailureProbability(0);
   }
 
@@ -202,6 +233,8 @@ public final class Simulation {
 
   private void checkFinalState() {
     for (SimulatedGroup group : cluster.getGroups()) {
+      writes.checkBlobDeletion(
+          group.getState().garbage().readPage(group.getStore(), Long.MAX_VALUE).blobs());
       simulator.runUntil(
           Invariant.LIVENESS,
           RECOVERY_TIMEOUT_MILLIS,

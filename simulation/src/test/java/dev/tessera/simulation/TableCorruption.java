@@ -54,11 +54,15 @@ final class TableCorruption {
             return null;
           }
           clients.write(cluster.getGateways().getFirst(), workload.createPut(key, Condition.NONE));
+          workload.sendWriteBurst();
           for (int count = 0; count < 20; count++) {
-            clients.getObject(cluster.getGateways().getLast(), key);
+            clients.getObject(
+                cluster.getGateways().getLast(),
+                count % 2 == 0 ? key : simulator.drawElement(KeySpace.KEYS));
           }
           return "the corrupt witness of groupId=" + group.getId() + " is not replaced";
         });
+    KeySpace.KEYS.forEach(other -> clients.getObject(cluster.getGateways().getLast(), other));
     workload.raiseRate(1_000);
     simulator.runFor(1_000);
   }

@@ -95,7 +95,7 @@ final class Workload {
   /** Sends writes within the next few milliseconds, to overlap a short step of the protocol. */
   void sendWriteBurst() {
     for (int count = 0; count < 4; count++) {
-      simulator.scheduleWithin(0, 20, () -> sendRandomRequest(1));
+      simulator.scheduleWithin(0, 10, () -> sendRandomRequest(1));
     }
   }
 
@@ -110,7 +110,9 @@ final class Workload {
 
   private void sendRandomRequest(double probabilityOfWrite) {
     GatewayNode gateway = simulator.drawElement(cluster.getGateways());
-    if (!gateway.isListening() || gateway.getPendingCount() >= MAX_PENDING_REQUESTS_PER_GATEWAY) {
+    if (stopped
+        || !gateway.isListening()
+        || gateway.getPendingCount() >= MAX_PENDING_REQUESTS_PER_GATEWAY) {
       return;
     }
     List<ReferenceModel.OpenUpload> uploads = model.getUploads();

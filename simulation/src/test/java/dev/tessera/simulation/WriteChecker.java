@@ -91,7 +91,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
   }
 
   void checkBlobDeletion(List<BlobRef> blobs) {
-    simulator.countPath(RarePath.BLOB_DELETED, blobs.size());
+
     deletedBlobs.addAll(blobs);
     checkReferencedBlobs();
   }

@@ -1,0 +1,167 @@
+package dev.tessera.simulation.mutant;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tessera.simulation.Scenario;
+import dev.tessera.simulation.Simulation;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
+
+/**
+ * A copy of the production classes in which every {@link Rule} can be removed, and a copy of the
+ * simulation that runs on them. All patches go into one build, so that all mutants share one
+ * compilation and one warm-up of the JIT compiler.
+ */
+final class MutatedBuild extends ClassLoader {
+  private static final List<Path> SOURCE_DIRECTORIES =
+      List.of(
+          Path.of("../metadata/src/main/java"),
+          Path.of("../witness/src/main/java"),
+          Path.of("../gateway/src/main/java/dev/tessera/gateway/metadata"));
+  private static final Pattern COPIED_CLASS_NAMES =
+      Pattern.compile(
+          "dev\\.tessera\\.(metadata|witness|gateway\\.metadata|simulation)\\.(?!mutant\\.).*");
+
+  private record Edit(Rule rule, int start, int end, String replacement) {}
+
+  private final Path outputDirectory;
+
+  /** Patches and compiles the sources. It fails if a patch no longer matches. */
+  MutatedBuild(Path outputDirectory) throws IOException {
+    super(MutatedBuild.class.getClassLoader());
+    this.outputDirectory = outputDirectory;
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "-proc:none",
+                "-d",
+                outputDirectory.toString(),
+                "-cp",
+                System.getProperty("java.class.path")));
+    for (String className :
+        Stream.of(Rule.values())
+            .flatMap(rule -> rule.getPatches().stream())
+            .map(Rule.Patch::className)
+            .distinct()
+            .toList()) {
+      String source = patchSource(className, Files.readString(findSource(className)));
+      arguments.add(
+          Files.writeString(outputDirectory.resolve(className + ".java"), source).toString());
+    }
+    ByteArrayOutputStream errors = new ByteArrayOutputStream();
+    if (ToolProvider.getSystemJavaCompiler()
+            .run(null, errors, errors, arguments.toArray(String[]::new))
+        != 0) {
+      throw new IllegalStateException(
+          "The patched sources do not compile:\n" + errors.toString(UTF_8));
+    }
+  }
+
+  /** Runs one seed without {@code removedRules}, and returns its violation or null. */
+  String findViolation(List<Rule> removedRules, Scenario scenario, long seed) {
+    try {
+      Method method =
+          loadClass(Simulation.class.getName())
+              .getMethod("findViolation", long.class, String.class);
+      return ScopedValue.where(RemovedRules.CURRENT, removedRules)
+          .call(() -> (String) method.invoke(null, seed, scenario.name()));
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError(
+          "The run of seed=" + seed + " without rules=" + removedRules + " failed", exception);
+    }
+  }
+
+  @Override
+  protected synchronized Class<?> loadClass(String name, boolean resolve)
+      throws ClassNotFoundException {
+    if (!COPIED_CLASS_NAMES.matcher(name).matches()) {
+      return super.loadClass(name, resolve);
+    }
+    Class<?> loaded = findLoadedClass(name);
+    if (loaded != null) {
+      return loaded;
+    }
+    String fileName = name.replace('.', '/') + ".class";
+    Path patched = outputDirectory.resolve(fileName);
+    try (InputStream input =
+        Files.exists(patched)
+            ? Files.newInputStream(patched)
+            : getParent().getResourceAsStream(fileName)) {
+      if (input == null) {
+        throw new ClassNotFoundException(name);
+      }
+      byte[] bytes = input.readAllBytes();
+      return defineClass(name, bytes, 0, bytes.length);
+    } catch (IOException exception) {
+      throw new ClassNotFoundException(name, exception);
+    }
+  }
+
+  private static Path findSource(String className) throws IOException {
+    for (Path directory : SOURCE_DIRECTORIES) {
+      try (Stream<Path> files = Files.walk(directory)) {
+        Optional<Path> source = files.filter(file -> file.endsWith(className + ".java")).findAny();
+        if (source.isPresent()) {
+          return source.get();
+        }
+      }
+    }
+    throw new IllegalStateException("No source has className=" + className + "; update Rule.java");
+  }
+
+  private static String patchSource(String className, String source) {
+    List<Edit> edits = new ArrayList<>();
+    for (Rule rule : Rule.values()) {
+      rule.getPatches().stream()
+          .filter(patch -> patch.className().equals(className))
+          .forEach(patch -> edits.add(locatePatch(rule, patch, source)));
+    }
+    edits.sort(Comparator.comparingInt(Edit::start));
+    StringBuilder patched = new StringBuilder();
+    int position = 0;
+    for (Edit edit : edits) {
+      if (edit.start() < position) {
+        throw new IllegalStateException("A patch of rule=" + edit.rule() + " overlaps another");
+      }
+      patched.append(source, position, edit.start()).append(edit.replacement());
+      position = edit.end();
+    }
+    return patched.append(source, position, source.length()).toString();
+  }
+
+  private static Edit locatePatch(Rule rule, Rule.Patch patch, String source) {
+    String pattern =
+        patch
+            .original()
+            .replace(" ", "")
+            .chars()
+            .mapToObj(character -> Pattern.quote(Character.toString(character)))
+            .collect(Collectors.joining("\\s*"));
+    List<MatchResult> matches = Pattern.compile(pattern).matcher(source).results().toList();
+    if (matches.size() != 1) {
+      throw new IllegalStateException(
+          "rule=%s has matchCount=%d, expected 1, for %s; update Rule.java"
+              .formatted(rule, matches.size(), patch));
+    }
+    MatchResult match = matches.getFirst();
+    String condition = "%s.contains(\"%s\")".formatted(RemovedRules.class.getName(), rule);
+    return new Edit(
+        rule,
+        match.start(),
+        match.end(),
+        patch.replacement().replace("$OFF", condition).replace("$0", match.group()));
+  }
+}

@@ -1,0 +1,14 @@
+package dev.tessera.simulation.mutant;
+
+import java.util.List;
+
+/** The rules that the current thread's run omits. Only patched copies of production classes ask. */
+public final class RemovedRules {
+  static final ScopedValue<List<Rule>> CURRENT = ScopedValue.newInstance();
+
+  private RemovedRules() {}
+
+  public static boolean contains(String ruleName) {
+    return CURRENT.get().contains(Rule.valueOf(ruleName));
+  }
+}

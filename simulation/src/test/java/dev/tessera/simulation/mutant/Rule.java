@@ -1,0 +1,183 @@
+package dev.tessera.simulation.mutant;
+
+import java.util.List;
+
+/**
+ * A rule of the protocol, and the source patches that remove it. In a replacement, {@code $OFF} is
+ * true while the rule is removed, and {@code $0} is the original text.
+ */
+enum Rule {
+  ADVANCE_BEFORE_PROPOSAL(
+      new Patch("WritePipeline", "advancing = true;", "$0 if ($OFF) onWitnessed.run();"),
+      skipStatement("WritePipeline", "onWitnessed.run();")),
+  ANCESTOR_PREFIX_HASHES(
+      new Patch(
+          "BatchHashes",
+          "KeyHashes.hashWrite(mutation.key(), batch::addHash);",
+          "if ($OFF) { batch.addHash(KeyHashes.hashKey(mutation.key()));"
+              + " batch.addHash(KeyHashes.hashParent(mutation.key())); } else $0")),
+  APPLY_TIME_EPOCH_CHECK(
+      new Patch("StateTransition", "if (record.sealed()", "if (!$OFF && (record.sealed()"),
+      new Patch("StateTransition", "batch.version() <= version", "$0)")),
+  NO_PROPOSAL_AFTER_SEAL(
+      new Patch(
+          "WritePipeline",
+          "stopped || !response.confirming()",
+          "(stopped && !$OFF) || !response.confirming()")),
+  EPOCH_CHANGE_AFTER_FAILED_PROPOSAL(
+      new Patch(
+          "WritePipeline",
+          "listener.onEpochExhausted(\"a proposal failed",
+          "if ($OFF) batchesInFlight--; else $0")),
+  FIRST_HEARTBEAT_AT_ANY_CLOCK_ORIGIN(
+      replaceValue("WritePipeline", "term.getMillis() - HEARTBEAT_PERIOD_MILLIS", "0")),
+
+  FENCE_BEFORE_OPEN(
+      replaceValue("EpochChange", "fenceEpoch(sealed)", "completedFuture(Empty.INSTANCE)")),
+  FENCE_MAJORITY(
+      replaceValue("EpochChange", "acknowledged.size() >= sealed.getMajority()", "true")),
+  EPOCH_CONFIRMATION(
+      replaceValue(
+          "WitnessShard",
+          "rounds.confirmEpoch(confirmation)",
+          "CompletableFuture.completedFuture(Empty.INSTANCE)")),
+  CONFIRMATION_MAJORITY(
+      replaceValue("EpochConfirmation", "count >= record.getMajority()", "count >= 1")),
+  ROUND_AFTER_ARRIVAL(
+      new Patch(
+          "ConfirmationRounds",
+          "recordConfirmation(node, round)",
+          "recordConfirmation(node, $OFF ? nextRound++ : round)")),
+  CATCH_UP_BEFORE_CONFIRMING(replaceValue("GroupReplica", "!caughtUp", "false")),
+  WITNESS_EPOCH_MATCH(replaceValue("WitnessService", "shard.getEpoch() != epoch", "false")),
+  FENCE_SET_CHANGE_BEFORE_REMOVAL(
+      new Patch(
+          "ReplicaReconciler",
+          "if (!Set.copyOf(record.fenceSet())",
+          "if (!($OFF && voters.size() > target.size()) && !Set.copyOf(record.fenceSet())")),
+
+  FLOOR(replaceValue("MarkerTable", "Math.max(floor, keyMarker)", "keyMarker")),
+  REPLAY_CONTIGUITY(
+      replaceValue("ChangeLogReplay", "record.version() < table.getFloor()", "false"),
+      replaceValue(
+          "ChangeLogReplay",
+          "record.version() == table.getFloor()",
+          "record.version() <= table.getFloor()")),
+  REPLAY_FROM_CURRENT_REPLICA(
+      new Patch("ChangeLogReplay", "openVersion, endIndex", "$OFF ? 0 : $0"),
+      replaceValue(
+          "ChangeLogReplay",
+          "record.getReplicasLeaderFirst()",
+          "record.getReplicasLeaderFirst().reversed()")),
+  TABLE_KEPT_ONLY_FROM_PRECEDING_EPOCH(
+      replaceValue("WitnessService", "previous.getEpoch() == record.epoch() - 1", "true")),
+  WITNESS_INCARNATION(
+      replaceValue("WitnessService", "!record.witness().equals(identity)", "false")),
+  NO_REPEATED_GRANT(
+      replaceValue(
+          "WitnessService", "record.epoch() <= grantedEpochs.getOrDefault(groupId, 0)", "false")),
+  NO_ADVANCE_AFTER_GAP(
+      replaceValue("WitnessShard", "request.previousVersion() > through", "false")),
+
+  GATEWAY_CHECKS_REFILL_VERSION(
+      new Patch(
+          "ValidatedReads",
+          "CacheEntry candidate = entry;",
+          "$0 if ($OFF && missed && candidate != null) { finishRead(candidate); return; }")),
+  REPLICA_AWAITS_MIN_VERSION(
+      new Patch(
+          "MetadataService",
+          "request.minVersion(), (view, state) -> { metadataReads",
+          "$OFF ? 0 : $0")),
+  ARRIVAL_VERSION(replaceValue("ValidatedReads", "Math.max(marker, arrivalVersion)", "marker")),
+  MERGE_KEEPS_LATER_ARRIVAL(
+      replaceValue(
+          "OwnedRanges",
+          "Math.max(previous.arrivalVersion(), owned.arrivalVersion())",
+          "Math.min(previous.arrivalVersion(), owned.arrivalVersion())")),
+  CACHE_ENTRY_NAMES_GROUP(replaceValue("MetadataCache", "entry.getGroupId() == groupId", "true")),
+  SUPERSEDED_WRITE_NOT_CACHED(
+      replaceValue("GroupWriter", "!result.supersededIndexes().contains(index)", "true")),
+  READ_OWNERSHIP_CHECK(replaceValue("QueryEvaluator", "!record.owns(query.range())", "false")),
+  WRITE_OWNERSHIP_CHECK(skipStatement("BatchTransaction", "return MutationStatus.WRONG_RANGE;")),
+
+  REQUEST_DEDUPLICATION(replaceValue("StateTransition", "earlierVerdict != null", "false")),
+  REQUEST_ID_BEFORE_OWNERSHIP(
+      new Patch(
+          "StateTransition",
+          "history.findVerdict(request.id())",
+          "$OFF && !record.owns(dev.tessera.protocol.KeyRange.ofKey(request.mutations().getFirst().key())) ? null : $0")),
+  REQUEST_HISTORY_RESTORED(
+      skipStatement("RequestHistory", "row.verdicts().forEach(verdict -> statusesById.put(")),
+  WRITE_DEADLINE(
+      replaceValue("StateTransition", "request.deadlineMillis() < clockMillis", "false")),
+  CLOCK_GAP_CLOSES_CONNECTIONS(
+      replaceValue("GroupClocks", "stepMillis <= MAX_STEP_MILLIS", "true")),
+
+  DIRTY_KEY_COPY(skipStatement("RangeCopy", "dirtyKeys.add(mutation.key());")),
+  FAILED_PROPOSAL_ABORTS_COPY(
+      new Patch("RangeCopy", "trackingLost |= !applied", "if ($OFF && !applied) return; $0")),
+  CHUNK_IMPORTED_ONCE(
+      replaceValue("StateTransition", "command.chunkIndex() == incoming.nextChunkIndex()", "true")),
+  IMPORT_BEGINS_ONCE(replaceValue("StateTransition", "moves.hasSeen(begin.id())", "false")),
+  RANGE_CLEARED_BEFORE_IMPORT(
+      skipStatement("StateTransition", "RangeRows.clearRange(begin.range(), changes);")),
+  RANGE_CLEARED_AFTER_HANDOFF(
+      skipStatement("StateTransition", "RangeRows.clearRange(outgoing.range(), changes);")),
+  GENERATION_LIMIT_MOVES(
+      replaceValue(
+          "StateTransition", "Math.max(minGeneration, adopt.minGeneration())", "minGeneration")),
+
+  BUCKET_STATE_HASH(skipStatement("BatchHashes", "batch.addHash(KeyHashes.hashBucketState(")),
+  BUCKET_FENCE_MOVES(
+      skipStatement("RangeRows", "collectRows(view, RowKeys.getBucketFenceRows(range), rows);")),
+  BUCKET_ATTEMPT_ORDER(
+      replaceValue(
+          "BucketFence",
+          "other.attempt > attempt || (other.attempt == attempt && !other.closed)",
+          "true")),
+  CLOSE_REQUIRES_EMPTY_RANGE(
+      skipStatement("BatchTransaction", "return MutationStatus.BUCKET_NOT_EMPTY;")),
+  REOPEN_CHECKS_WHOLE_RANGE(
+      replaceValue("BatchTransaction", "new KeyRange(key, reopen.end())", "KeyRange.ofKey(key)")),
+  EMPTY_LISTING_VALIDATED(
+      replaceValue(
+          "Listings",
+          "reads.read(new Query.GetObject(prefix))",
+          "CompletableFuture.<QueryResult>completedFuture(null)")),
+
+  COMPLETION_CHECKS_PART_BLOBS(
+      replaceValue(
+          "BatchTransaction", "!usedBlobs.equals(mutation.object().content().blobs())", "false")),
+  COMPLETION_KEEPS_USED_PARTS(
+      replaceValue("BatchTransaction", "unusedParts.values()", "parts.values()")),
+  REPLACED_BLOBS_QUEUED(
+      skipStatement("BatchTransaction", "garbage.addAll(previous.content().blobs());")),
+
+  AUDIT_REPORTS_MISMATCH(replaceValue("CacheAudit", "marker <= cachedAsOf", "false")),
+  CORRUPT_TABLE_DISCARDED(replaceValue("WitnessService", "!request.discardTable()", "true")),
+  CORRUPTION_INVALIDATES_CACHES(
+      replaceValue("StateTransition", "new OwnedRange(owned.range(), version)", "owned"));
+
+  /** Replaces {@code original}, which occurs once in the class if white space is ignored. */
+  record Patch(String className, String original, String replacement) {}
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+  private final List<Patch> patches;
+
+  Rule(Patch... patches) {
+    this.patches = List.of(patches);
+  }
+
+  List<Patch> getPatches() {
+    return patches;
+  }
+
+  private static Patch replaceValue(String className, String expression, String mutatedExpression) {
+    return new Patch(className, expression, "($OFF ? " + mutatedExpression + " : $0)");
+  }
+
+  private static Patch skipStatement(String className, String statementStart) {
+    return new Patch(className, statementStart, "if (!$OFF) $0");
+  }
+}
