@@ -97,6 +97,11 @@ final class NodePool {
     return nodes.stream().map(node -> node.info().ref()).toList();
   }
 
+  /** Returns the load of a node of this pool. */
+  double getLoad(ObservedNode node) {
+    return requireNonNull(entries.get(node.getId())).load;
+  }
+
   /** Changes the load of a node; does nothing for a node outside the pool. */
   void addLoad(int nodeId, double weight) {
     Entry entry = entries.get(nodeId);

@@ -5,38 +5,57 @@ import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses each group's preferred witness, so that the witnesses carry similar loads. */
+/**
+ * Chooses each group's preferred witness. Shards are spread by count. Every move costs an epoch
+ * change, so load causes one only when a witness is close to its capacity.
+ */
 final class WitnessPlanner {
-  /** What a shard weighs without traffic, so that light traffic moves no shard. */
-  private static final double IDLE_REQUESTS_PER_SECOND = 5_000;
+  /** A witness above this rate gives a busy shard away. */
+  static final double BUSY_REQUESTS_PER_SECOND = 500_000;
+
+  /** Spreading by count keeps a witness below this rate, so it never undoes a move by load. */
+  private static final double QUIET_REQUESTS_PER_SECOND = BUSY_REQUESTS_PER_SECOND / 2;
+
+  /** A shard with less than this fraction of its witness's load is not worth a move by load. */
+  private static final double MIN_MOVE_FRACTION = 0.05;
 
   private final ClusterView view;
   private final List<GroupPlacement> groups;
-  private final NodePool pool;
+  private final NodePool byCount;
+  private final NodePool byLoad;
 
   WitnessPlanner(ClusterView view, List<GroupPlacement> groups, RandomGenerator random) {
     this.view = view;
     this.groups = new ArrayList<>(groups);
-    Map<Integer, Double> loads = new HashMap<>();
-    groups.forEach(group -> loads.merge(group.preferredWitness(), getWeight(group), Double::sum));
     List<ObservedNode> witnesses =
         view.getNodes(node -> node.info().role() == NodeInfo.Role.WITNESS && node.isAvailable());
-    this.pool = new NodePool(witnesses, loads, random);
+    this.byCount = new NodePool(witnesses, Map.of(), random);
+    this.byLoad = new NodePool(witnesses, Map.of(), random);
+    groups.forEach(group -> countShard(group, 1));
   }
 
   /** Returns the placement of every group, changed or not. */
   List<GroupPlacement> planWitnesses() {
-    groups.sort(Comparator.comparingDouble(this::getWeight).reversed());
-    groups.replaceAll(group ->
-        needsWitness(group) ? assignWitness(group, pool.findLeastLoaded(_ -> true)) : group);
+    groups.sort(Comparator.comparingDouble(this::getLoad).reversed());
+    groups.replaceAll(
+        group -> needsWitness(group) ? assignWitness(group, selectWitness(group)) : group);
     if (view.isComplete()) {
-      pool.listOverloaded().forEach(this::moveShardFrom);
+      byLoad.listOverloaded().stream()
+          .filter(source -> byLoad.getLoad(source) > BUSY_REQUESTS_PER_SECOND)
+          .forEach(source -> moveShard(source, groups, group -> findTargetByLoad(source, group)));
+      byCount
+          .listOverloaded()
+          .forEach(source ->
+              moveShard(
+                  source,
+                  groups.reversed(),
+                  group -> byCount.findMoveTarget(source, 1, target -> staysQuiet(target, group))));
     }
     return groups;
   }
@@ -46,28 +65,55 @@ final class WitnessPlanner {
     return witness == null || witness.isLeaving() || witness.health() == NodeHealth.DOWN;
   }
 
-  private void moveShardFrom(ObservedNode source) {
-    for (int index = 0; index < groups.size(); index++) {
-      GroupPlacement group = groups.get(index);
-      if (group.preferredWitness() == source.getId()) {
-        ObservedNode target = pool.findMoveTarget(source, getWeight(group), _ -> true);
-        if (target != null) {
-          groups.set(index, assignWitness(group, target));
-          return;
-        }
+  private @Nullable ObservedNode selectWitness(GroupPlacement group) {
+    ObservedNode quiet = byCount.findLeastLoaded(witness -> staysQuiet(witness, group));
+    return quiet != null ? quiet : byLoad.findLeastLoaded(_ -> true);
+  }
+
+  private @Nullable ObservedNode findTargetByLoad(ObservedNode source, GroupPlacement group) {
+    return getLoad(group) < MIN_MOVE_FRACTION * byLoad.getLoad(source)
+        ? null
+        : byLoad.findMoveTarget(source, getLoad(group), _ -> true);
+  }
+
+  private boolean staysQuiet(ObservedNode witness, GroupPlacement addedGroup) {
+    return byLoad.getLoad(witness) + getLoad(addedGroup) <= QUIET_REQUESTS_PER_SECOND;
+  }
+
+  /** Moves the first of {@code candidates} that is on {@code source} and has a target. */
+  private void moveShard(
+      ObservedNode source,
+      List<GroupPlacement> candidates,
+      Function<GroupPlacement, @Nullable ObservedNode> findTarget) {
+    for (GroupPlacement group : candidates) {
+      ObservedNode target =
+          group.preferredWitness() == source.getId() ? findTarget.apply(group) : null;
+      if (target != null) {
+        groups.set(groups.indexOf(group), assignWitness(group, target));
+        return;
       }
     }
   }
 
   private GroupPlacement assignWitness(GroupPlacement group, @Nullable ObservedNode witness) {
-    int witnessId = witness == null ? 0 : witness.getId();
-    pool.addLoad(group.preferredWitness(), -getWeight(group));
-    pool.addLoad(witnessId, getWeight(group));
-    return new GroupPlacement(
-        group.id(), group.founders(), group.initialRanges(), group.replicas(), witnessId);
+    GroupPlacement assigned =
+        new GroupPlacement(
+            group.id(),
+            group.founders(),
+            group.initialRanges(),
+            group.replicas(),
+            witness == null ? 0 : witness.getId());
+    countShard(group, -1);
+    countShard(assigned, 1);
+    return assigned;
   }
 
-  private double getWeight(GroupPlacement group) {
-    return IDLE_REQUESTS_PER_SECOND + view.getWitnessLoad(group.id());
+  private void countShard(GroupPlacement group, int sign) {
+    byCount.addLoad(group.preferredWitness(), sign);
+    byLoad.addLoad(group.preferredWitness(), sign * getLoad(group));
+  }
+
+  private double getLoad(GroupPlacement group) {
+    return view.getWitnessLoad(group.id());
   }
 }

@@ -216,28 +216,41 @@ class PlacementPlannerTest {
   }
 
   @Test
-  void isolatesBusyShardAndIgnoresNoise() {
-    cluster.addStorageNodes(6, 3);
-    cluster.addNode(Role.WITNESS, "");
-    cluster.addNode(Role.WITNESS, "");
-    cluster.runUntilSteady();
-    cluster.witnessLoads.put(1, 60_000.0);
-    cluster.runUntilSteady();
-    int busyWitness = cluster.getMap().groups().getFirst().preferredWitness();
-    assertThat(cluster.getMap().groups().subList(1, 6))
-        .noneMatch(group -> group.preferredWitness() == busyWitness);
-
-    for (int groupId = 1; groupId <= 6; groupId++) {
-      cluster.witnessLoads.put(groupId, 50_000.0);
+  void movesNoShardForLoadThatOneWitnessCarries() {
+    formClusterWithTwoWitnesses();
+    for (int step = 0; step < 1_000; step++) {
+      cluster.witnessLoads.clear();
+      cluster.witnessLoads.put(cluster.random.nextInt(1, 7), cluster.random.nextDouble(400_000));
+      assertThat(cluster.runStep()).isEmpty();
     }
+  }
+
+  @Test
+  void separatesBusyShardsAndIgnoresNoise() {
+    formClusterWithTwoWitnesses();
+    int witnessId = cluster.getMap().groups().getFirst().preferredWitness();
+    List<Integer> busyIds =
+        cluster.getMap().groups().stream()
+            .filter(group -> group.preferredWitness() == witnessId)
+            .map(GroupPlacement::id)
+            .limit(2)
+            .toList();
+    busyIds.forEach(id -> cluster.witnessLoads.put(id, 300_000.0));
+    assertThat(cluster.runStep()).hasSize(1);
+    assertThat(cluster.getMap().groups())
+        .filteredOn(group -> busyIds.contains(group.id()))
+        .extracting(GroupPlacement::preferredWitness)
+        .doesNotHaveDuplicates();
+    for (int step = 0; step < 1_000; step++) {
+      cluster.witnessLoads.replaceAll((_, _) -> cluster.random.nextDouble(260_000, 600_000));
+      assertThat(cluster.runStep()).isEmpty();
+    }
+
+    cluster.witnessLoads.clear();
     cluster.runUntilSteady();
     assertThat(cluster.getAvailableNodes(Role.WITNESS))
         .extracting(NodeStatus::groupCount)
         .containsExactly(3, 3);
-    for (int step = 0; step < 1_000; step++) {
-      cluster.witnessLoads.replaceAll((_, _) -> cluster.random.nextDouble(40_000, 60_000));
-      assertThat(cluster.runStep()).isEmpty();
-    }
   }
 
   @Test
@@ -320,6 +333,17 @@ class PlacementPlannerTest {
     cluster.runUntilSteady();
     assertThat(cluster.getMap().nodes()).hasSize(999);
     assertRedundant(cluster);
+  }
+
+  private void formClusterWithTwoWitnesses() {
+    cluster.addStorageNodes(6, 3);
+    for (int count = 0; count < 2; count++) {
+      cluster.addNode(Role.WITNESS, "");
+      cluster.runUntilSteady();
+    }
+    assertThat(cluster.getAvailableNodes(Role.WITNESS))
+        .extracting(NodeStatus::groupCount)
+        .containsExactly(3, 3);
   }
 
   private void formCluster(int nodeCount, int zoneCount) {
