@@ -128,6 +128,25 @@ class RestartIT {
   }
 
   @Test
+  void refusesDataDirectoryUnderAnotherAddressOrRole() {
+    NodeRow storage = cluster.getNode("storage-3");
+    NodeRow witness = cluster.getNode("witness-2");
+    LocalCluster.stopNodes("KILL", List.of(storage, witness));
+    for (List<String> start :
+        List.of(List.of("storage", witness.address()), List.of("coordinator", storage.address()))) {
+      Launcher.Result result =
+          Launcher.runTessera(
+              start.getFirst(),
+              "--listen=" + start.getLast(),
+              "--coordinators=" + storage.address(),
+              "--credentials=" + directory.resolve("credentials.pem"),
+              "--data-dir=" + storage.dataDirectory());
+      assertThat(result.exitStatus()).isEqualTo(1);
+      assertThat(result.errors()).contains("belongs to the storage node at " + storage.address());
+    }
+  }
+
+  @Test
   void failsNoRequestDuringRollingRestart() {
     try (S3Client first = createStrictClient(0);
         S3Client second = createStrictClient(1)) {

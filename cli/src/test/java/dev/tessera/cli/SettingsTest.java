@@ -98,6 +98,15 @@ class SettingsTest {
   }
 
   @Test
+  void documentsEverySetting() throws IOException {
+    String manual = Files.readString(Path.of("../docs/configuration.md"));
+    for (String role : List.of("gateway", "witness", "storage", "coordinator")) {
+      Settings.listKeys(Tessera.createCommandLine(Map.of()).getSubcommands().get(role))
+          .forEach(key -> assertThat(manual).contains("`" + key + "`"));
+    }
+  }
+
+  @Test
   void namesEnvironmentVariableOfMistake() {
     assertThat(runCommand(Map.of("TESSERA_S3_LISTEN", "9000"), "gateway")).isEqualTo(2);
     assertThat(errors.toString()).contains("TESSERA_S3_LISTEN: '9000' is not host:port");

@@ -23,8 +23,11 @@ import dev.tessera.rpc.netty.Addresses;
 import dev.tessera.rpc.netty.EventLoops;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,6 +40,8 @@ import picocli.CommandLine.Option;
     name = "gateway",
     description = "Run a gateway, which serves the S3 API from its cache and from storage nodes.")
 public final class GatewayNode extends NodeCommand {
+  private static final Duration MAX_LISTEN_DELAY = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   @Option(
       names = "--s3-listen",
@@ -90,7 +95,7 @@ public final class GatewayNode extends NodeCommand {
   }
 
   @Override
-  void startRole(Node node) {
+  void startRole(Node node) throws IOException, InterruptedException {
     RpcLoop controlLoop = node.shareServerLoop();
     NodeRef self = node.drawIdentity();
     CoordinatorClient coordinator = node.createCoordinatorClient(controlLoop, self);
@@ -114,12 +119,33 @@ public final class GatewayNode extends NodeCommand {
     gateway.sampleRequests(TrafficReporter.SAMPLE_PERIOD, traffic::recordSample);
     coordinator.start();
     directory.start();
-    gateway.start();
+    BooleanSupplier canServe =
+        () -> coordinator.isFormed() && coordinator.isKeySetCurrent() && directory.isReady();
+    listenWhenReady(gateway, canServe);
     node.getLifecycle().addShutdownStep(() -> gateway.drain().join());
+    node.getLifecycle().setReadiness(canServe);
+  }
 
-    node.getLifecycle()
-        .setReadiness(
-            () -> coordinator.isFormed() && coordinator.isKeySetCurrent() && directory.isReady());
+  /**
+   * A refused connection goes to another gateway at once, whereas an accepted request would wait.
+   * The wait is bounded, because one unavailable group must not keep the others' keys from clients.
+   */
+  private void listenWhenReady(Gateway gateway, BooleanSupplier canServe)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + MAX_LISTEN_DELAY.toNanos();
+    while (!canServe.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+    try {
+      gateway.start();
+    } catch (Exception exception) {
+      // Netty throws a failed bind's IOException without declaring it.
+      if (exception instanceof IOException) {
+        throw new IOException(
+            "Cannot listen on " + s3Address + ": " + exception.getMessage(), exception);
+      }
+      throw exception;
+    }
   }
 
   private Function<EventLoop, Backends> createBackendFactory(

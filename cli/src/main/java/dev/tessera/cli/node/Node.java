@@ -11,6 +11,7 @@ import dev.tessera.raft.identity.NodeIdentity;
 import dev.tessera.raft.jraft.JraftHost;
 import dev.tessera.raft.jraft.RaftSettings;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.netty.Addresses;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import dev.tessera.rpc.netty.EventLoops;
 import dev.tessera.rpc.netty.NettyRpcServer;
@@ -64,6 +65,7 @@ final class Node {
       throws IOException {
     this.description = description;
     this.credentials = credentials;
+    credentials.prepareTls(Addresses.resolve(description.listenAddress()));
     serverLoops = EventLoops.createGroup("rpc", serverThreadCount);
     server = new NettyRpcServer(serverLoops, description.listenAddress(), credentials);
     MonitoringServer.start(description.metricsAddress(), meters, lifecycle::isReady);
@@ -122,6 +124,7 @@ final class Node {
     PrivateFiles.createDirectories(directory);
     NodeIdentity identity = NodeIdentity.open(directory);
     lifecycle.addShutdownStep(identity);
+    DirectoryBinding.checkOrCreate(directory, description.role(), description.advertisedAddress());
     identity.verify(
         description.advertisedAddress(),
         description.coordinatorAddresses(),

@@ -90,7 +90,7 @@ public abstract class NodeCommand implements Callable<Integer> {
   }
 
   /** Starts the role's services, and registers their shutdown steps with {@code node}. */
-  abstract void startRole(Node node) throws IOException;
+  abstract void startRole(Node node) throws IOException, InterruptedException;
 
   @Override
   public final Integer call() throws IOException, InterruptedException {

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -137,6 +138,16 @@ public final class ClusterCredentials {
       return mac.doFinal();
     } catch (GeneralSecurityException exception) {
       throw new IllegalStateException("Every JDK provides " + HMAC_ALGORITHM, exception);
+    }
+  }
+
+  /**
+   * Loads TLS now if a node at {@code address} will need it, so that no event loop waits for that.
+   */
+  public void prepareTls(InetSocketAddress address) {
+    if (requiresTls(address)) {
+      List.of(true, false)
+          .forEach(isClient -> tlsContexts.computeIfAbsent(isClient, this::createTlsContext));
     }
   }
 
