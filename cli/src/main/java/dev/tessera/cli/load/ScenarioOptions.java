@@ -23,7 +23,7 @@ final class ScenarioOptions {
       names = "--write-rate",
       paramLabel = "N",
       description =
-          "Scenario writes per second; 0 runs a closed loop. Default: viral 60000, hot-object 50, photos none.")
+          "Scenario writes per second; 0 runs a closed loop. Default: viral 60000, hot-object 0, photos none.")
   @Nullable Double writeRate;
 
   @Option(

@@ -125,7 +125,7 @@ public final class Scenarios {
     return List.of(
         createTraffic(
             "hot-writes",
-            new Pace(1, 1, requireNonNullElse(scenario.writeRate(), 50.0)),
+            new Pace(1, 1, requireNonNullElse(scenario.writeRate(), 0.0)),
             dataSet,
             createUniformWorkload("overwrite=1")),
         createTraffic(
