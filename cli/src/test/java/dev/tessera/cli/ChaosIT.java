@@ -26,6 +26,7 @@ class ChaosIT {
             "--output=" + directory,
             "--faults=kill-witness,pause-all-witnesses,pause-leader,wipe-disk",
             "--fault-duration=3s",
+            "--move-ranges",
             "--interval=1s",
             "--rate=200",
             "--objects=300",
@@ -41,6 +42,7 @@ class ChaosIT {
         .extracting(Verdict::outcome)
         .containsOnly(Verdict.Outcome.PASS);
     assertThat(report.faults()).hasSize(4).extracting(FaultReport::failedRequests).containsOnly(0L);
+    assertThat(report.rangeMoves()).isPositive();
     assertThat(directory.resolve("timeline.html")).content().contains("<svg", "wipe-disk");
     assertThat(Files.readAllLines(directory.resolve("history.jsonl")))
         .hasSizeGreaterThan(1000)

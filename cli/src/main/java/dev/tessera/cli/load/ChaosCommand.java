@@ -64,7 +64,7 @@ public final class ChaosCommand implements Callable<Integer> {
       converter = FaultConverter.class,
       description =
           "Faults to inject, in order. Default: all. kill- or pause- followed by witness, all-witnesses, gateway, leader, follower or"
-              + " all-coordinators; pause-witness-and-gateway, kill-everything, wipe-disk, restore-old-disk.")
+              + " all-coordinators; pause-witness-and-gateway, kill-everything, wipe-disk, restore-old-disk, none.")
   @Nullable List<Fault> namedFaults;
 
   @Option(
@@ -102,6 +102,11 @@ public final class ChaosCommand implements Callable<Integer> {
       description =
           "Use this cluster and leave it running. Default: a new cluster, whose data is deleted after a pass.")
   @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--move-ranges",
+      description = "Keep moving random key ranges between metadata groups during the faults.")
+  boolean movesRanges;
 
   @Option(names = "--no-history", description = "Do not write history.jsonl.")
   boolean skipsHistory;
@@ -209,18 +214,31 @@ public final class ChaosCommand implements Callable<Integer> {
       FaultInjector injector =
           new FaultInjector(
               cluster, session, new SplittableRandom(workload.seed), interrupted, getProgress());
-      BenchReport bench = session.run(() -> runPhases(session, settings, injector, faults));
-      return ChaosReport.of(bench, injections);
+      RangeShuffler shuffler =
+          new RangeShuffler(
+              cluster.directory(), workload.bucket, session, new SplittableRandom(workload.seed));
+      BenchReport bench =
+          session.run(() -> runPhases(session, settings, injector, shuffler, faults));
+      return ChaosReport.of(bench, injections, shuffler.getMoveCount());
     }
   }
 
   private void runPhases(
-      Session session, BenchSettings settings, FaultInjector injector, List<Fault> faults) {
+      Session session,
+      BenchSettings settings,
+      FaultInjector injector,
+      RangeShuffler shuffler,
+      List<Fault> faults) {
     List<TrafficSpec> traffic = new Scenarios(session, settings).createLoadTraffic();
     CompletableFuture<Void> loadStarted = new CompletableFuture<>();
     CompletableFuture<Void> faultsEnded =
         loadStarted.thenRunAsync(
             () -> injectFaults(injector, faults), task -> new Thread(task, "faults").start());
+    CompletableFuture<Void> movesEnded =
+        movesRanges
+            ? loadStarted.thenRunAsync(
+                () -> shuffler.moveUntil(faultsEnded), task -> new Thread(task, "moves").start())
+            : loadStarted;
     try {
       try {
         session.runLoad(
@@ -232,7 +250,7 @@ public final class ChaosCommand implements Callable<Integer> {
             });
       } finally {
         if (loadStarted.isDone()) {
-          faultsEnded.join(); // No node may stay paused.
+          CompletableFuture.allOf(faultsEnded, movesEnded).join(); // No node may stay paused.
         }
       }
       getProgress().println("== killing and restarting every node before the verification");

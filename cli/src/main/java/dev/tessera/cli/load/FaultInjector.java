@@ -8,7 +8,6 @@ import dev.tessera.cli.support.CommandException;
 import dev.tessera.loadtest.bench.Session;
 import dev.tessera.loadtest.chaos.Fault;
 import dev.tessera.loadtest.chaos.Injection;
-import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.check.Findings;
 import dev.tessera.loadtest.driver.PhaseRunner;
 import java.io.IOException;
@@ -77,18 +76,15 @@ final class FaultInjector {
     try {
       holdFault(fault, nodes, duration);
       healMillis = System.currentTimeMillis();
-      progress.println(
-          "== "
-              + Instant.ofEpochMilli(healMillis)
-              + (fault.isPause() ? " resumed" : " restarting"));
+      progress.println("== " + Instant.ofEpochMilli(healMillis) + " healing");
       cluster.start();
       readyMillis = System.currentTimeMillis();
       progress.println("== " + Instant.ofEpochMilli(readyMillis) + " ready");
+      sleep(interval);
       // The backlog of this fault must not count as an outage of the next.
       CompletableFuture.anyOf(
               interrupted, session.awaitNormalLatency(), PhaseRunner.completeAfter(BACKLOG_TIMEOUT))
           .join();
-      sleep(interval);
     } finally {
       long endMillis = System.currentTimeMillis();
       Findings.Summary after = session.getFindings().summarize();
@@ -100,8 +96,7 @@ final class FaultInjector {
               healMillis,
               readyMillis == 0 ? endMillis : readyMillis,
               endMillis,
-              after.countViolations() - before.countViolations(),
-              countLateWrites(after) - countLateWrites(before)));
+              after.countViolations() - before.countViolations()));
     }
   }
 
@@ -121,6 +116,10 @@ final class FaultInjector {
   }
 
   private void holdFault(Fault fault, List<NodeRow> nodes, Duration duration) {
+    if (fault == Fault.NONE) {
+      sleep(duration);
+      return;
+    }
     if (fault.isPause()) {
       try {
         sendSignal("STOP", nodes);
@@ -172,6 +171,7 @@ final class FaultInjector {
           List.of(drawActiveWitness(status), drawNode(getNodes(status, "gateway")));
       case KILL_ALL_COORDINATORS, PAUSE_ALL_COORDINATORS -> getNodes(status, "coordinator");
       case KILL_EVERYTHING -> status.nodes();
+      case NONE -> List.of();
     };
   }
 
@@ -239,9 +239,5 @@ final class FaultInjector {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private static long countLateWrites(Findings.Summary summary) {
-    return summary.counts().getOrDefault(Anomaly.LATE_WRITE, 0L);
   }
 }

@@ -33,7 +33,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the nodes of a local cluster for their state. Methods block. */
-final class ClusterProbe implements AutoCloseable {
+public final class ClusterProbe implements AutoCloseable {
   private static final long CALL_TIMEOUT_MILLIS = 3_000;
 
   /** How long to wait for the other nodes once one has answered. A paused node never does. */
@@ -43,7 +43,7 @@ final class ClusterProbe implements AutoCloseable {
   private final RpcLoop loop;
   private final CoordinatorAdmin admin;
 
-  ClusterProbe(ClusterLayout layout, ClusterCredentials credentials) {
+  public ClusterProbe(ClusterLayout layout, ClusterCredentials credentials) {
     this.layout = layout;
     loop = RpcLoop.start("probe", credentials);
     admin = loop.createAdmin(layout.getCoordinatorAddresses());
@@ -54,7 +54,11 @@ final class ClusterProbe implements AutoCloseable {
     loop.scheduler().getEventLoop().shutdownGracefully(0, 0, SECONDS);
   }
 
-  CoordinatorAdmin getAdmin() {
+  public RpcLoop getLoop() {
+    return loop;
+  }
+
+  public CoordinatorAdmin getAdmin() {
     return admin;
   }
 
@@ -63,7 +67,7 @@ final class ClusterProbe implements AutoCloseable {
   }
 
   /** Returns the reports of each group's replicas, by group ID. */
-  CompletableFuture<Map<Integer, List<GroupStatus>>> describeGroups() {
+  public CompletableFuture<Map<Integer, List<GroupStatus>>> describeGroups() {
     return callAll(layout.getMembers(Role.STORAGE), MetadataRpc.DESCRIBE_GROUPS)
         .thenApply(answers ->
             answers.values().stream()
@@ -73,7 +77,7 @@ final class ClusterProbe implements AutoCloseable {
                         GroupStatus::groupId, TreeMap::new, Collectors.toList())));
   }
 
-  static EpochRecord findNewestRecord(List<GroupStatus> replicas) {
+  public static EpochRecord findNewestRecord(List<GroupStatus> replicas) {
     return replicas.stream()
         .map(GroupStatus::record)
         .max(Comparator.comparingInt(EpochRecord::epoch).thenComparing(EpochRecord::sealed))

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The data sets and completed phases of one run against one bucket. */
@@ -110,6 +111,11 @@ public final class Session {
   public CompletableFuture<?> awaitNormalLatency() {
     return runner.awaitSample(
         sample -> sample.succeeded() > 0 && sample.longestMillis() < NORMAL_LATENCY_MILLIS);
+  }
+
+  /** Returns the name of a random key, present or deleted. */
+  public String drawObjectName(RandomGenerator random) {
+    return List.copyOf(dataSets.values()).get(random.nextInt(dataSets.size())).drawName(random);
   }
 
   /** Takes over the data sets of an earlier run. */

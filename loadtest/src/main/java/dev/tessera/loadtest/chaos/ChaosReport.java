@@ -11,18 +11,19 @@ import java.util.Locale;
 import java.util.Optional;
 
 /** The result of a run with faults. */
-public record ChaosReport(List<Verdict> verdicts, List<FaultReport> faults, BenchReport bench) {
+public record ChaosReport(
+    List<Verdict> verdicts, List<FaultReport> faults, int rangeMoves, BenchReport bench) {
   private static final double MAX_FAILOVER_MILLIS = 5000;
 
   /** After a shorter pause, a gateway may still commit the writes that it had received. */
   private static final double MIN_FENCED_PAUSE_SECONDS = 20;
 
-  public static ChaosReport of(BenchReport bench, List<Injection> injections) {
+  public static ChaosReport of(BenchReport bench, List<Injection> injections, int rangeMoves) {
     Optional<PhaseReport> load = bench.findPhase(Session.LOAD_PHASE);
     List<FaultReport> faults =
         load.stream()
-            .flatMap(
-                phase -> injections.stream().map(injection -> FaultReport.of(injection, phase)))
+            .flatMap(phase ->
+                injections.stream().map(injection -> FaultReport.of(injection, phase, bench)))
             .toList();
     long requestCount = load.map(PhaseReport::countSucceeded).orElse(0L);
     long staleCount =
@@ -52,6 +53,7 @@ public record ChaosReport(List<Verdict> verdicts, List<FaultReport> faults, Benc
             judgeFencing(
                 faults.stream().filter(fault -> fault.fault().wakesOutdatedNode()).toList())),
         faults,
+        rangeMoves,
         bench);
   }
 
@@ -142,6 +144,9 @@ public record ChaosReport(List<Verdict> verdicts, List<FaultReport> faults, Benc
               fault.violations(),
               fault.lateWrites(),
               String.join(" ", fault.nodes())));
+    }
+    if (rangeMoves > 0) {
+      output.println("Range moves completed: " + rangeMoves);
     }
     output.println();
     verdicts.forEach(verdict ->

@@ -4,6 +4,8 @@ import java.util.Locale;
 
 /** A fault that {@code chaos} can inject. A leader is the storage node that leads most groups. */
 public enum Fault {
+  /** No node fails: a baseline, or the cost of range moves alone. */
+  NONE,
   KILL_WITNESS,
   PAUSE_WITNESS,
   KILL_ALL_WITNESSES,

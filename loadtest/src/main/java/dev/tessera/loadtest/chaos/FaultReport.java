@@ -1,5 +1,6 @@
 package dev.tessera.loadtest.chaos;
 
+import dev.tessera.loadtest.bench.BenchReport;
 import dev.tessera.loadtest.driver.PhaseReport;
 import dev.tessera.loadtest.driver.TrafficReport.Sample;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.stream.Stream;
  *
  * @param outageMillis the longest request that ended in the observation period, retries included
  * @param outageBeforeHealMillis the same, until the nodes were resumed or restarted
+ * @param lateWrites the late writes that the client gave up in the period, whenever they were seen
  */
 public record FaultReport(
     Fault fault,
@@ -23,7 +25,7 @@ public record FaultReport(
     long violations,
     long lateWrites) {
 
-  static FaultReport of(Injection injection, PhaseReport load) {
+  static FaultReport of(Injection injection, PhaseReport load, BenchReport bench) {
     double startSeconds = toSeconds(injection.startEpochMillis(), load);
     double healSeconds = toSeconds(injection.healEpochMillis(), load);
     double endSeconds = toSeconds(injection.endEpochMillis(), load);
@@ -43,7 +45,12 @@ public record FaultReport(
         findLongestMillis(samples.stream().filter(sample -> sample.startSeconds() < healSeconds)),
         samples.stream().mapToLong(Sample::failed).sum(),
         injection.violations(),
-        injection.lateWrites());
+        bench.phases().stream()
+            .mapToLong(phase ->
+                phase
+                    .findings()
+                    .countLateWrites(injection.startEpochMillis(), injection.endEpochMillis()))
+            .sum());
   }
 
   private static double findLongestMillis(Stream<Sample> samples) {

@@ -9,7 +9,6 @@ import java.util.List;
  * @param healEpochMillis when the nodes were resumed, or their restart began
  * @param readyEpochMillis when the cluster had full redundancy again
  * @param violations the checker's violations in the observation period
- * @param lateWrites the late writes first seen in the observation period
  */
 public record Injection(
     Fault fault,
@@ -18,5 +17,4 @@ public record Injection(
     long healEpochMillis,
     long readyEpochMillis,
     long endEpochMillis,
-    long violations,
-    long lateWrites) {}
+    long violations) {}

@@ -56,6 +56,9 @@ public final class TimelinePage {
         .findPhase(Session.LOAD_PHASE)
         .ifPresent(load -> appendCharts(html, load, report.faults()));
     appendFaults(html, report.faults());
+    if (report.rangeMoves() > 0) {
+      html.append("<p>Range moves completed: ").append(report.rangeMoves()).append("</p>");
+    }
     appendFindings(html, report.bench().phases());
     return html.append("</html>\n").toString();
   }

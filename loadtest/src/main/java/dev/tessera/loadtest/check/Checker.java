@@ -143,7 +143,10 @@ public final class Checker {
         return;
       }
       if (explanation == UnresolvedWrites.Explanation.LATE_WRITE) {
-        report(Anomaly.LATE_WRITE, key, describeRead(method, value, startState, endVersion));
+        findings.addLateWrite(
+            catalog.formatName(key),
+            describeRead(method, value, startState, endVersion),
+            unresolvedWrites.getLatestEpochMillis(key, value));
       }
     }
     if (!isStartValue) {

@@ -1,9 +1,12 @@
 package dev.tessera.loadtest.check;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Counts anomalies, and keeps the first examples of each kind. Thread-safe. */
 public final class Findings {
@@ -12,8 +15,24 @@ public final class Findings {
   /** One wrong or suspect answer. */
   public record Finding(Anomaly anomaly, long epochMillis, String key, String description) {}
 
-  /** The findings of a period. */
-  public record Summary(Map<Anomaly, Long> counts, List<Finding> examples) {
+  /**
+   * The findings of a period.
+   *
+   * @param lateWritesByEpochSecond late writes by the time at which their outcome became unknown
+   */
+  public record Summary(
+      Map<Anomaly, Long> counts,
+      List<Finding> examples,
+      NavigableMap<Long, Long> lateWritesByEpochSecond) {
+    public long countLateWrites(long fromEpochMillis, long toEpochMillis) {
+      return lateWritesByEpochSecond
+          .subMap(fromEpochMillis / 1000, toEpochMillis / 1000)
+          .values()
+          .stream()
+          .mapToLong(Long::longValue)
+          .sum();
+    }
+
     public long countViolations() {
       return counts.entrySet().stream()
           .filter(entry -> entry.getKey().isViolation())
@@ -25,6 +44,16 @@ public final class Findings {
   private final Map<Anomaly, Long> counts = new EnumMap<>(Anomaly.class);
   private final List<Finding> examples = new ArrayList<>();
 
+  private final NavigableMap<Long, Long> lateWritesByEpochSecond = new TreeMap<>();
+
+  public synchronized void addLateWrite(String key, String description, long attemptEpochMillis) {
+    lateWritesByEpochSecond.merge(attemptEpochMillis / 1000, 1L, Long::sum);
+    add(
+        Anomaly.LATE_WRITE,
+        key,
+        description + "; the attempt ended at " + Instant.ofEpochMilli(attemptEpochMillis));
+  }
+
   public synchronized void add(Anomaly anomaly, String key, String description) {
     if (counts.merge(anomaly, 1L, Long::sum) <= MAX_EXAMPLES_PER_ANOMALY) {
       examples.add(new Finding(anomaly, System.currentTimeMillis(), key, description));
@@ -33,7 +62,8 @@ public final class Findings {
 
   /** Returns the findings since the last {@link #drain}. */
   public synchronized Summary summarize() {
-    return new Summary(new EnumMap<>(counts), List.copyOf(examples));
+    return new Summary(
+        new EnumMap<>(counts), List.copyOf(examples), new TreeMap<>(lateWritesByEpochSecond));
   }
 
   /** Returns the findings since the last call, and starts a new period. */
@@ -41,6 +71,7 @@ public final class Findings {
     Summary summary = summarize();
     counts.clear();
     examples.clear();
+    lateWritesByEpochSecond.clear();
     return summary;
   }
 }

@@ -30,6 +30,7 @@ final class UnresolvedWrites {
   private static final class Attempts {
     int count;
     int highestVersion;
+    long latestEpochMillis;
     final List<Window> disjointWindows = new ArrayList<>();
   }
 
@@ -39,7 +40,13 @@ final class UnresolvedWrites {
   synchronized void add(int key, int value, int version) {
     Attempts attempts = getOrCreateAttempts(key, value);
     attempts.count++;
+    attempts.latestEpochMillis = System.currentTimeMillis();
     attempts.highestVersion = Math.max(attempts.highestVersion, version);
+  }
+
+  /** Returns when the latest attempt with this value ended. */
+  synchronized long getLatestEpochMillis(int key, int value) {
+    return getOrCreateAttempts(key, value).latestEpochMillis;
   }
 
   synchronized List<Integer> getValues(int key) {
@@ -72,6 +79,7 @@ final class UnresolvedWrites {
         output.writeInt(valueEntry.getKey());
         output.writeInt(attempts.count);
         output.writeInt(attempts.highestVersion);
+        output.writeLong(attempts.latestEpochMillis);
         output.writeInt(attempts.disjointWindows.size());
         for (Window window : attempts.disjointWindows) {
           output.writeInt(window.firstVersion);
@@ -87,6 +95,7 @@ final class UnresolvedWrites {
       Attempts attempts = getOrCreateAttempts(input.readInt(), input.readInt());
       attempts.count = input.readInt();
       attempts.highestVersion = input.readInt();
+      attempts.latestEpochMillis = input.readLong();
       for (int remaining = input.readInt(); remaining > 0; remaining--) {
         attempts.disjointWindows.add(new Window(input.readInt(), input.readInt()));
       }

@@ -92,6 +92,10 @@ public final class DataSet {
     return ordinal < spec.maxCount() ? getKey(ordinal) : NO_KEY;
   }
 
+  public String drawName(RandomGenerator random) {
+    return catalog.formatName(drawUniformKey(random));
+  }
+
   int drawUniformKey(RandomGenerator random) {
     return getKey(random.nextInt(keyCount.get()));
   }

@@ -24,8 +24,8 @@ class ChaosReportTest {
     ChaosReport report =
         createReport(
             Map.of(3, 200.0, 7, 300.0, 12, 6000.0),
-            createInjection(Fault.KILL_WITNESS, 2, 5, 0),
-            createInjection(Fault.KILL_EVERYTHING, 10, 12, 0));
+            createInjection(Fault.KILL_WITNESS, 2, 5),
+            createInjection(Fault.KILL_EVERYTHING, 10, 12));
 
     assertThat(report.faults())
         .extracting(FaultReport::outageMillis)
@@ -41,7 +41,7 @@ class ChaosReportTest {
   @Test
   void failsFailoverAboveFiveSeconds() {
     ChaosReport report =
-        createReport(Map.of(7, 5001.0), createInjection(Fault.PAUSE_WITNESS, 2, 5, 0));
+        createReport(Map.of(7, 5001.0), createInjection(Fault.PAUSE_WITNESS, 2, 5));
 
     assertThat(report.verdicts())
         .extracting(Verdict::outcome)
@@ -50,14 +50,17 @@ class ChaosReportTest {
 
   @Test
   void failsFencingOnLateWriteAfterLongGatewayPause() {
-    assertThat(createReport(Map.of(), createInjection(Fault.PAUSE_GATEWAY, 2, 5, 1)).hasFailure())
-        .isFalse();
-    assertThat(
-            createReport(Map.of(), createInjection(Fault.PAUSE_GATEWAY, 2, 32, 1))
-                .verdicts()
-                .getLast()
-                .outcome())
-        .isEqualTo(FAIL);
+    assertThat(judgeLateWrite(4, 5)).isEqualTo(PASS);
+    assertThat(judgeLateWrite(4, 32)).isEqualTo(FAIL);
+    assertThat(judgeLateWrite(1, 32)).as("an attempt from before the pause").isEqualTo(PASS);
+  }
+
+  private Verdict.Outcome judgeLateWrite(long attemptSeconds, long healSeconds) {
+    verificationFindings.addLateWrite("key", "answer", attemptSeconds * 1000);
+    return createReport(Map.of(), createInjection(Fault.PAUSE_GATEWAY, 2, healSeconds))
+        .verdicts()
+        .getLast()
+        .outcome();
   }
 
   @Test
@@ -114,11 +117,10 @@ class ChaosReportTest {
                 null,
                 verificationFindings.drain(),
                 traffic));
-    return ChaosReport.of(new BenchReport(0, null, phases), List.of(injections));
+    return ChaosReport.of(new BenchReport(0, null, phases), List.of(injections), 0);
   }
 
-  private static Injection createInjection(
-      Fault fault, long startSeconds, long healSeconds, long lateWrites) {
+  private static Injection createInjection(Fault fault, long startSeconds, long healSeconds) {
     return new Injection(
         fault,
         List.of("node"),
@@ -126,7 +128,6 @@ class ChaosReportTest {
         healSeconds * 1000,
         healSeconds * 1000 + 1000,
         healSeconds * 1000 + 4000,
-        0,
-        lateWrites);
+        0);
   }
 }
