@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tessera.gateway.operation.Backends;
 import dev.tessera.gateway.operation.Dispatcher;
 import dev.tessera.gateway.operation.RequestRecorder;
-import dev.tessera.gateway.transfer.MemoryBudget;
+import dev.tessera.gateway.transfer.TransferBudgets;
 import dev.tessera.gateway.transfer.TransferResources;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.rpc.netty.EventLoops;
@@ -32,8 +32,7 @@ public final class Gateway implements AutoCloseable {
   private final MeterRegistry metrics;
 
   // Transfer buffers are direct memory, whose default limit is the maximum heap size.
-  private final MemoryBudget smallBudget = new MemoryBudget(Runtime.getRuntime().maxMemory() / 16);
-  private final MemoryBudget largeBudget = new MemoryBudget(Runtime.getRuntime().maxMemory() / 4);
+  private final TransferBudgets budgets = TransferBudgets.create(Runtime.getRuntime().maxMemory());
   private final ExecutorService workers =
       Executors.newFixedThreadPool(
           Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
@@ -77,10 +76,7 @@ public final class Gateway implements AutoCloseable {
             settings.server(), loops, EventLoops.getServerChannelType(), this::createDispatcher);
     server = started;
     Gauge.builder("tessera.s3.connections", started::getConnectionCount).register(metrics);
-    Gauge.builder(
-            "tessera.s3.transfer.buffer.bytes",
-            () -> smallBudget.getReservedBytes() + largeBudget.getReservedBytes())
-        .register(metrics);
+    Gauge.builder("tessera.s3.transfer.buffer.bytes", budgets::getReservedBytes).register(metrics);
     return started.getAddress();
   }
 
@@ -113,7 +109,7 @@ public final class Gateway implements AutoCloseable {
     return new Dispatcher(
         settings.operations(),
         backends,
-        new TransferResources(loop, backends.blobs(), smallBudget, largeBudget, workers),
+        new TransferResources(loop, backends.blobs(), budgets, workers),
         accessKeys,
         new RequestRecorder(metrics, settings.accessLog(), sampler));
   }

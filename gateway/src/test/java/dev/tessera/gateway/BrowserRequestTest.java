@@ -62,6 +62,29 @@ class BrowserRequestTest extends GatewayFixture {
   }
 
   @Test
+  void answersAFormAsItAsks() throws Exception {
+    var created =
+        send(
+            createForm(
+                "2099",
+                "{\"success_action_status\":\"201\"}",
+                Map.of("success_action_status", "201"),
+                ""));
+    assertThat(created.status()).isEqualTo(201);
+    assertThat(created.body()).contains("<Key>user/a;b.png</Key>");
+    var redirect =
+        send(
+            createForm(
+                "2099",
+                "{\"success_action_redirect\":\"/done?a\"}",
+                Map.of("success_action_redirect", "/done?a"),
+                ""));
+    assertThat(redirect.status()).isEqualTo(303);
+    assertThat(redirect.headers().get("location"))
+        .startsWith("/done?a&bucket=photos&key=user%2Fa%3Bb.png&etag=%22");
+  }
+
+  @Test
   void enforcesTheFormPolicy() throws Exception {
     String sizeRange = "[\"content-length-range\",2,4]";
     String valid = createForm("2099", sizeRange, Map.of(), "abc");
@@ -82,6 +105,10 @@ class BrowserRequestTest extends GatewayFixture {
         .isEqualTo("403 SignatureDoesNotMatch");
     assertThat(getOutcome(valid.replace("--boundary--", "truncated...")))
         .isEqualTo("400 MalformedPOSTRequest");
+    assertThat(
+            getOutcome(
+                createForm("2099", sizeRange, Map.of("x-amz-checksum-crc32", "AAAAAA=="), "abc")))
+        .isEqualTo("400 BadDigest");
     assertThat(metadata.objects).isEmpty();
     assertThat(getOutcome(valid)).isEqualTo("204");
   }

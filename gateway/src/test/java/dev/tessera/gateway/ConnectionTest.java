@@ -3,6 +3,8 @@ package dev.tessera.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.object.ObjectRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -127,6 +129,28 @@ class ConnectionTest extends GatewayFixture {
       await()
           .during(Duration.ofMillis(300))
           .until(() -> blobs.readBytes.get() < 32 * MIB && blobs.holdCount.get() == 1);
+    }
+  }
+
+  @Test
+  void accountsForUnreadListingsAndLeavesPipelinedRequestsUnprocessed() throws Exception {
+    put("template", "");
+    ObjectRecord object = metadata.objects.firstEntry().getValue();
+    for (int index = 0; index < 1000; index++) {
+      metadata.objects.put(
+          ObjectKey.of(registry.current.get(BUCKET).id(), index + "x".repeat(1000)), object);
+    }
+    try (RawConnection connection = new RawConnection(address)) {
+      connection.send(
+          sign("GET", "/photos", "").repeat(40) + sign("DELETE", "/photos/template", ""));
+      await()
+          .during(Duration.ofMillis(300))
+          .until(() -> getReservedBytes() > MIB && getReservedBytes() < 2 * MIB);
+      assertThat(metadata.objects).hasSize(1001);
+      for (int index = 0; index < 40; index++) {
+        assertThat(connection.receive().body()).endsWith("</ListBucketResult>");
+      }
+      assertThat(connection.receive().status()).isEqualTo(204);
     }
   }
 

@@ -27,6 +27,10 @@ class LimitsTest extends GatewayFixture {
             getOutcome(
                 "PUT /photos/key HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n"))
         .isEqualTo("400 BadRequest");
+    assertThat(getOutcome("GET / HTTP/1.1\r\n" + "a: b\r\n".repeat(257) + "\r\n"))
+        .isEqualTo("400 RequestHeaderSectionTooLarge");
+    assertThat(getOutcome("GET /?" + "a&".repeat(256) + "a HTTP/1.1\r\n\r\n"))
+        .isEqualTo("400 InvalidURI");
     assertThat(getOutcome("GET /photos/%ff HTTP/1.1\r\n\r\n")).isEqualTo("400 InvalidURI");
     assertThat(getOutcome("not http\r\n\r\n")).isEqualTo("400 BadRequest");
   }
@@ -47,6 +51,8 @@ class LimitsTest extends GatewayFixture {
     assertThat(getOutcome(head + "2\r\nab\r\n1\r\nc\r\n0\r\n\r\n")).isEqualTo("200");
     assertThat(getOutcome(head + "2\r\nxy\r\nzz\r\n")).isEqualTo("400 IncompleteBody");
     assertThat(getText("key")).isEqualTo("abc");
+    assertThat(getOutcome(head + "1\r\nx\r\n".repeat(50_000) + "0\r\n\r\n")).isEqualTo("200");
+    assertThat(getText("key")).isEqualTo("x".repeat(50_000));
   }
 
   @Test

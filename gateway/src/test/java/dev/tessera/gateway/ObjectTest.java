@@ -123,6 +123,8 @@ class ObjectTest extends GatewayFixture {
                     "If-None-Match",
                     "other")))
         .isEqualTo("200");
+    assertThat(getOutcome(sign("GET", "/photos/key", "", "If-Modified-Since", "x".repeat(65))))
+        .isEqualTo("200");
     assertThat(getOutcome(sign("GET", "/photos/key", "", "If-Match", "other")))
         .isEqualTo("412 PreconditionFailed");
     assertThat(getOutcome(sign("GET", "/photos/key", "", "If-Unmodified-Since", earlier)))

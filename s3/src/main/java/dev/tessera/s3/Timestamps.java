@@ -18,6 +18,10 @@ public final class Timestamps {
   public static final long INVALID = Long.MIN_VALUE;
 
   public static final int ISO_LENGTH = 24;
+
+  /** The parser throws an exception for longer text. */
+  private static final int MAX_HTTP_DATE_LENGTH = 64;
+
   private static final long DAY_MILLIS = 86_400_000;
   private static final byte[] HTTP_TEMPLATE = "Day, 00 Mon 0000 00:00:00 GMT".getBytes(ISO_8859_1);
   private static final byte[] ISO_TEMPLATE = "0000-00-00T00:00:00.000Z".getBytes(ISO_8859_1);
@@ -51,7 +55,7 @@ public final class Timestamps {
 
   /** Returns the epoch seconds of an HTTP date, or {@link #INVALID}. */
   public static long parseHttpSeconds(String text) {
-    var date = DateFormatter.parseHttpDate(text);
+    var date = text.length() > MAX_HTTP_DATE_LENGTH ? null : DateFormatter.parseHttpDate(text);
     return date == null ? INVALID : date.toInstant().getEpochSecond();
   }
 

@@ -83,7 +83,16 @@ public final class Dispatcher implements RequestHandler {
     }
     Futures.onComplete(
         completedFuture(request).thenCompose(this::process),
-        response -> respond(exchange, request, response, startNanos),
+        response ->
+            respond(
+                exchange,
+                request,
+                store.transfers().tryReserveDocument(response)
+                    ? response
+                    : S3Response.ofError(
+                        Failures.createUnavailable("Too many large responses are unread."),
+                        exchange.getRequestId()),
+                startNanos),
         failure -> {
           S3Exception error = Failures.toS3Exception(failure, exchange.getRequestId());
           respond(

@@ -31,7 +31,7 @@ public final class ContentWriter {
   public static final long MAX_LENGTH = 5L << 30;
 
   private static final int MAX_BLOCKS_IN_FLIGHT = 4;
-  private static final int MIN_BLOCK_BYTES = TransferResources.MAX_SMALL_TRANSFER_BYTES;
+  private static final int MIN_BLOCK_BYTES = TransferBudgets.MAX_MEDIUM_BYTES;
 
   /**
    * While memory is scarce, blocks shrink to this fraction of the source, which bounds the blobs.
@@ -45,7 +45,7 @@ public final class ContentWriter {
   private final PayloadDigests digests;
   private final Supplier<Map<String, String>> trailers;
   private final Limits limits;
-  private final MemoryBudget budget;
+
   private final NavigableMap<Long, BlobRef> blobsByOffset = new TreeMap<>();
   private final CompletableFuture<StoredContent> result = new CompletableFuture<>();
 
@@ -77,7 +77,6 @@ public final class ContentWriter {
     this.digests = digests;
     this.trailers = trailers;
     this.limits = limits;
-    this.budget = resources.selectBudget(source.getLength());
   }
 
   /** Stores {@code source}. {@code trailers} is called once the source is finished. */
@@ -101,10 +100,11 @@ public final class ContentWriter {
       if (blocksInFlight == 0) {
         result.complete(createResult());
       }
-    } else if (blocksInFlight < (budget.isScarce() ? 1 : MAX_BLOCKS_IN_FLIGHT)) {
+    } else if (blocksInFlight
+        < (resources.budgets().isScarce(source.getLength()) ? 1 : MAX_BLOCKS_IN_FLIGHT)) {
       reading = true;
       Futures.onComplete(
-          budget.reserve(getBlockBytes(), resources.loop()),
+          resources.reserve(source.getLength(), getBlockBytes()),
           this::readBlock,
           result::completeExceptionally);
     }
@@ -114,7 +114,7 @@ public final class ContentWriter {
     long length = source.getLength();
     boolean known = length != ByteSource.UNKNOWN_LENGTH;
     int blockBytes =
-        budget.isScarce()
+        resources.budgets().isScarce(length)
             ? Math.clamp(
                 (known ? length : size) / SCARCE_BLOCK_COUNT, MIN_BLOCK_BYTES, BlobRef.MAX_LENGTH)
             : BlobRef.MAX_LENGTH;

@@ -18,12 +18,9 @@ public final class Download implements ResponseStream {
   private static final int SCARCE_SLICE_BYTES = 128 << 10;
   private static final int MAX_PREFETCHED_SLICES = 3;
 
-  /** A socket buffer takes this much at once, so such a response needs no reservation. */
-  private static final int MAX_UNRESERVED_BYTES = 64 << 10;
-
   private final TransferResources resources;
   private final ContentReader reader;
-  private final MemoryBudget budget;
+
   private final Runnable releaseBlobs;
   private final Queue<CompletableFuture<Buffer>> prefetched =
       new ArrayDeque<>(MAX_PREFETCHED_SLICES);
@@ -34,7 +31,7 @@ public final class Download implements ResponseStream {
   private Download(TransferResources resources, ContentReader reader) {
     this.resources = resources;
     this.reader = reader;
-    this.budget = resources.selectBudget(reader.getLength());
+
     this.releaseBlobs = reader.isFinished() ? () -> {} : reader.retainBlobs();
   }
 
@@ -45,9 +42,8 @@ public final class Download implements ResponseStream {
   public static CompletableFuture<S3Response> attach(
       TransferResources resources, Content content, ByteRange range, S3Response response) {
     ContentReader reader = new ContentReader(resources.blobs(), content, range);
-    Slice first =
-        reader.nextSlice(getSliceBytes(resources.selectBudget(range.length()), range.length()));
-    if (reader.isFinished() && first.length() <= MAX_UNRESERVED_BYTES) {
+    Slice first = reader.nextSlice(getSliceBytes(resources, reader));
+    if (reader.isFinished() && first.length() <= TransferBudgets.MAX_UNRESERVED_BYTES) {
       return reader.readSlice(first).thenApply(response::setContent);
     }
     Download download = new Download(resources, reader);
@@ -66,8 +62,9 @@ public final class Download implements ResponseStream {
   public CompletableFuture<ByteBuf> readNext() {
     releaseSentBuffer();
     while (!reader.isFinished()
-        && prefetched.size() < (budget.isScarce() ? 1 : MAX_PREFETCHED_SLICES)) {
-      prefetch(reader.nextSlice(getSliceBytes(budget, reader.getLength())));
+        && prefetched.size()
+            < (resources.budgets().isScarce(reader.getLength()) ? 1 : MAX_PREFETCHED_SLICES)) {
+      prefetch(reader.nextSlice(getSliceBytes(resources, reader)));
     }
     return prefetched
         .remove()
@@ -89,16 +86,14 @@ public final class Download implements ResponseStream {
     releaseBlobs.run();
   }
 
-  private static int getSliceBytes(MemoryBudget budget, long length) {
-    return length > TransferResources.MAX_SMALL_TRANSFER_BYTES && budget.isScarce()
-        ? SCARCE_SLICE_BYTES
-        : SLICE_BYTES;
+  private static int getSliceBytes(TransferResources resources, ContentReader reader) {
+    return resources.budgets().isScarce(reader.getLength()) ? SCARCE_SLICE_BYTES : SLICE_BYTES;
   }
 
   private void prefetch(Slice slice) {
     prefetched.add(
-        budget
-            .reserve(slice.length(), resources.loop())
+        resources
+            .reserve(reader.getLength(), slice.length())
             .thenCompose(reservation -> read(slice, reservation)));
   }
 

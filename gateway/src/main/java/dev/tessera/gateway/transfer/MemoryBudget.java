@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A process-wide limit on buffered bytes. Waiters are served in arrival order. Thread-safe. */
 public final class MemoryBudget {
@@ -19,10 +20,12 @@ public final class MemoryBudget {
   private final Set<Waiter> waiters = new LinkedHashSet<>();
   private volatile long reservedBytes;
 
-  /** Reserved bytes. The holder calls {@link #release} exactly once. */
-  public record Reservation(MemoryBudget budget, int byteCount) {
+  /** Reserved bytes, of no budget if it is null. The holder calls {@link #release} exactly once. */
+  public record Reservation(@Nullable MemoryBudget budget, int byteCount) {
     public void release() {
-      budget.release(byteCount);
+      if (budget != null) {
+        budget.release(byteCount);
+      }
     }
   }
 
@@ -56,7 +59,8 @@ public final class MemoryBudget {
     return waiter.result;
   }
 
-  private synchronized boolean tryReserve(int byteCount) {
+  /** Reserves {@code byteCount} bytes now, if they fit. */
+  synchronized boolean tryReserve(int byteCount) {
     long total = reservedBytes + byteCount;
     if (total > capacityBytes && reservedBytes > 0) {
       return false;

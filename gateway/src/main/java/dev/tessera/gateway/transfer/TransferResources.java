@@ -1,31 +1,44 @@
 package dev.tessera.gateway.transfer;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.tessera.gateway.blob.BlobClient;
+import dev.tessera.gateway.transfer.MemoryBudget.Reservation;
+import dev.tessera.s3.server.S3Response;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
- * What the transfers of one event loop use. Small transfers have a budget of their own, so that
- * they never queue behind large ones.
+ * What the transfers of one event loop use.
  *
  * @param workers shared threads for hashing and parsing; the budgets bound their queue
  */
 public record TransferResources(
-    EventExecutor loop,
-    BlobClient blobs,
-    MemoryBudget smallBudget,
-    MemoryBudget largeBudget,
-    Executor workers) {
-  static final int MAX_SMALL_TRANSFER_BYTES = 256 << 10;
-
+    EventExecutor loop, BlobClient blobs, TransferBudgets budgets, Executor workers) {
   /** Hashing this much takes about 0.15 ms. Less is not worth two thread handoffs. */
   private static final int MAX_LOOP_WORK_BYTES = 64 << 10;
 
-  /** Returns the budget for a transfer of {@code length} bytes, which may be unknown. */
-  public MemoryBudget selectBudget(long length) {
-    return length >= 0 && length <= MAX_SMALL_TRANSFER_BYTES ? smallBudget : largeBudget;
+  /**
+   * Reserves a buffer of {@code byteCount} for a transfer of {@code length}, which may be unknown.
+   */
+  public CompletableFuture<Reservation> reserve(long length, int byteCount) {
+    return TransferBudgets.isAtMost(length, TransferBudgets.MAX_UNRESERVED_BYTES)
+        ? completedFuture(new Reservation(null, byteCount))
+        : budgets.select(length).reserve(byteCount, loop);
+  }
+
+  /** Accounts for the XML body of {@code response} until it is sent. Returns whether it fits. */
+  public boolean tryReserveDocument(S3Response response) {
+    int length = response.getDocumentLength();
+    if (length <= TransferBudgets.MAX_UNRESERVED_BYTES) {
+      return true;
+    } else if (!budgets.documents().tryReserve(length)) {
+      return false;
+    }
+    response.onSent(new Reservation(budgets.documents(), length)::release);
+    return true;
   }
 
   /**
@@ -35,7 +48,6 @@ public record TransferResources(
     if (byteCount <= MAX_LOOP_WORK_BYTES) {
       return CompletableFuture.supplyAsync(task, Runnable::run);
     }
-    return CompletableFuture.supplyAsync(task, workers)
-        .whenCompleteAsync((result, failure) -> {}, loop);
+    return CompletableFuture.supplyAsync(task, workers).whenCompleteAsync((_, _) -> {}, loop);
   }
 }

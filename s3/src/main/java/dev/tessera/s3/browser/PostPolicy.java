@@ -1,5 +1,6 @@
 package dev.tessera.s3.browser;
 
+import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.Decimals;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
@@ -76,7 +77,10 @@ public record PostPolicy(long minFileBytes, long maxFileBytes) {
       throw createInvalid("it has no conditions");
     }
     Set<String> uncheckedFields = new TreeSet<>(fields.keySet());
-    uncheckedFields.removeIf(name -> EXEMPT_FIELDS.contains(name) || name.startsWith("x-ignore-"));
+    uncheckedFields.removeIf(name ->
+        EXEMPT_FIELDS.contains(name)
+            || name.startsWith("x-ignore-")
+            || name.startsWith(AmzHeaders.CHECKSUM_PREFIX));
     PostPolicy policy = new PostPolicy(0, Long.MAX_VALUE);
     for (JsonNode condition : document.path("conditions")) {
       if (condition.isObject() && condition.size() == 1) {

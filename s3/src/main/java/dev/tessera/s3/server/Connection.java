@@ -34,8 +34,6 @@ import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.net.SocketAddress;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,12 +65,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final ListenerState listener;
   private final long idleTimeoutMillis;
   private final boolean admitted;
-  private final Queue<HttpObject> pipelinedMessages = new ArrayDeque<>(0);
+  private final RequestDecoder decoder = new RequestDecoder(this::isReadyForInput);
   private @Nullable Exchange exchange;
   private @Nullable ScheduledFuture<?> timeoutCheck;
   private long wireLength;
   private boolean reading = true;
-  private boolean processing;
+
   private boolean writing;
   private boolean malformed;
   private int idleCheckCount;
@@ -108,15 +106,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
       channel.close();
       return;
     }
-    pipelinedMessages.add((HttpObject) message);
-    processMessages();
+    idleCheckCount = 0;
+    if (message instanceof HttpRequest request) {
+      startExchange(request);
+    }
+    if (message instanceof HttpContent content) {
+      addContent(requireNonNull(exchange), content);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    updateReading();
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     requireNonNull(timeoutCheck).cancel(false);
-    pipelinedMessages.forEach(ReferenceCountUtil::release);
-    pipelinedMessages.clear();
+
     if (exchange != null) {
       exchange.getBody().abort(DISCONNECTED);
     }
@@ -130,6 +137,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
       LOGGER.error("Closing the connection from {}", channel.remoteAddress(), cause);
     }
     channel.close();
+  }
+
+  RequestDecoder getDecoder() {
+    return decoder;
   }
 
   boolean isConnected() {
@@ -154,9 +165,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Suspends reading while input is queued. Small requests never reach that state. */
   void updateReading() {
+    if (decoder.isSuspended() && isReadyForInput()) {
+      decoder.resume(channel);
+    }
     boolean shouldRead =
-        (processing || pipelinedMessages.isEmpty())
-            && (exchange == null || !exchange.getBody().isQueueFull());
+        !decoder.isSuspended() && (exchange == null || !exchange.getBody().isQueueFull());
     if (shouldRead != reading) {
       reading = shouldRead;
       channel.config().setAutoRead(shouldRead);
@@ -202,7 +215,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
       write(
               new DefaultFullHttpResponse(
                   HttpVersion.HTTP_1_1, status, content, headers, EmptyHttpHeaders.INSTANCE))
-          .addListener(written -> finishResponse(current, written.isSuccess()));
+          .addListener(written -> {
+            response.sentListener.run();
+            finishResponse(current, written.isSuccess());
+          });
     }
     updateReading();
   }
@@ -251,7 +267,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       channel.close();
     } else if (current.getBody().isReceived()) {
       finishExchange(current);
-      processMessages();
+      updateReading();
     } else if (!current.keepAlive) {
       channel.eventLoop().schedule(() -> channel.close(), LINGER_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -265,29 +281,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Processes queued messages, up to the first that belongs to a pipelined request. */
-  private void processMessages() {
-    if (processing) {
-      return;
-    }
-    processing = true;
-    try {
-      while (!pipelinedMessages.isEmpty()
-          && isConnected()
-          && (exchange == null || !exchange.getBody().isReceived())) {
-        idleCheckCount = 0;
-        HttpObject message = pipelinedMessages.remove();
-        if (message instanceof HttpRequest request) {
-          startExchange(request);
-        }
-        if (message instanceof HttpContent content) {
-          addContent(requireNonNull(exchange), content);
-        }
-      }
-    } finally {
-      processing = false;
-    }
-    updateReading();
+  /** A pipelined request waits until the previous response has been sent. */
+  private boolean isReadyForInput() {
+    return exchange == null
+        || !(exchange.getBody().isReceived() || exchange.getBody().isQueueFull());
   }
 
   private void startExchange(HttpRequest request) {
@@ -315,8 +312,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (cause instanceof TooLongFrameException) {
       return S3Error.REQUEST_HEADER_SECTION_TOO_LARGE.withMessage(
           "The request line and the header section each have at most "
-              + S3Server.MAX_HEADER_BYTES
-              + " bytes.");
+              + RequestDecoder.MAX_HEADER_BYTES
+              + " bytes, in at most "
+              + RequestDecoder.MAX_HEADER_COUNT
+              + " headers.");
     } else if (cause != null) {
       return S3Error.BAD_REQUEST.withMessage("The request is not valid HTTP/1.1.");
     }

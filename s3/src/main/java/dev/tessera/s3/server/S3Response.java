@@ -24,6 +24,8 @@ public final class S3Response {
   ByteBuf content = Unpooled.EMPTY_BUFFER;
   @Nullable ResponseStream stream;
   long contentLength;
+  Runnable sentListener = () -> {};
+  private int documentLength;
 
   public S3Response(int status) {
     this.status = status;
@@ -64,8 +66,22 @@ public final class S3Response {
   }
 
   public S3Response setXml(XmlWriter document) {
-    return setHeader(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_XML)
+    setHeader(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_XML)
         .setContent(document.finish());
+    documentLength = content.readableBytes();
+    return this;
+  }
+
+  /**
+   * Returns the size of the XML body, or 0. That body is on the heap and may be dropped unreleased.
+   */
+  public int getDocumentLength() {
+    return documentLength;
+  }
+
+  /** Runs {@code listener} when a body that is no stream has been written or discarded. */
+  public void onSent(Runnable listener) {
+    sentListener = listener;
   }
 
   public S3Response setContent(ByteBuf body) {

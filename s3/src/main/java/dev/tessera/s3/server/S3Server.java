@@ -14,8 +14,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
@@ -29,11 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Accepts HTTP connections, and gives each one to the handler of its event loop. */
 public final class S3Server implements AutoCloseable {
-  /** The limit of the request line, and of the header section. */
-  public static final int MAX_HEADER_BYTES = 16 << 10;
-
   /** One socket read per connection and loop iteration, so that an upload delays others little. */
-  private static final int MAX_READ_BYTES = 64 << 10;
+  static final int MAX_READ_BYTES = 64 << 10;
 
   private static final int ACCEPT_BACKLOG = 4096;
 
@@ -196,18 +191,10 @@ public final class S3Server implements AutoCloseable {
     if (certificates != null) {
       channel.pipeline().addLast(certificates.getContext().newHandler(channel.alloc()));
     }
-    HttpDecoderConfig decoderConfig =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_HEADER_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES)
-            .setMaxChunkSize(MAX_READ_BYTES);
     LoopState loop = requireNonNull(loopStates.get(channel.eventLoop()));
-    channel
-        .pipeline()
-        .addLast(
-            new HttpRequestDecoder(decoderConfig),
-            new HttpResponseEncoder(),
-            new Connection(channel, loop, state, settings.idleTimeoutMillis(), excess <= 0));
+    Connection connection =
+        new Connection(channel, loop, state, settings.idleTimeoutMillis(), excess <= 0);
+    channel.pipeline().addLast(connection.getDecoder(), new HttpResponseEncoder(), connection);
   }
 
   private static CompletableFuture<Boolean> toFuture(Future<?> future) {

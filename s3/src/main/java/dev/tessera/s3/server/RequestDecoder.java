@@ -1,0 +1,97 @@
+package dev.tessera.s3.server;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.util.AsciiString;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Netty's decoder with bounded output. A decoded header, chunk or pipelined request takes up to 20
+ * times its size on the wire, so input that the connection cannot use yet stays undecoded.
+ */
+final class RequestDecoder extends HttpRequestDecoder {
+  /** The limit of the request line, and of the header section. */
+  static final int MAX_HEADER_BYTES = 16 << 10;
+
+  static final int MAX_HEADER_COUNT = 256;
+
+  private final BooleanSupplier ready;
+  private int headerCount;
+  private boolean suspended;
+  private boolean resuming;
+
+  /** Decodes only while {@code ready} returns true. */
+  RequestDecoder(BooleanSupplier ready) {
+    super(
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_HEADER_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxChunkSize(S3Server.MAX_READ_BYTES));
+    this.ready = ready;
+  }
+
+  /** Returns whether received bytes are waiting for {@link #resume}. */
+  boolean isSuspended() {
+    return suspended;
+  }
+
+  /** Decodes the waiting bytes in a new task. */
+  void resume(Channel channel) {
+    if (resuming) {
+      return;
+    }
+    resuming = true;
+    channel
+        .eventLoop()
+        .execute(() -> {
+          resuming = false;
+          suspended = false;
+          ChannelHandlerContext context = channel.pipeline().context(this);
+          if (context != null) {
+            try {
+              channelRead(context, Unpooled.EMPTY_BUFFER);
+              channelReadComplete(context);
+            } catch (Exception e) {
+              context.fireExceptionCaught(e);
+            }
+          }
+        });
+  }
+
+  /** Unlike the superclass, does not request more input when a read produced no message. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+    context.fireChannelReadComplete();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
+      throws Exception {
+    suspended = suspended || !ready.getAsBoolean();
+    if (!suspended) {
+      super.decode(context, input, output);
+    }
+  }
+
+  @Override
+  protected HttpMessage createMessage(String[] initialLine) throws Exception {
+    headerCount = 0;
+    return super.createMessage(initialLine);
+  }
+
+  @Override
+  protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+    if (++headerCount > MAX_HEADER_COUNT) {
+      throw new TooLongHttpHeaderException();
+    }
+    return super.splitHeaderName(line, start, length);
+  }
+}
