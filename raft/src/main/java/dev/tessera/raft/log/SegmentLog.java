@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * rewrite one. Each step leaves at least one file, and a sequence that the log once held.
  */
 public final class SegmentLog implements AutoCloseable {
-  /** How many segments below the retained prefix are kept for recycling. */
+  /** The limit on released segments that are kept for recycling. */
   private static final int MAX_SPARE_SEGMENTS = 12;
 
   private final Path directory;
@@ -31,6 +31,7 @@ public final class SegmentLog implements AutoCloseable {
   private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
   private @Nullable SegmentWriter writer;
   private long firstRetainedIndex;
+  private int startedSegmentCount;
   private volatile long lastIndex;
 
   private SegmentLog(Path directory, int segmentBytes) {
@@ -109,7 +110,10 @@ public final class SegmentLog implements AutoCloseable {
   /** Releases the records below {@code firstIndexKept}. They stay readable until recycled. */
   public void truncatePrefix(long firstIndexKept) throws IOException {
     firstRetainedIndex = firstIndexKept;
-    while (countSpareSegments() > MAX_SPARE_SEGMENTS) {
+    // Keep as many spare segments as the log has needed since the last call.
+    int spareCount = Math.min(startedSegmentCount + 1, MAX_SPARE_SEGMENTS);
+    startedSegmentCount = 0;
+    while (countSpareSegments() > spareCount) {
       deleteSegment(getFirstSegment());
     }
   }
@@ -150,6 +154,7 @@ public final class SegmentLog implements AutoCloseable {
       DurableFiles.renamePath(recycled.file, segment.file);
     }
     segments.put(firstIndex, segment);
+    startedSegmentCount++;
     if (recycled != null) {
       segments.remove(recycled.firstIndex, recycled);
     }

@@ -1,13 +1,15 @@
 package dev.tessera.raft.store;
 
+import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
+import org.rocksdb.HyperClockCache;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 
@@ -17,11 +19,16 @@ import org.rocksdb.WriteOptions;
  */
 public final class StoreOptions implements AutoCloseable {
   private static final long MIN_MEMTABLE_BYTES = 4L << 20;
-  private static final long MAX_MEMTABLE_BYTES = 64L << 20;
+  private static final long MAX_MEMTABLE_BYTES = 32L << 20;
   private static final int MAX_MEMTABLES = 4;
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final double MEMTABLE_BLOOM_FRACTION = 0.02;
   private static final int BACKGROUND_JOBS = 4;
+  private static final long AUTOMATIC_ENTRY_CHARGE = 0;
+  private static final int AUTOMATIC_SHARD_BITS = -1;
+
+  /** A table with this share of tombstones is compacted at once, so that deletions free space. */
+  private static final double COMPACTION_TOMBSTONE_RATIO = 0.5;
 
   /** Spreads the writeback of a table file, so that a log fsync does not queue behind all of it. */
   private static final long BYTES_PER_SYNC = 1 << 20;
@@ -41,12 +48,16 @@ public final class StoreOptions implements AutoCloseable {
   /** For reading a table file without the shared block cache. */
   final Options verificationOptions = new Options();
 
+  private final TablePropertiesCollectorFactory tombstoneCollector =
+      TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+          0, 0, COMPACTION_TOMBSTONE_RATIO);
   private final Cache cache;
   private final WriteBufferManager writeBuffers;
   private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
 
   public StoreOptions(long memoryBudgetBytes) {
-    cache = new LRUCache(memoryBudgetBytes);
+    cache =
+        new HyperClockCache(memoryBudgetBytes, AUTOMATIC_ENTRY_CHARGE, AUTOMATIC_SHARD_BITS, false);
     writeBuffers = new WriteBufferManager(memoryBudgetBytes / 2, cache);
     writeOptions.setDisableWAL(true);
     databaseOptions = new Options();
@@ -72,6 +83,7 @@ public final class StoreOptions implements AutoCloseable {
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setMaxLogFileSize(MAX_INFO_LOG_BYTES)
         .setKeepLogFileNum(2);
+    databaseOptions.setTablePropertiesCollectorFactory(List.of(tombstoneCollector));
   }
 
   /** Call this only after every store has been closed. */
@@ -81,6 +93,7 @@ public final class StoreOptions implements AutoCloseable {
     writeOptions.close();
     verificationOptions.close();
     filter.close();
+    tombstoneCollector.close();
     writeBuffers.close();
     cache.close();
   }

@@ -2,6 +2,7 @@ package dev.tessera.raft.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tessera.raft.InMemoryKeyValueStore;
 import dev.tessera.raft.KeyValueStore;
@@ -13,6 +14,7 @@ import dev.tessera.rpc.RpcException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -136,6 +138,20 @@ class RocksDbStoreTest {
     assertThat(failures).hasSize(3).allMatch(CorruptDataException.class::isInstance);
     assertThatThrownBy(() -> store.installCheckpoint(checkpoint, fileNames))
         .isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void freesTheSpaceOfDeletedRowsWithoutFurtherWrites() throws IOException {
+    writeRows(1);
+    store.createCheckpoint(Files.createDirectory(directory.resolve("before")));
+    long fullBytes = store.estimateSize(FIRST_KEY, END_KEY);
+    WriteSet deletions = new WriteSet();
+    IntStream.rangeClosed(1, 100).forEach(key -> deletions.delete(new byte[] {(byte) key}));
+    store.write(deletions, 2);
+    store.createCheckpoint(Files.createDirectory(directory.resolve("after")));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> store.estimateSize(FIRST_KEY, END_KEY) < fullBytes / 10);
   }
 
   private void writeRows(int index) {
