@@ -3,6 +3,7 @@ package dev.tessera.coordinator.placement;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.metadata.GroupStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -66,6 +67,13 @@ final class WitnessPlanner {
   }
 
   private @Nullable ObservedNode selectWitness(GroupPlacement group) {
+    // The group's leader has usually failed over already, and another choice would cost an epoch.
+    GroupStatus status = view.findLeaderReport(group.id());
+    int currentId = status == null ? 0 : status.record().witness().node().id();
+    ObservedNode current = byCount.findLeastLoaded(witness -> witness.getId() == currentId);
+    if (current != null) {
+      return current;
+    }
     ObservedNode quiet = byCount.findLeastLoaded(witness -> staysQuiet(witness, group));
     return quiet != null ? quiet : byLoad.findLeastLoaded(_ -> true);
   }

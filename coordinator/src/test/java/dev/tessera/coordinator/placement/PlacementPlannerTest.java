@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementPlannerTest {
   private static final long GIGABYTE = 1_000_000_000;
@@ -251,6 +252,19 @@ class PlacementPlannerTest {
     assertThat(cluster.getAvailableNodes(Role.WITNESS))
         .extracting(NodeStatus::groupCount)
         .containsExactly(3, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsWitnessToWhichLeaderFailedOver(int groupIndex) {
+    IntStream.range(0, 3).forEach(_ -> cluster.addNode(Role.WITNESS, ""));
+    formCluster(3, 3);
+    List<GroupPlacement> groups = cluster.getMap().groups();
+    int substituteId = groups.get(groupIndex).preferredWitness();
+    cluster.setHealth(groups.getFirst().preferredWitness(), NodeHealth.DOWN);
+    cluster.storage.witnessIds.put(1, substituteId);
+    cluster.runUntilSteady();
+    assertThat(cluster.getMap().groups().getFirst().preferredWitness()).isEqualTo(substituteId);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.tessera.protocol.cluster.NodeReport;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.witness.WitnessIdentity;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ public final class StorageModel {
   final Map<Integer, Long> volumeBytes = new HashMap<>();
   final Map<Integer, Set<Integer>> holders = new HashMap<>();
   final Map<Integer, List<NodeRef>> voters = new HashMap<>();
+  final Map<Integer, Integer> witnessIds = new HashMap<>();
   final Map<Integer, Long> capacities = new HashMap<>();
   private final Map<Integer, List<GroupStatus>> groupReports = new HashMap<>();
   private final Map<Integer, List<VolumeReport>> volumeReports = new HashMap<>();
@@ -56,21 +58,15 @@ public final class StorageModel {
     if (2 * live.size() <= current.size()) {
       return;
     }
+    WitnessIdentity witness =
+        new WitnessIdentity(new NodeRef(witnessIds.getOrDefault(group.id(), 0), ""), 0);
+    EpochRecord record =
+        new EpochRecord(1, false, 1, live.getFirst(), List.of(), witness, List.of());
     groupReports
         .computeIfAbsent(live.getFirst().id(), _ -> new ArrayList<>())
         .add(
             new GroupStatus(
-                group.id(),
-                EpochRecord.INITIAL,
-                0,
-                0,
-                true,
-                true,
-                List.copyOf(current),
-                false,
-                0,
-                0,
-                0));
+                group.id(), record, 0, 0, true, true, List.copyOf(current), false, 0, 0, 0));
     if (current.containsAll(group.replicas())) {
       current.retainAll(group.replicas());
     } else {
