@@ -86,7 +86,7 @@ final class FaultInjector {
               interrupted, session.awaitNormalLatency(), PhaseRunner.completeAfter(BACKLOG_TIMEOUT))
           .join();
     } finally {
-      long endMillis = System.currentTimeMillis();
+
       Findings.Summary after = session.getFindings().summarize();
       observer.accept(
           new Injection(
@@ -94,8 +94,7 @@ final class FaultInjector {
               names,
               startMillis,
               healMillis,
-              readyMillis == 0 ? endMillis : readyMillis,
-              endMillis,
+              readyMillis == 0 ? System.currentTimeMillis() : readyMillis,
               after.countViolations() - before.countViolations()));
     }
   }

@@ -5,6 +5,7 @@ import dev.tessera.loadtest.bench.Session;
 import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.driver.PhaseReport;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -20,11 +21,14 @@ public record ChaosReport(
 
   public static ChaosReport of(BenchReport bench, List<Injection> injections, int rangeMoves) {
     Optional<PhaseReport> load = bench.findPhase(Session.LOAD_PHASE);
-    List<FaultReport> faults =
-        load.stream()
-            .flatMap(phase ->
-                injections.stream().map(injection -> FaultReport.of(injection, phase, bench)))
-            .toList();
+    List<FaultReport> faults = new ArrayList<>();
+    for (int index = 0; index < injections.size(); index++) {
+      long nextStartMillis =
+          index + 1 < injections.size()
+              ? injections.get(index + 1).startEpochMillis()
+              : Long.MAX_VALUE;
+      faults.add(FaultReport.of(injections.get(index), nextStartMillis, load.orElseThrow(), bench));
+    }
     long requestCount = load.map(PhaseReport::countSucceeded).orElse(0L);
     long staleCount =
         countAnomalies(

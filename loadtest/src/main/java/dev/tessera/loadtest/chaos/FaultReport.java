@@ -9,9 +9,10 @@ import java.util.stream.Stream;
 /**
  * What clients saw of one fault. Times count from the start of the load.
  *
- * @param outageMillis the longest request that ended in the observation period, retries included
+ * @param outageMillis the longest request that ended before the next fault, retries included
  * @param outageBeforeHealMillis the same, until the nodes were resumed or restarted
- * @param lateWrites the late writes that the client gave up in the period, whenever they were seen
+ * @param lateWrites the late writes that the client gave up before the next fault, whenever they
+ *     were seen
  */
 public record FaultReport(
     Fault fault,
@@ -25,15 +26,17 @@ public record FaultReport(
     long violations,
     long lateWrites) {
 
-  static FaultReport of(Injection injection, PhaseReport load, BenchReport bench) {
+  /** Each sample belongs to the last fault that started before the sample ended. */
+  static FaultReport of(
+      Injection injection, long nextStartEpochMillis, PhaseReport load, BenchReport bench) {
     double startSeconds = toSeconds(injection.startEpochMillis(), load);
     double healSeconds = toSeconds(injection.healEpochMillis(), load);
-    double endSeconds = toSeconds(injection.endEpochMillis(), load);
+    double endSeconds = toSeconds(nextStartEpochMillis, load);
     List<Sample> samples =
         load.traffic().stream()
             .flatMap(traffic -> traffic.timeline().stream())
             .filter(
-                sample -> sample.endSeconds() > startSeconds && sample.startSeconds() < endSeconds)
+                sample -> sample.endSeconds() > startSeconds && sample.endSeconds() <= endSeconds)
             .toList();
     return new FaultReport(
         injection.fault(),
@@ -49,7 +52,7 @@ public record FaultReport(
             .mapToLong(phase ->
                 phase
                     .findings()
-                    .countLateWrites(injection.startEpochMillis(), injection.endEpochMillis()))
+                    .countLateWrites(injection.startEpochMillis(), nextStartEpochMillis))
             .sum());
   }
 

@@ -3,12 +3,11 @@ package dev.tessera.loadtest.chaos;
 import java.util.List;
 
 /**
- * One injected fault. Its observation period runs from {@code startEpochMillis} to {@code
- * endEpochMillis}, and includes the recovery.
+ * One injected fault.
  *
  * @param healEpochMillis when the nodes were resumed, or their restart began
  * @param readyEpochMillis when the cluster had full redundancy again
- * @param violations the checker's violations in the observation period
+ * @param violations the checker's violations from the start until latency was normal again
  */
 public record Injection(
     Fault fault,
@@ -16,5 +15,4 @@ public record Injection(
     long startEpochMillis,
     long healEpochMillis,
     long readyEpochMillis,
-    long endEpochMillis,
     long violations) {}

@@ -23,7 +23,7 @@ class ChaosReportTest {
   void attributesEachOutageToItsFault() {
     ChaosReport report =
         createReport(
-            Map.of(3, 200.0, 7, 300.0, 12, 6000.0),
+            Map.of(3, 200.0, 9, 300.0, 10, 400.0, 12, 6000.0),
             createInjection(Fault.KILL_WITNESS, 2, 5),
             createInjection(Fault.KILL_EVERYTHING, 10, 12));
 
@@ -32,7 +32,7 @@ class ChaosReportTest {
         .containsExactly(300.0, 6000.0);
     assertThat(report.faults())
         .extracting(FaultReport::outageBeforeHealMillis)
-        .containsExactly(200.0, 1.0);
+        .containsExactly(200.0, 400.0);
     assertThat(report.verdicts())
         .extracting(Verdict::outcome)
         .containsExactly(PASS, PASS, PASS, PASS, NOT_EXERCISED);
@@ -127,7 +127,6 @@ class ChaosReportTest {
         startSeconds * 1000,
         healSeconds * 1000,
         healSeconds * 1000 + 1000,
-        healSeconds * 1000 + 4000,
         0);
   }
 }
