@@ -69,7 +69,7 @@ final class Listings {
         .read(query)
         .thenCompose(result -> {
           QueryResult.ObjectSegment segment = (QueryResult.ObjectSegment) result;
-          ObjectPage page = segment.page();
+          ObjectPage page = segment.decodePage();
           boolean last = page.next() != null || segment.end().equals(query.range().end());
           if (last && earlierEntries.isEmpty()) {
             return completedFuture(page);

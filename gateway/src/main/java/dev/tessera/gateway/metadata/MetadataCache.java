@@ -2,10 +2,8 @@ package dev.tessera.gateway.metadata;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.tessera.protocol.metadata.ObjectPage;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
-import dev.tessera.protocol.object.ObjectRecord;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MetadataCache {
   /** Heap bytes, besides the variable-length fields. */
-  private static final int ENTRY_OVERHEAD_BYTES = 500;
-
-  private static final int ELEMENT_OVERHEAD_BYTES = 170;
+  private static final int ENTRY_OVERHEAD_BYTES = 240;
 
   private final Cache<Query, CacheEntry> entries;
   private final Counter hits;
@@ -58,14 +54,13 @@ public final class MetadataCache {
   }
 
   private static int estimateEntryBytes(Query query, CacheEntry entry) {
-    int bytes = ENTRY_OVERHEAD_BYTES + query.getStart().bytes().length;
-    if (entry.getResult() instanceof QueryResult.FoundObject(ObjectRecord object)) {
-      bytes += object.estimateBytes();
-    } else if (entry.getResult() instanceof QueryResult.ObjectSegment segment) {
-      for (ObjectPage.Entry listed : segment.page().entries()) {
-        bytes += ELEMENT_OVERHEAD_BYTES + listed.name().length;
-      }
-    }
-    return bytes;
+    return ENTRY_OVERHEAD_BYTES
+        + query.getStart().bytes().length
+        + switch (entry.getResult()) {
+          case QueryResult.FoundObject found -> found.encodedObject().length;
+          case QueryResult.ObjectSegment segment ->
+              ENTRY_OVERHEAD_BYTES + segment.encodedPage().length;
+          default -> 0;
+        };
   }
 }

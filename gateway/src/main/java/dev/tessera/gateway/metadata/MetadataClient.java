@@ -21,8 +21,7 @@ public interface MetadataClient {
   CompletableFuture<Optional<ObjectRecord>> getObject(ObjectKey key);
 
   /**
-   * Lists up to {@code maxEntries} (at least 1) objects and common prefixes. The same {@link
-   * ObjectPage} instance is returned while a cached page stays valid.
+   * Lists up to {@code maxEntries} (at least 1) objects and common prefixes.
    *
    * @param start the first position to consider; one before {@code prefix} starts at {@code prefix}
    * @param delimiter UTF-8 bytes, or empty for none

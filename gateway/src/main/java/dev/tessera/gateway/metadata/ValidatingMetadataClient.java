@@ -50,8 +50,8 @@ public final class ValidatingMetadataClient implements MetadataClient {
     return reads
         .read(new Query.GetObject(key))
         .thenApply(result ->
-            result instanceof QueryResult.FoundObject(ObjectRecord object)
-                ? Optional.of(object)
+            result instanceof QueryResult.FoundObject found
+                ? Optional.of(found.decodeObject())
                 : Optional.empty());
   }
 
@@ -110,7 +110,10 @@ public final class ValidatingMetadataClient implements MetadataClient {
     if (mutation instanceof Mutation.PutObject put) {
       cache.putEntry(
           new Query.GetObject(put.key()),
-          new CacheEntry(groupId, version, new QueryResult.FoundObject(put.object())));
+          new CacheEntry(
+              groupId,
+              version,
+              new QueryResult.FoundObject(ObjectRecord.CODEC.encode(put.object()))));
     }
   }
 }

@@ -61,7 +61,7 @@ final class ObjectChanges {
     int index = 0;
     for (Slot slot : slots.values()) {
       byte[] value = values.get(index++);
-      slot.object = value == null ? null : RowCodecs.OBJECT.decode(value);
+      slot.object = value == null ? null : ObjectRecord.CODEC.decode(value);
     }
   }
 
@@ -77,7 +77,7 @@ final class ObjectChanges {
   void saveTo(WriteSet changes) {
     for (Slot slot : slots.values()) {
       if (slot.lastWriter != null && slot.object != null) {
-        changes.put(slot.row, RowCodecs.OBJECT.encode(slot.object));
+        changes.put(slot.row, ObjectRecord.CODEC.encode(slot.object));
       } else if (slot.lastWriter != null) {
         changes.delete(slot.row);
       }

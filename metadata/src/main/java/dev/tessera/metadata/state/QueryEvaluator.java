@@ -63,11 +63,10 @@ public final class QueryEvaluator {
     }
     return switch (query) {
       case Query.GetObject _ ->
-          objectValue == null
-              ? ABSENT
-              : new QueryResult.FoundObject(RowCodecs.OBJECT.decode(objectValue));
+          objectValue == null ? ABSENT : new QueryResult.FoundObject(objectValue);
       case Query.ListObjects list ->
-          new QueryResult.ObjectSegment(listObjects(list), list.range().end());
+          new QueryResult.ObjectSegment(
+              ObjectPage.CODEC.encode(listObjects(list)), list.range().end());
       case Query.GetUpload get -> new QueryResult.UploadSegment(getUpload(get), get.range().end());
       case Query.ListUploads list ->
           new QueryResult.UploadSegment(

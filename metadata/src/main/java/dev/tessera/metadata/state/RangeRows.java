@@ -63,7 +63,7 @@ public final class RangeRows {
     List<BlobRef> blobs = new ArrayList<>();
     long objectBytes = 0;
     for (Row row : objectRows) {
-      ObjectRecord object = RowCodecs.OBJECT.decode(row.value());
+      ObjectRecord object = ObjectRecord.CODEC.decode(row.value());
       objectBytes += object.summary().size();
       blobs.addAll(object.content().blobs());
     }

@@ -1,14 +1,13 @@
 package dev.tessera.metadata.state;
 
 import dev.tessera.protocol.metadata.Upload;
-import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.rpc.Codec;
 
 /** The codecs of the rows that several classes read. */
 final class RowCodecs {
-  static final Codec<ObjectRecord> OBJECT = Codec.of(ObjectRecord.class);
+
   static final Codec<ObjectSummary> SUMMARY = Codec.of(ObjectSummary.class);
   static final Codec<Upload> UPLOAD = Codec.of(Upload.class);
   static final Codec<PartRecord> PART = Codec.of(PartRecord.class);

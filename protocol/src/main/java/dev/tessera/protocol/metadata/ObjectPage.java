@@ -2,6 +2,7 @@ package dev.tessera.protocol.metadata;
 
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.object.ObjectSummary;
+import dev.tessera.rpc.Codec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param next the position where the following page starts, or null if no key remains
  */
 public record ObjectPage(List<Entry> entries, @Nullable ObjectKey next) {
+  public static final Codec<ObjectPage> CODEC = Codec.of(ObjectPage.class);
+
   /**
    * An object, or a common prefix if {@code summary} is null.
    *

@@ -5,11 +5,19 @@ import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.rpc.Tag;
 import java.util.List;
 
-/** A replica's answer to a {@link Query}. */
+/**
+ * A replica's answer to a {@link Query}. Cached results stay encoded, and are decoded for each use:
+ * one array costs the collector and the CPU caches far less than the dozens of objects that it
+ * stands for.
+ */
 public sealed interface QueryResult {
   /** The key has this object. */
   @Tag(1)
-  record FoundObject(ObjectRecord object) implements QueryResult {}
+  record FoundObject(byte[] encodedObject) implements QueryResult {
+    public ObjectRecord decodeObject() {
+      return ObjectRecord.CODEC.decode(encodedObject);
+    }
+  }
 
   /** The key has no object. */
   @Tag(2)
@@ -17,7 +25,11 @@ public sealed interface QueryResult {
 
   /** A listing of the positions before {@code end}. */
   @Tag(3)
-  record ObjectSegment(ObjectPage page, ObjectKey end) implements QueryResult {}
+  record ObjectSegment(byte[] encodedPage, ObjectKey end) implements QueryResult {
+    public ObjectPage decodePage() {
+      return ObjectPage.CODEC.decode(encodedPage);
+    }
+  }
 
   /** The uploads at positions before {@code end}. */
   @Tag(4)

@@ -1,6 +1,7 @@
 package dev.tessera.protocol.object;
 
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.rpc.Codec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,8 @@ public record ObjectRecord(
     List<Attribute> tags,
     @Nullable ObjectChecksum checksum,
     @Nullable Multipart multipart) {
+  public static final Codec<ObjectRecord> CODEC = Codec.of(ObjectRecord.class);
+
   /** The upload that created an object, and the parts that it kept. */
   public record Multipart(String uploadId, List<Part> parts) {}
 
