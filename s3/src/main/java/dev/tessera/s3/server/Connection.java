@@ -276,6 +276,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void finishExchange(Exchange current) {
     if (current.keepAlive) {
       exchange = null;
+      decoder.suspendIfBuffered();
     } else {
       channel.close();
     }

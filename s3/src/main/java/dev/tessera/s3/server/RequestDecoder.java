@@ -42,6 +42,11 @@ final class RequestDecoder extends HttpRequestDecoder {
     return suspended;
   }
 
+  /** Holds back any pipelined request, so that other connections get their turn before it. */
+  void suspendIfBuffered() {
+    suspended = actualReadableBytes() > 0;
+  }
+
   /** Decodes the waiting bytes in a new task. */
   void resume(Channel channel) {
     if (resuming) {
