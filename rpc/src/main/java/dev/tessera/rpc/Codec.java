@@ -35,10 +35,8 @@ public interface Codec<T> {
   /** Decodes only the first component of {@code encodedRecord}, with that component's codec. */
   static <C> C readFirstComponent(Codec<C> componentCodec, byte[] encodedRecord) {
     ByteBuf input = Unpooled.wrappedBuffer(encodedRecord);
-    if (Primitives.readUnsigned(input) == 0) {
-      throw new MalformedMessageException("Record has no components");
-    }
-    return componentCodec.read(input);
+    return componentCodec.read(
+        Primitives.readUnsigned(input) == 0 ? RecordEncoding.createZeros() : input);
   }
 
   default byte[] encode(T value) {

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * be {@link Nullable}. Recursive types are refused, so the declaration bounds the nesting depth.
  *
  * <p>A later release may append components to a record, constants to an enum and records to a
- * sealed interface. Components that older input lacks are zero, false, empty or null.
+ * sealed interface. Components that older input lacks are zero, false, empty or null; see {@link
+ * RecordEncoding} for the other direction.
  */
 final class RecordCodecs {
   private static final Map<Class<?>, String> PRIMITIVE_READERS =

@@ -1,5 +1,11 @@
 package dev.tessera.rpc;
 
+import static java.lang.invoke.MethodHandles.constant;
+import static java.lang.invoke.MethodHandles.dropArguments;
+import static java.lang.invoke.MethodHandles.filterArguments;
+import static java.lang.invoke.MethodHandles.foldArguments;
+import static java.lang.invoke.MethodHandles.guardWithTest;
+import static java.lang.invoke.MethodHandles.insertArguments;
 import static java.lang.invoke.MethodType.methodType;
 
 import io.netty.buffer.ByteBuf;
@@ -9,93 +15,185 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Encodes a record as its component count followed by its components. */
+/**
+ * Encodes a record as a component count followed by that many components. Trailing components that
+ * hold their default (zero, false, empty, null, the first enum constant) are left out. So an older
+ * release reads a record that has gained a component, for as long as the component is unused.
+ */
 final class RecordEncoding {
-  private final Class<?> type;
-  private final MethodHandle constructor;
-  private final List<Encoding> components;
-  private final List<MethodHandle> accessors = new ArrayList<>();
+  /**
+   * One component.
+   *
+   * @param accessor {@code (record) C}
+   * @param isDefault {@code (record) boolean}; null if the component is always written
+   * @param defaultReader {@code () C}, for input that lacks the component
+   */
+  private record Component(
+      Encoding encoding,
+      MethodHandle accessor,
+      @Nullable MethodHandle isDefault,
+      MethodHandle defaultReader) {}
 
-  private RecordEncoding(Class<?> type, List<Encoding> components)
-      throws ReflectiveOperationException {
+  private final Class<?> type;
+  private final MethodHandles.Lookup lookup;
+  private final List<Component> components = new ArrayList<>();
+
+  private RecordEncoding(Class<?> type) throws IllegalAccessException {
     this.type = type;
-    this.components = components.stream().map(each -> each.castTo(Object.class)).toList();
-    MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
-    List<Class<?>> componentTypes = new ArrayList<>();
-    for (RecordComponent component : type.getRecordComponents()) {
-      componentTypes.add(component.getType());
-      accessors.add(lookup.unreflect(component.getAccessor()));
-    }
-    constructor =
-        lookup.findConstructor(type, methodType(void.class, componentTypes)).asFixedArity();
+    lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
   }
 
   /** Returns the encoding of {@code type}, given those of its components in declaration order. */
-  static Encoding compose(Class<?> type, List<Encoding> components)
+  static Encoding compose(Class<?> type, List<Encoding> encodings)
       throws ReflectiveOperationException {
-    return new RecordEncoding(type, components).composeHandles(components);
-  }
-
-  private Encoding composeHandles(List<Encoding> typedComponents) {
-    int componentCount = components.size();
-    MethodHandle writer = MethodHandles.empty(methodType(void.class, type, ByteBuf.class));
-    MethodHandle[] readers = new MethodHandle[componentCount];
-    for (int index = componentCount - 1; index >= 0; index--) {
-      MethodHandle accessor = accessors.get(index);
-      Encoding component = typedComponents.get(index).castTo(accessor.type().returnType());
-      writer =
-          MethodHandles.foldArguments(
-              writer, MethodHandles.filterArguments(component.writer(), 0, accessor));
-      readers[index] = component.reader();
+    RecordEncoding record = new RecordEncoding(type);
+    RecordComponent[] declarations = type.getRecordComponents();
+    for (int index = 0; index < declarations.length; index++) {
+      record.addComponent(declarations[index], encodings.get(index));
     }
-    // filterArguments applies its filters from left to right.
-    MethodHandle reader =
-        MethodHandles.permuteArguments(
-            MethodHandles.filterArguments(constructor, 0, readers),
-            methodType(type, ByteBuf.class),
-            new int[componentCount]);
-    Encoding body = new Encoding(writer, reader, null).castTo(Object.class);
-    boolean hasBuffers = components.stream().anyMatch(each -> each.bufferVisitor() != null);
-    return Encoding.of(
-        (value, output) -> {
-          Primitives.writeUnsigned(componentCount, output);
-          body.write(value, output);
-        },
-        input -> {
-          long encodedCount = Primitives.readUnsigned(input);
-          return encodedCount == componentCount
-              ? body.read(input)
-              : readOtherVersion(encodedCount, input);
-        },
-        hasBuffers ? this::visitBuffers : null);
+    boolean hasBuffers = encodings.stream().anyMatch(each -> each.bufferVisitor() != null);
+    return new Encoding(
+        record.composeWriter(), record.composeReader(), hasBuffers ? record::visitBuffers : null);
   }
 
-  private Object readOtherVersion(long encodedCount, ByteBuf input) {
-    if (encodedCount < 0 || encodedCount > components.size()) {
+  private void addComponent(RecordComponent declaration, Encoding encoding)
+      throws ReflectiveOperationException {
+    Class<?> valueType = declaration.getType();
+    MethodHandle accessor = lookup.unreflect(declaration.getAccessor());
+    Encoding typed = encoding.castTo(valueType);
+    // A nested record's constructor may refuse zeros, and a buffer must not be shared.
+    boolean hasConstantDefault =
+        declaration.getAnnotatedType().isAnnotationPresent(Nullable.class)
+            || valueType.isEnum()
+            || !(valueType.isRecord() || valueType.isSealed() || valueType == ByteBuf.class);
+    if (!hasConstantDefault) {
+      MethodHandle zeros = findOwnMethod("createZeros", ByteBuf.class);
+      components.add(
+          new Component(
+              typed, accessor, null, MethodHandles.filterReturnValue(zeros, typed.reader())));
+      return;
+    }
+    Object defaultValue = encoding.castTo(Object.class).read(createZeros());
+    MethodHandle isDefault =
+        insertArguments(
+                findOwnMethod("isEqual", boolean.class, Object.class, Object.class),
+                0,
+                defaultValue)
+            .asType(methodType(boolean.class, valueType));
+    components.add(
+        new Component(
+            typed,
+            accessor,
+            filterArguments(isDefault, 0, accessor),
+            constant(valueType, defaultValue)));
+  }
+
+  /** Returns {@code (record, ByteBuf) void}. */
+  private MethodHandle composeWriter() throws ReflectiveOperationException {
+    MethodHandle skip = MethodHandles.empty(methodType(void.class, int.class, type, ByteBuf.class));
+    MethodHandle writer = skip;
+    for (int index = components.size() - 1; index >= 0; index--) {
+      Component component = components.get(index);
+      MethodHandle write =
+          dropArguments(
+              filterArguments(component.encoding().writer(), 0, component.accessor()),
+              0,
+              int.class);
+      writer = foldArguments(writer, guardWithTest(createPresenceTest(index), write, skip));
+    }
+    MethodHandle writeCount =
+        MethodHandles.lookup()
+            .findStatic(
+                Primitives.class,
+                "writeUnsigned",
+                methodType(void.class, long.class, ByteBuf.class))
+            .asType(methodType(void.class, int.class, ByteBuf.class));
+    return foldArguments(
+        foldArguments(writer, dropArguments(writeCount, 1, type)), composeCounter());
+  }
+
+  /** Returns {@code (record) int}, the number of components to write. */
+  private MethodHandle composeCounter() {
+    MethodHandle counter = dropArguments(constant(int.class, 0), 0, type);
+    for (int index = 0; index < components.size(); index++) {
+      MethodHandle throughIndex = dropArguments(constant(int.class, index + 1), 0, type);
+      MethodHandle isDefault = components.get(index).isDefault();
+      counter = isDefault == null ? throughIndex : guardWithTest(isDefault, counter, throughIndex);
+    }
+    return counter;
+  }
+
+  /** Returns {@code (ByteBuf) record}. */
+  private MethodHandle composeReader() throws ReflectiveOperationException {
+    List<Class<?>> valueTypes =
+        components.stream()
+            .<Class<?>>map(component -> component.accessor().type().returnType())
+            .toList();
+    MethodHandle constructor =
+        lookup.findConstructor(type, methodType(void.class, valueTypes)).asFixedArity();
+    MethodHandle reader = dropArguments(constructor, components.size(), int.class, ByteBuf.class);
+    // Each step supplies the last remaining argument, and runs before the steps folded in earlier.
+    for (int index = components.size() - 1; index >= 0; index--) {
+      Component component = components.get(index);
+      reader =
+          foldArguments(
+              reader,
+              index,
+              guardWithTest(
+                  createPresenceTest(index),
+                  dropArguments(component.encoding().reader(), 0, int.class),
+                  dropArguments(component.defaultReader(), 0, int.class, ByteBuf.class)));
+    }
+    MethodHandle readCount =
+        findOwnMethod("readCount", int.class, Class.class, int.class, ByteBuf.class);
+    return foldArguments(reader, insertArguments(readCount, 0, type, components.size()));
+  }
+
+  /** Returns {@code (int count) boolean}. */
+  private static MethodHandle createPresenceTest(int index) throws ReflectiveOperationException {
+    return insertArguments(
+        findOwnMethod("isPresent", boolean.class, int.class, int.class), 0, index);
+  }
+
+  private static MethodHandle findOwnMethod(
+      String name, Class<?> returnType, Class<?>... parameterTypes)
+      throws ReflectiveOperationException {
+    return MethodHandles.lookup()
+        .findStatic(RecordEncoding.class, name, methodType(returnType, parameterTypes));
+  }
+
+  static boolean isPresent(int index, int count) {
+    return index < count;
+  }
+
+  static boolean isEqual(@Nullable Object defaultValue, @Nullable Object value) {
+    return Objects.deepEquals(defaultValue, value);
+  }
+
+  /** Returns input that decodes to the default of any type. */
+  static ByteBuf createZeros() {
+    return Unpooled.wrappedBuffer(new byte[Long.BYTES]);
+  }
+
+  static int readCount(Class<?> type, int declaredCount, ByteBuf input) {
+    long count = Primitives.readUnsigned(input);
+    if (count < 0 || count > declaredCount) {
       throw new MalformedMessageException(
           "%s has %d components, but the input has %d: it is corrupt or from a newer release"
-              .formatted(type.getSimpleName(), components.size(), encodedCount));
+              .formatted(type.getSimpleName(), declaredCount, count));
     }
-    Object[] arguments = new Object[components.size()];
-    for (int index = 0; index < arguments.length; index++) {
-      // Zero bytes decode to zero, false, empty or null.
-      ByteBuf source = index < encodedCount ? input : Unpooled.wrappedBuffer(new byte[Long.BYTES]);
-      arguments[index] = components.get(index).read(source);
-    }
-    try {
-      return constructor.invokeWithArguments(arguments);
-    } catch (Throwable failure) {
-      throw Encoding.rethrow(failure);
-    }
+    return (int) count;
   }
 
   private void visitBuffers(Object value, Consumer<ByteBuf> action) {
-    for (int index = 0; index < components.size(); index++) {
-      if (components.get(index).bufferVisitor() != null) {
+    for (Component component : components) {
+      if (component.encoding().bufferVisitor() != null) {
         try {
-          components.get(index).visitBuffers(accessors.get(index).invoke(value), action);
+          component.encoding().visitBuffers(component.accessor().invoke(value), action);
         } catch (Throwable failure) {
           throw Encoding.rethrow(failure);
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -45,6 +46,19 @@ class CodecTest {
       Empty empty) {}
 
   record Old(boolean flag, int count) {}
+
+  record Extended(
+      boolean flag,
+      int count,
+      long size,
+      double ratio,
+      String name,
+      byte[] bytes,
+      Color color,
+      List<Shape> shapes,
+      Optional<Circle> circle,
+      @Nullable Circle nested,
+      @Nullable String comment) {}
 
   record Payload(List<ByteBuf> buffers, int trailer) {}
 
@@ -112,6 +126,37 @@ class CodecTest {
     assertThat(CODEC.decode(Codec.of(Old.class).encode(new Old(true, 3))))
         .usingRecursiveComparison()
         .isEqualTo(expected);
+  }
+
+  static Extended createExtended(double ratio, String comment) {
+    return new Extended(
+        true,
+        3,
+        0,
+        ratio,
+        "",
+        new byte[0],
+        Color.RED,
+        new ArrayList<>(),
+        Optional.empty(),
+        null,
+        comment);
+  }
+
+  @Test
+  void letsOlderReleaseReadRecordWithUnusedComponents() {
+    assertThat(Codec.of(Old.class).decode(Codec.of(Extended.class).encode(createExtended(0, null))))
+        .isEqualTo(new Old(true, 3));
+  }
+
+  @Test
+  void keepsTrailingValuesThatResembleDefaults() {
+    Codec<Extended> codec = Codec.of(Extended.class);
+    assertThat(codec.decode(codec.encode(createExtended(0, ""))).comment()).isEmpty();
+    assertThat(
+            Double.doubleToRawLongBits(
+                codec.decode(codec.encode(createExtended(-0.0, null))).ratio()))
+        .isEqualTo(Long.MIN_VALUE);
   }
 
   @Test
