@@ -1,0 +1,94 @@
+package dev.tessera.gateway.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Scheduler;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class GroupClocksTest implements Scheduler {
+  private final List<CompletableFuture<Empty>> closeRequests = new ArrayList<>();
+  private final GroupClocks clocks =
+      new GroupClocks(
+          this,
+          () -> {
+            closeRequests.add(new CompletableFuture<>());
+            return closeRequests.getLast();
+          });
+
+  @Test
+  void startsFromACaughtUpReplicaAndNeverMovesBack() {
+    observeClock(1_000, false);
+    assertThat(clocks.getCurrent().groupClocks()).isEmpty();
+
+    observeClock(50_000, true);
+    observeClock(53_000, true);
+    observeClock(40_000, true);
+
+    assertThat(clocks.getCurrent().getGroupClock(1)).isEqualTo(53_000);
+    assertThat(closeRequests).isEmpty();
+  }
+
+  @Test
+  void usesTheTimeAfterAGapOnlyOnceTheConnectionsAreClosed() {
+    observeClock(1_000, true);
+
+    observeClock(4_001, true);
+    observeClock(4_100, true);
+
+    assertThat(closeRequests).hasSize(1);
+    assertThat(clocks.getCurrent().getGroupClock(1)).isEqualTo(1_000);
+    closeRequests.getFirst().complete(Empty.INSTANCE);
+    assertThat(clocks.getCurrent().getGroupClock(1)).isEqualTo(4_001);
+  }
+
+  @Test
+  void keepsTheOldTimeAndClosesAgainAfterAFailedClose() {
+    observeClock(1_000, true);
+    observeClock(30_000, true);
+
+    closeRequests.getFirst().completeExceptionally(new IOException("Injected failure"));
+    observeClock(30_250, true);
+
+    assertThat(clocks.getCurrent().getGroupClock(1)).isEqualTo(1_000);
+    assertThat(closeRequests).hasSize(2);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    task.run();
+  }
+
+  @Override
+  public long getMillis() {
+    throw new AssertionError("Deadlines must not depend on the local clock");
+  }
+
+  @Override
+  public Timer schedule(long delayMillis, Runnable task) {
+    throw new AssertionError("Deadlines must not depend on timers");
+  }
+
+  private void observeClock(long clockMillis, boolean confirming) {
+    clocks.observeClocks(
+        List.of(
+            new GroupStatus(
+                1,
+                EpochRecord.INITIAL,
+                0,
+                clockMillis,
+                false,
+                confirming,
+                List.of(),
+                false,
+                0,
+                0,
+                0)));
+  }
+}

@@ -1,0 +1,164 @@
+package dev.tessera.metadata.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.Query;
+import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.protocol.object.Content;
+import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.protocol.object.ObjectSummary;
+import dev.tessera.protocol.object.PartRecord;
+import dev.tessera.protocol.object.UploadRecord;
+import dev.tessera.protocol.witness.WitnessIdentity;
+import dev.tessera.raft.InMemoryKeyValueStore;
+import dev.tessera.rpc.NodeRef;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** A state machine on an in-memory store, with an open epoch that owns every key. */
+final class TestGroup implements GroupStateMachine.Listener {
+  static final long BUCKET_ID = 7;
+  static final long TERM = 3;
+  private static final NodeRef NODE = new NodeRef(1, "node");
+
+  final InMemoryKeyValueStore store = new InMemoryKeyValueStore();
+  private GroupStateMachine machine;
+  private long logIndex;
+  private long requestSequence;
+
+  TestGroup() {
+    this(KeyRange.ALL);
+  }
+
+  TestGroup(KeyRange... ranges) {
+    restart();
+    changeEpoch(new RangeChange.Initialize(List.of(ranges)));
+  }
+
+  static ObjectKey createKey(String name) {
+    return ObjectKey.of(BUCKET_ID, name);
+  }
+
+  static List<BlobRef> createBlobs(long... ids) {
+    return Arrays.stream(ids).mapToObj(id -> new BlobRef(1, 0, id, 1)).toList();
+  }
+
+  static ObjectRecord createObject(String etag, long... blobIds) {
+    return new ObjectRecord(
+        new ObjectSummary(1, 0, etag),
+        new Content(new byte[0], createBlobs(blobIds)),
+        List.of(),
+        List.of(),
+        null,
+        null);
+  }
+
+  static Mutation createPut(String name, String etag, long... blobIds) {
+    return new Mutation.PutObject(createKey(name), createObject(etag, blobIds), Condition.NONE);
+  }
+
+  static Mutation createUpload(String name, String uploadId) {
+    return new Mutation.CreateUpload(
+        createKey(name), new UploadRecord(uploadId, 0, List.of(), List.of(), null, null));
+  }
+
+  static Mutation createPart(String name, String uploadId, int number, long blobId) {
+    return new Mutation.PutPart(
+        createKey(name),
+        uploadId,
+        new PartRecord(number, new ObjectSummary(1, 0, "part"), createBlobs(blobId), null));
+  }
+
+  /** Discards everything but the store. */
+  void restart() {
+    machine = new GroupStateMachine(this);
+    machine.restore(store);
+  }
+
+  GroupState getState() {
+    return machine.getState();
+  }
+
+  ApplyResult apply(GroupCommand command) {
+    return apply(command, TERM);
+  }
+
+  ApplyResult apply(GroupCommand command, long term) {
+    return machine.apply(++logIndex, term, GroupCommand.CODEC.encode(command));
+  }
+
+  GroupCommand createOpen(int epoch, RangeChange change) {
+    return new GroupCommand.Open(epoch, NODE, new WitnessIdentity(NODE, 1), List.of(NODE), change);
+  }
+
+  void changeEpoch(RangeChange change) {
+    apply(new GroupCommand.Seal());
+    assertThat(apply(createOpen(getState().record().epoch() + 1, change)).accepted()).isTrue();
+  }
+
+  WriteRequest createRequest(Mutation... mutations) {
+    return new WriteRequest(
+        1,
+        new WriteRequest.Id(1, ++requestSequence),
+        getState().clockMillis() + WriteRequest.LIFETIME_MILLIS,
+        List.of(mutations));
+  }
+
+  GroupCommand createBatch(long version, int[] hashes, WriteRequest... requests) {
+    return new GroupCommand.Batch(
+        version, getState().clockMillis(), hashes, List.of(requests), false);
+  }
+
+  WriteResult applyRequest(WriteRequest request) {
+    return apply(createBatch(getState().version() + 1, new int[0], request))
+        .writeResults()
+        .getFirst();
+  }
+
+  /** Applies {@code mutations} in one batch. */
+  List<MutationStatus> write(Mutation... mutations) {
+    return ((WriteResult.Applied) applyRequest(createRequest(mutations))).statuses();
+  }
+
+  QueryResult evaluate(Query query) {
+    return new QueryEvaluator(store, getState().record()).evaluateAll(List.of(query)).getFirst();
+  }
+
+  /** Returns the entity tag of an object, or null. */
+  String findEtag(String name) {
+    return evaluate(new Query.GetObject(createKey(name))) instanceof QueryResult.FoundObject found
+        ? found.decodeObject().summary().etag()
+        : null;
+  }
+
+  List<Long> getGarbageIds() {
+    return getState().garbage().readPage(store, Long.MAX_VALUE).blobs().stream()
+        .map(BlobRef::id)
+        .toList();
+  }
+
+  int countRows(byte table) {
+    List<byte[]> keys = new ArrayList<>();
+    new RowKeys.RowRange(new byte[] {table}, new byte[] {(byte) (table + 1)})
+        .forEachRow(store, (key, _) -> keys.add(key));
+    return keys.size();
+  }
+
+  @Override
+  public void onApplied(GroupState state) {}
+
+  @Override
+  public void onLeaderStart(long term) {}
+
+  @Override
+  public void onLeaderStop() {}
+}
