@@ -25,9 +25,10 @@ final class Database {
   private static final long CLOSE_TIMEOUT_SECONDS = 120;
 
   final RocksDB rocks;
+  final Consumer<IOException> onFailure;
+  final TombstoneCompactor tombstones = new TombstoneCompactor(this);
   final ReadOptions latestOptions = new ReadOptions();
 
-  private final Consumer<IOException> onFailure;
   private final CountDownLatch unused = new CountDownLatch(1);
   private final ReferenceCount references = new ReferenceCount(unused::countDown);
   private volatile boolean closing;
@@ -42,15 +43,20 @@ final class Database {
       rocks = RocksDB.open(options.databaseOptions, directory.toString());
     } catch (RocksDBException failure) {
       latestOptions.close();
+      tombstones.close();
       throw translateFailure(failure);
     }
   }
 
   /** Adds a reference, or throws {@code UNAVAILABLE} once closing has begun. */
   void retain() {
-    if (closing || !references.tryRetain()) {
+    if (!tryRetain()) {
       throw new RpcException(RpcException.Code.UNAVAILABLE, "The store is closed");
     }
+  }
+
+  boolean tryRetain() {
+    return !closing && references.tryRetain();
   }
 
   void release() {
@@ -120,6 +126,7 @@ final class Database {
   /** Waits for readers and closes the instance. If one never finishes, the instance stays open. */
   void close() throws IOException {
     closing = true;
+    tombstones.cancel();
     invalidateSnapshot();
     references.release();
     try {
@@ -132,6 +139,7 @@ final class Database {
       throw new IOException("Interrupted while waiting for the store's readers", interrupted);
     }
     latestOptions.close();
+    tombstones.close();
     rocks.close();
   }
 

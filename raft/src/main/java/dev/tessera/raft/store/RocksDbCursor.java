@@ -2,6 +2,7 @@ package dev.tessera.raft.store;
 
 import dev.tessera.raft.KeyValueView;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -15,9 +16,12 @@ final class RocksDbCursor implements KeyValueView.Cursor {
   private final Database database;
   private final Database.SharedSnapshot shared;
   private final byte[] start;
+  private final byte[] end;
   private final Slice upperBound;
   private final ReadOptions options = new ReadOptions();
   private final RocksIterator iterator;
+  private byte @Nullable [] seekKey;
+  private long seekNanos;
   private boolean valid;
   private boolean closed;
 
@@ -25,6 +29,7 @@ final class RocksDbCursor implements KeyValueView.Cursor {
   RocksDbCursor(Database database, Database.SharedSnapshot shared, byte[] start, byte[] end) {
     this.database = database;
     this.shared = shared;
+    this.end = end;
     this.start = selectHigherKey(start, FIRST_USER_KEY);
     shared.references.tryRetain();
     upperBound = new Slice(end);
@@ -67,7 +72,9 @@ final class RocksDbCursor implements KeyValueView.Cursor {
     if (closed) {
       throw new IllegalStateException("The cursor is closed");
     }
-    iterator.seek(selectHigherKey(key, start));
+    endScan();
+    seekKey = selectHigherKey(key, start);
+    iterator.seek(seekKey);
     updateValidity();
   }
 
@@ -76,11 +83,21 @@ final class RocksDbCursor implements KeyValueView.Cursor {
     if (!closed) {
       closed = true;
       valid = false;
+      endScan();
       iterator.close();
       options.close();
       upperBound.close();
       shared.references.release();
     }
+  }
+
+  /** Times the stretch since the last seek. */
+  private void endScan() {
+    long nowNanos = System.nanoTime();
+    if (seekKey != null && nowNanos - seekNanos > TombstoneCompactor.SLOW_SCAN_NANOS) {
+      database.tombstones.reportSlowScan(seekKey, end);
+    }
+    seekNanos = nowNanos;
   }
 
   private void updateValidity() {

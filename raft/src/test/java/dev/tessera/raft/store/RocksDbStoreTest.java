@@ -12,6 +12,7 @@ import dev.tessera.raft.disk.CorruptDataException;
 import dev.tessera.raft.disk.FileDamage;
 import dev.tessera.rpc.RpcException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -152,6 +154,24 @@ class RocksDbStoreTest {
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> store.estimateSize(FIRST_KEY, END_KEY) < fullBytes / 10);
+  }
+
+  @Test
+  void compactsARangeThatScansFindMostlyDeleted() {
+    IntFunction<byte[]> createKey = row -> ByteBuffer.allocate(5).put((byte) 1).putInt(row).array();
+    WriteSet changes = new WriteSet();
+    IntStream.range(0, 50_000).forEach(row -> changes.put(createKey.apply(row), new byte[1]));
+    IntStream.range(0, 50_000)
+        .filter(row -> row % 500 != 0)
+        .forEach(row -> changes.delete(createKey.apply(row)));
+    store.write(changes, 1);
+    long initialBytes = store.estimateSize(FIRST_KEY, END_KEY);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> {
+          assertThat(listAllRows(store)).hasSize(100);
+          assertThat(store.estimateSize(FIRST_KEY, END_KEY)).isLessThan(initialBytes / 100);
+        });
   }
 
   private void writeRows(int index) {
