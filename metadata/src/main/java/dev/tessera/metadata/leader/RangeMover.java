@@ -37,12 +37,16 @@ final class RangeMover {
   private @Nullable RangeCopy copy;
   private boolean busy;
 
+  /** Whether a batch has failed since the last {@code StartMove} was proposed. */
+  private boolean proposalFailed;
+
   RangeMover(LeaderTerm term, EpochSupervisor epochs) {
     this.term = term;
     this.epochs = epochs;
   }
 
   void trackWrites(List<WriteRequest> requests, boolean applied) {
+    proposalFailed |= !applied;
     if (copy != null) {
       copy.trackWrites(requests, applied);
     }
@@ -74,6 +78,7 @@ final class RangeMover {
                   + " now"));
     }
     busy = true;
+    proposalFailed = false;
     GroupCaller destination = new GroupCaller(term, destinationGroupId);
     return term.propose(new GroupCommand.StartMove(destinationGroupId, range))
         .thenApply(result -> requireNonNull(result.state().moves().outgoing()))
@@ -115,6 +120,8 @@ final class RangeMover {
   private CompletableFuture<Empty> copyAndHandOff(Outgoing move, GroupCaller destination) {
     RangeCopy rangeCopy = new RangeCopy(term, destination, move);
     copy = rangeCopy;
+    // A batch that failed while the StartMove was in flight may commit after the scan.
+    rangeCopy.trackWrites(List.of(), !proposalFailed);
     return rangeCopy
         .copyInBackground()
         .thenCompose(
