@@ -98,6 +98,15 @@ class SettingsTest {
   }
 
   @Test
+  void documentsEverySetting() throws IOException {
+    String manual = Files.readString(Path.of("../docs/configuration.md"));
+    for (String role : List.of("gateway", "witness", "storage", "coordinator")) {
+      Settings.listKeys(Tessera.createCommandLine(Map.of()).getSubcommands().get(role))
+          .forEach(key -> assertThat(manual).contains("`" + key + "`"));
+    }
+  }
+
+  @Test
   void namesEnvironmentVariableOfMistake() {
     assertThat(runCommand(Map.of("TESSERA_S3_LISTEN", "9000"), "gateway")).isEqualTo(2);
     assertThat(errors.toString()).contains("TESSERA_S3_LISTEN: '9000' is not host:port");
@@ -131,7 +140,7 @@ class SettingsTest {
   void readsClusterAddressFromNodeFile() throws IOException {
     Path file =
         writeConfig("threads = 2\ncoordinators = [\"a:1\"]\ncredentials = \"missing.pem\"\n");
-    assertThat(runCommand(Map.of(), "status", "--config=" + file)).isEqualTo(1);
+    assertThat(runCommand(Map.of("TESSERA_CONFIG", file.toString()), "status")).isEqualTo(1);
     assertThat(errors.toString()).contains(directory.resolve("missing.pem") + " does not exist");
   }
 }

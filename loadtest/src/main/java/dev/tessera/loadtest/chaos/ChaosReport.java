@@ -5,25 +5,30 @@ import dev.tessera.loadtest.bench.Session;
 import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.driver.PhaseReport;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 
 /** The result of a run with faults. */
-public record ChaosReport(List<Verdict> verdicts, List<FaultReport> faults, BenchReport bench) {
+public record ChaosReport(
+    List<Verdict> verdicts, List<FaultReport> faults, int rangeMoves, BenchReport bench) {
   private static final double MAX_FAILOVER_MILLIS = 5000;
 
   /** After a shorter pause, a gateway may still commit the writes that it had received. */
   private static final double MIN_FENCED_PAUSE_SECONDS = 20;
 
-  public static ChaosReport of(BenchReport bench, List<Injection> injections) {
+  public static ChaosReport of(BenchReport bench, List<Injection> injections, int rangeMoves) {
     Optional<PhaseReport> load = bench.findPhase(Session.LOAD_PHASE);
-    List<FaultReport> faults =
-        load.stream()
-            .flatMap(
-                phase -> injections.stream().map(injection -> FaultReport.of(injection, phase)))
-            .toList();
+    List<FaultReport> faults = new ArrayList<>();
+    for (int index = 0; index < injections.size(); index++) {
+      long nextStartMillis =
+          index + 1 < injections.size()
+              ? injections.get(index + 1).startEpochMillis()
+              : Long.MAX_VALUE;
+      faults.add(FaultReport.of(injections.get(index), nextStartMillis, load.orElseThrow(), bench));
+    }
     long requestCount = load.map(PhaseReport::countSucceeded).orElse(0L);
     long staleCount =
         countAnomalies(
@@ -52,6 +57,7 @@ public record ChaosReport(List<Verdict> verdicts, List<FaultReport> faults, Benc
             judgeFencing(
                 faults.stream().filter(fault -> fault.fault().wakesOutdatedNode()).toList())),
         faults,
+        rangeMoves,
         bench);
   }
 
@@ -142,6 +148,9 @@ public record ChaosReport(List<Verdict> verdicts, List<FaultReport> faults, Benc
               fault.violations(),
               fault.lateWrites(),
               String.join(" ", fault.nodes())));
+    }
+    if (rangeMoves > 0) {
+      output.println("Range moves completed: " + rangeMoves);
     }
     output.println();
     verdicts.forEach(verdict ->

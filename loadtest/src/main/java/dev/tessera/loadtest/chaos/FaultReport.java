@@ -1,5 +1,6 @@
 package dev.tessera.loadtest.chaos;
 
+import dev.tessera.loadtest.bench.BenchReport;
 import dev.tessera.loadtest.driver.PhaseReport;
 import dev.tessera.loadtest.driver.TrafficReport.Sample;
 import java.util.List;
@@ -8,8 +9,10 @@ import java.util.stream.Stream;
 /**
  * What clients saw of one fault. Times count from the start of the load.
  *
- * @param outageMillis the longest request that ended in the observation period, retries included
+ * @param outageMillis the longest request that ended before the next fault, retries included
  * @param outageBeforeHealMillis the same, until the nodes were resumed or restarted
+ * @param lateWrites the late writes that the client gave up before the next fault, whenever they
+ *     were seen
  */
 public record FaultReport(
     Fault fault,
@@ -23,14 +26,17 @@ public record FaultReport(
     long violations,
     long lateWrites) {
 
-  static FaultReport of(Injection injection, PhaseReport load) {
+  /** Each sample belongs to the last fault that started before the sample ended. */
+  static FaultReport of(
+      Injection injection, long nextStartEpochMillis, PhaseReport load, BenchReport bench) {
     double startSeconds = toSeconds(injection.startEpochMillis(), load);
     double healSeconds = toSeconds(injection.healEpochMillis(), load);
-    double endSeconds = toSeconds(injection.endEpochMillis(), load);
+    double endSeconds = toSeconds(nextStartEpochMillis, load);
     List<Sample> samples =
-        load.traffic().getFirst().timeline().stream()
+        load.traffic().stream()
+            .flatMap(traffic -> traffic.timeline().stream())
             .filter(
-                sample -> sample.endSeconds() > startSeconds && sample.startSeconds() < endSeconds)
+                sample -> sample.endSeconds() > startSeconds && sample.endSeconds() <= endSeconds)
             .toList();
     return new FaultReport(
         injection.fault(),
@@ -42,7 +48,12 @@ public record FaultReport(
         findLongestMillis(samples.stream().filter(sample -> sample.startSeconds() < healSeconds)),
         samples.stream().mapToLong(Sample::failed).sum(),
         injection.violations(),
-        injection.lateWrites());
+        bench.phases().stream()
+            .mapToLong(phase ->
+                phase
+                    .findings()
+                    .countLateWrites(injection.startEpochMillis(), nextStartEpochMillis))
+            .sum());
   }
 
   private static double findLongestMillis(Stream<Sample> samples) {

@@ -2,6 +2,7 @@ package dev.tessera.raft.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tessera.raft.InMemoryKeyValueStore;
 import dev.tessera.raft.KeyValueStore;
@@ -11,8 +12,10 @@ import dev.tessera.raft.disk.CorruptDataException;
 import dev.tessera.raft.disk.FileDamage;
 import dev.tessera.rpc.RpcException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -136,6 +140,38 @@ class RocksDbStoreTest {
     assertThat(failures).hasSize(3).allMatch(CorruptDataException.class::isInstance);
     assertThatThrownBy(() -> store.installCheckpoint(checkpoint, fileNames))
         .isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void freesTheSpaceOfDeletedRowsWithoutFurtherWrites() throws IOException {
+    writeRows(1);
+    store.createCheckpoint(Files.createDirectory(directory.resolve("before")));
+    long fullBytes = store.estimateSize(FIRST_KEY, END_KEY);
+    WriteSet deletions = new WriteSet();
+    IntStream.rangeClosed(1, 100).forEach(key -> deletions.delete(new byte[] {(byte) key}));
+    store.write(deletions, 2);
+    store.createCheckpoint(Files.createDirectory(directory.resolve("after")));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> store.estimateSize(FIRST_KEY, END_KEY) < fullBytes / 10);
+  }
+
+  @Test
+  void compactsARangeThatScansFindMostlyDeleted() {
+    IntFunction<byte[]> createKey = row -> ByteBuffer.allocate(5).put((byte) 1).putInt(row).array();
+    WriteSet changes = new WriteSet();
+    IntStream.range(0, 50_000).forEach(row -> changes.put(createKey.apply(row), new byte[1]));
+    IntStream.range(0, 50_000)
+        .filter(row -> row % 500 != 0)
+        .forEach(row -> changes.delete(createKey.apply(row)));
+    store.write(changes, 1);
+    long initialBytes = store.estimateSize(FIRST_KEY, END_KEY);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> {
+          assertThat(listAllRows(store)).hasSize(100);
+          assertThat(store.estimateSize(FIRST_KEY, END_KEY)).isLessThan(initialBytes / 100);
+        });
   }
 
   private void writeRows(int index) {

@@ -1,0 +1,157 @@
+package dev.tessera.simulation;
+
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.rpc.Futures;
+import java.util.List;
+import java.util.Optional;
+
+/** Carries out each {@link Fault}, on random targets. */
+final class FaultInjector {
+  private final Simulator simulator;
+  private final Cluster cluster;
+  private final NodeFaults nodes;
+  private final Workload workload;
+  private final Clients clients;
+  private final Administrator administrator;
+  private final BucketDeleter bucketDeleter;
+
+  FaultInjector(
+      Cluster cluster,
+      NodeFaults nodes,
+      Workload workload,
+      Clients clients,
+      Administrator administrator,
+      BucketDeleter bucketDeleter) {
+    this.simulator = cluster.getSimulator();
+    this.cluster = cluster;
+    this.nodes = nodes;
+    this.workload = workload;
+    this.clients = clients;
+    this.administrator = administrator;
+    this.bucketDeleter = bucketDeleter;
+  }
+
+  void injectFault(Fault fault) {
+    SimulatedGroup group = simulator.drawElement(cluster.getGroups());
+    Node node = simulator.drawElement(cluster.getNodes());
+    WitnessNode current = cluster.findNode(group.getRecord().witness().node());
+    // A fault of a witness must not take down the storage node that stands in for one.
+    WitnessNode witness =
+        current instanceof StorageNode ? simulator.drawElement(cluster.getWitnesses()) : current;
+    GatewayNode gateway = simulator.drawElement(cluster.getGateways());
+    simulator.trace(() -> "fault " + fault + " groupId=" + group.getId());
+    switch (fault) {
+      case CRASH_WITNESS -> nodes.crashNode(witness);
+      case CRASH_ALL_WITNESSES -> cluster.getWitnesses().forEach(nodes::crashNode);
+      case RESTART_WITNESS ->
+          nodes.crashNode(witness, 1, () -> cluster.getNetwork().redeliverRequests(witness));
+      case PAUSE_WITNESS -> nodes.pauseNode(witness, drawPauseMillis());
+      case PARTITION_WITNESS ->
+          nodes.partitionNode(witness, drawPeers(), nodes.drawDurationMillis());
+      case CHANGE_PREFERRED_WITNESS -> cluster.changePreferredWitness(group);
+      case CRASH_NODE -> nodes.crashNode(node);
+      case CRASH_LEADER -> nodes.crashNode(group.getLeader().getNode());
+      case PAUSE_NODE ->
+          nodes.pauseNode(
+              simulator.drawBoolean(0.5) ? node : group.getLeader().getNode(), drawPauseMillis());
+      case PAUSE_WITNESS_AND_GATEWAY -> {
+        int durationMillis = drawPauseMillis();
+        nodes.pauseNode(current, durationMillis);
+        nodes.pauseNode(gateway, durationMillis);
+      }
+      case RESTART_STORAGE_BEHIND_WITNESS -> restartStorageBehindWitness(group, witness);
+      case BUFFER_WRITE_IN_PAUSED_GATEWAY -> bufferWrite();
+      case PARTITION_NODES -> nodes.partitionNode(node, drawPeers(), nodes.drawDurationMillis());
+      case JUMP_CLOCK -> {
+        if (node.getProcess().isRunning()) {
+          node.getProcess()
+              .advanceClock(simulator.drawElement(List.of(300, 4_000, 60_000, 3_600_000)));
+        }
+      }
+      case REDELIVER_REQUESTS ->
+          cluster.getNetwork().redeliverRequests(simulator.drawBoolean(0.5) ? node : current);
+      case DEPOSE_LEADER -> drawReplica(group).ifPresent(group::electLeader);
+      case TRANSFER_LEADERSHIP ->
+          drawReplica(group)
+              .ifPresent(replica -> group.getLeader().transferLeadership(replica.getSelf()));
+      case STALL_REPLICAS -> stallReplicas(group);
+      case FAIL_REPLICA -> drawReplica(group).ifPresent(SimulatedReplica::injectFailure);
+      case CHANGE_REPLICAS -> cluster.changeReplicas(group);
+      case MOVE_RANGE -> administrator.moveRange(workload.drawKey());
+      case MOVE_RANGE_AND_BACK ->
+          administrator.moveRangeAndBack(simulator.drawElement(KeySpace.KEYS));
+      case RAISE_GENERATION -> administrator.raiseGeneration(group);
+      case REFILL_FROM_LAGGING_FOLLOWER -> {
+        stallReplicas(group);
+        nodes.partitionNode(
+            gateway, List.of(group.getLeader().getNode()), simulator.drawInt(500, 2_000));
+      }
+      case DELETE_BUCKET -> bucketDeleter.startAttempt();
+    }
+  }
+
+  private void restartStorageBehindWitness(SimulatedGroup group, WitnessNode witness) {
+    EpochRecord record = group.getRecord();
+    int restartMillis = simulator.drawInt(700, 1_500);
+    nodes.pauseNode(witness, restartMillis + simulator.drawInt(1, 200));
+    nodes.scheduleEnd(
+        restartMillis,
+        () -> {
+          cluster.getStorageNodes().forEach(node -> nodes.crashNode(node, 1, () -> {}));
+          administrator.requestValidation(group.getId(), record);
+        });
+  }
+
+  private void bufferWrite() {
+    List<GatewayNode> gateways = simulator.drawElements(cluster.getGateways(), 2);
+    ObjectKey key = workload.drawKey();
+    nodes.pauseNode(gateways.getFirst(), NodeFaults.LONG_PAUSE_MILLIS);
+    long sentMillis = simulator.getMillis();
+    Futures.onComplete(
+        clients.write(gateways.getFirst(), workload.createPut(key, Condition.NONE)),
+        _ -> {},
+        _ ->
+            simulator.countPathIf(
+                simulator.getMillis() - sentMillis > WriteChecker.CLIENT_TIMEOUT_MILLIS,
+                RarePath.LATE_WRITE_REFUSED));
+    nodes.scheduleEnd(
+        WriteChecker.CLIENT_TIMEOUT_MILLIS,
+        () ->
+            clients
+                .write(gateways.getLast(), workload.createPut(key, Condition.NONE))
+                .thenRun(() ->
+                    clients.write(
+                        gateways.getLast(), new Mutation.DeleteObject(key, Condition.NONE))));
+  }
+
+  private void stallReplicas(SimulatedGroup group) {
+    for (SimulatedReplica replica : group.getVotingReplicas()) {
+      if (simulator.drawBoolean(replica.equals(group.getLeader()) ? 0.1 : 0.8)) {
+        int durationMillis = nodes.drawDurationMillis();
+        replica.stallApplication(durationMillis);
+        nodes.scheduleEnd(durationMillis, () -> {});
+      }
+    }
+  }
+
+  private Optional<SimulatedReplica> drawReplica(SimulatedGroup group) {
+    List<SimulatedReplica> replicas = group.getVotingReplicas();
+    return replicas.isEmpty() ? Optional.empty() : Optional.of(simulator.drawElement(replicas));
+  }
+
+  private List<? extends Node> drawPeers() {
+    return switch (simulator.drawInt(0, 3)) {
+      case 0 -> cluster.getNodes();
+      case 1 -> cluster.getStorageNodes();
+      case 2 -> cluster.getGateways();
+      default -> simulator.drawElements(cluster.getNodes(), simulator.drawInt(1, 4));
+    };
+  }
+
+  private int drawPauseMillis() {
+    return simulator.drawBoolean(0.15) ? NodeFaults.LONG_PAUSE_MILLIS : nodes.drawDurationMillis();
+  }
+}
