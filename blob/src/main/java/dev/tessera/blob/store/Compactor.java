@@ -18,7 +18,7 @@ import java.util.function.LongSupplier;
  */
 public final class Compactor {
   /** The fractions of a segment that may be live for it to be compacted. */
-  private static final double MAX_LIVE_FRACTION = 0.25;
+  private static final double MAX_LIVE_FRACTION_WHEN_EMPTY = 0.05;
 
   private static final double MAX_LIVE_FRACTION_UNDER_PRESSURE = 0.6;
   private static final double MAX_LIVE_FRACTION_WHEN_IDLE = 0.75;
@@ -27,7 +27,8 @@ public final class Compactor {
   /** Less than this could be the padding of the copy, which would then be compacted again. */
   private static final int MIN_GARBAGE_BYTES = 64 << 10;
 
-  private static final int MAX_SEGMENTS_PER_ROUND = 16;
+  /** Keeps the selection fresh, because other segments may have emptied meanwhile. */
+  private static final int MAX_COPIES_PER_ROUND = 4;
 
   private final BlobStore store;
   private final BlobIndex index;
@@ -51,19 +52,29 @@ public final class Compactor {
     reclaimedCounter = metrics.counter("tessera.blob.compacted.bytes");
   }
 
-  /** Compacts the segments with the most garbage, and returns whether it deleted any. */
+  /**
+   * Deletes the segments without live records, and compacts those with the fewest. Returns whether
+   * to call again at once; a segment that is compacted only because it is idle can wait.
+   */
   public boolean compactSegments() throws IOException, InterruptedException {
     store.getSpace().refreshUsableBytes();
+    double maxLiveFraction = computeMaxLiveFraction();
     boolean deletedAny = false;
-    for (SegmentState segment : selectSegments()) {
+    int copyCount = 0;
+    for (SegmentState segment : selectSegments(maxLiveFraction)) {
       deletedAny |= compactSegment(segment.id());
+      if (getLiveFraction(segment) > maxLiveFraction) {
+        return false;
+      }
+      if (segment.liveBytes() > 0 && ++copyCount == MAX_COPIES_PER_ROUND) {
+        break;
+      }
     }
     return deletedAny;
   }
 
-  private List<SegmentState> selectSegments() {
+  private List<SegmentState> selectSegments(double maxLiveFraction) {
     long nowMillis = clockMillis.getAsLong();
-    double maxLiveFraction = computeMaxLiveFraction();
     List<SegmentState> selected = new ArrayList<>();
     for (SegmentState segment : index.listSegments()) {
       int garbageBytes = segment.length() - segment.liveBytes();
@@ -86,7 +97,7 @@ public final class Compactor {
       }
     }
     selected.sort(Comparator.comparingDouble(Compactor::getLiveFraction));
-    return selected.subList(0, Math.min(selected.size(), MAX_SEGMENTS_PER_ROUND));
+    return selected;
   }
 
   private double computeMaxLiveFraction() {
@@ -95,7 +106,10 @@ public final class Compactor {
       return MAX_LIVE_FRACTION_WHEN_FULL;
     }
     long garbageBytes = index.getDiskBytes() - index.computeLiveBytes();
-    return garbageBytes > freeBytes / 4 ? MAX_LIVE_FRACTION_UNDER_PRESSURE : MAX_LIVE_FRACTION;
+    return Math.clamp(
+        (double) garbageBytes / Math.max(1, freeBytes),
+        MAX_LIVE_FRACTION_WHEN_EMPTY,
+        MAX_LIVE_FRACTION_UNDER_PRESSURE);
   }
 
   private static double getLiveFraction(SegmentState segment) {

@@ -31,7 +31,8 @@ public class SegmentFiles {
   }
 
   public Path getPath(int segmentId) {
-    return directory.resolve("%010d%s".formatted(segmentId, SUFFIX));
+    String digits = Integer.toString(segmentId);
+    return directory.resolve("0".repeat(10 - digits.length()) + digits + SUFFIX);
   }
 
   List<Integer> listSegmentIds() throws IOException {

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -179,10 +180,12 @@ class BlobStoreTest {
 
   private void compactSegments() throws Exception {
     Compactor compactor = new Compactor(store, () -> 0, 0, metrics);
-    int roundCount = 0;
-    while (compactor.compactSegments()) {
-      assertThat(++roundCount).isLessThan(100);
+    for (int round = 0; round < 100; round++) {
+      compactor.compactSegments();
     }
+    Set<SegmentState> settled = Set.copyOf(store.getIndex().listSegments());
+    assertThat(compactor.compactSegments()).isFalse();
+    assertThat(store.getIndex().listSegments()).containsExactlyInAnyOrderElementsOf(settled);
   }
 
   @Test

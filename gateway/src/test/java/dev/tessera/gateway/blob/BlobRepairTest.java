@@ -52,6 +52,25 @@ class BlobRepairTest extends BlobClusterFixture {
   }
 
   @Test
+  void deletedBlobsAreNotCopiedFromReplicaThatMissedDeletion() throws IOException {
+    startCluster(3);
+    var deleted = client.writeMix(100);
+    FaultyNode stale = cluster.getNode(3);
+    stale.stop();
+    // Without a map, the node serves its index but does not adopt the tombstones.
+    stale.mapSupplier = () -> ClusterMap.EMPTY;
+    stale.start();
+    client.deleteBlobs(deleted.keySet(), 1, 2);
+    FaultyNode node = cluster.getNode(1);
+    node.stop();
+    node.start();
+
+    waitUntil(() -> node.isSynced(1) && node.getLiveBytes() == 0);
+    assertThat(node.getReport().repairedBytes()).isZero();
+    assertThat(stale.getLiveBytes()).isEqualTo(sumLengths(deleted.keySet()));
+  }
+
+  @Test
   void missedWritesAreRepairedAlthoughTheirHoldersRestart() throws IOException {
     startCluster(3);
     waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.isSynced(1)));

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A thread-safe cache of small blobs. The bytes are outside the heap, in ring buffers that are
@@ -52,6 +53,7 @@ public final class BlobCache implements AutoCloseable {
   /** Frees the memory. The cache must not be used afterwards. */
   @Override
   public void close() {
+    Arrays.stream(shards).forEach(Shard::awaitAllocation);
     arena.close();
   }
 
@@ -69,6 +71,9 @@ public final class BlobCache implements AutoCloseable {
 
     private long nextPosition;
 
+    /** Touching fresh memory can take milliseconds, so another thread prepares the next chunk. */
+    private CompletableFuture<MemorySegment> nextChunk = allocateChunk();
+
     Shard(int chunkCount) {
       capacity = (long) chunkCount * CHUNK_LENGTH;
       slots = new long[2 * (int) (capacity / BYTES_PER_INDEX_SLOT)];
@@ -83,7 +88,10 @@ public final class BlobCache implements AutoCloseable {
         nextPosition += chunkRemainder;
       }
       if (nextPosition % capacity / CHUNK_LENGTH == chunks.size()) {
-        chunks.add(arena.allocate(CHUNK_LENGTH));
+        chunks.add(nextChunk.join());
+        if ((long) chunks.size() * CHUNK_LENGTH < capacity) {
+          nextChunk = allocateChunk();
+        }
       }
       MemorySegment entry = getEntry(nextPosition);
       MemorySegment.copy(value, 0, entry, ENTRY_HEADER_LENGTH, value.byteSize());
@@ -129,6 +137,15 @@ public final class BlobCache implements AutoCloseable {
         }
       }
       return oldest;
+    }
+
+    private CompletableFuture<MemorySegment> allocateChunk() {
+      return CompletableFuture.supplyAsync(
+          () -> arena.allocate(CHUNK_LENGTH), Thread::startVirtualThread);
+    }
+
+    synchronized void awaitAllocation() {
+      nextChunk.join();
     }
 
     private MemorySegment getEntry(long position) {
