@@ -11,9 +11,7 @@ find_jdk() {
   default_java=$(readlink -f "$(command -v java)" 2>/dev/null) || true
   for candidate in "${JAVA_HOME:-}" "${default_java%/bin/java}" \
     /usr/lib/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
-    "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/* \
-    {"${HOME:-}",}/Library/Java/JavaVirtualMachines/*/Contents/Home \
-    /opt/homebrew/opt/openjdk*/libexec/openjdk.jdk/Contents/Home; do
+    "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/*; do
     if is_supported_jdk "$candidate"; then
       export JAVA_HOME=$candidate
       return
@@ -23,8 +21,7 @@ find_jdk() {
 tessera: JDK 25 or later is required, and none was found. Install one:
   Debian 13, Ubuntu:  sudo apt install openjdk-25-jdk-headless
   Fedora, RHEL:       sudo dnf install java-25-openjdk-devel
-  macOS:              brew install --cask temurin@25
-  any system:         unpack it from https://adoptium.net/temurin/releases/?version=25
+  any Linux:          unpack it from https://adoptium.net/temurin/releases/?version=25
 If it is installed in an unusual directory, set JAVA_HOME to that directory.
 MESSAGE
   exit 1

@@ -91,7 +91,7 @@ public final class ClusterStartCommand implements Callable<Integer> {
 
   @Mixin NodeArguments nodeArguments = new NodeArguments();
 
-  private boolean isExiting;
+  private volatile boolean isExiting;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -229,11 +229,13 @@ public final class ClusterStartCommand implements Callable<Integer> {
         NodeProcess process = directory.getProcess(member);
         if (!process.isRunning()) {
           throw new CommandException(
-              member.name()
-                  + " exited. The end of "
-                  + process.getLogFile()
-                  + ":\n"
-                  + process.readLogTail());
+              isExiting
+                  ? "Interrupted"
+                  : member.name()
+                      + " exited. The end of "
+                      + process.getLogFile()
+                      + ":\n"
+                      + process.readLogTail());
         }
       }
       Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
