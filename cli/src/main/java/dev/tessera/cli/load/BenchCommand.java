@@ -82,6 +82,11 @@ public final class BenchCommand implements Callable<Integer> {
     CommandSpec command = requireNonNull(spec);
     BenchSettings settings =
         checkOptions(command, () -> workload.createSettings(duration, scenario.createSettings()));
+    if (stateFile != null && !Files.isWritable(stateFile.toAbsolutePath().resolveSibling("."))) {
+      throw new ParameterException(
+          command.commandLine(),
+          "the directory of --state " + stateFile + " is missing or not writable");
+    }
     TargetEnvironment environment =
         checkOptions(command, () -> TargetEnvironment.read(dataDirectory));
     Target target = checkOptions(command, () -> environment.createTarget(workload.bucket));

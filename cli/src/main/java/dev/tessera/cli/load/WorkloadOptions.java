@@ -15,6 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The options of the main traffic. A command sets its own defaults before they are parsed. */
@@ -47,8 +48,9 @@ final class WorkloadOptions {
       names = "--warm-up",
       paramLabel = "TIME",
       converter = Units.DurationConverter.class,
+      defaultValue = "10s",
       description = "Checked but unmeasured load at the start.")
-  Duration warmUp = Duration.ofSeconds(10);
+  Duration warmUp = Duration.ZERO;
 
   @Option(names = "--objects", paramLabel = "N", description = "Objects to preload.")
   int objectCount = 1_000_000;
@@ -72,7 +74,9 @@ final class WorkloadOptions {
       names = "--max-live-size",
       paramLabel = "SIZE",
       converter = Units.SizeConverter.class,
-      description = "Size of a data set at which new PUTs become overwrites.")
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Size of a data set at which new PUTs become overwrites. Default: bench 10GiB, chaos 30MiB.")
   long maxLiveBytes = 10L << 30;
 
   @Option(
@@ -106,7 +110,9 @@ final class WorkloadOptions {
       names = "--attempt-timeout",
       paramLabel = "TIME",
       converter = Units.DurationConverter.class,
-      description = "Time without a response byte after which a request is retried.")
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Time without a response byte after which a request is retried. Default: bench 5s, chaos 3s.")
   Duration attemptTimeout = Duration.ofSeconds(5);
 
   @Option(

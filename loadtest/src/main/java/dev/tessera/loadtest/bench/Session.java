@@ -48,7 +48,7 @@ public final class Session {
   private final Findings findings = new Findings();
   private final Map<String, DataSet> dataSets = new LinkedHashMap<>();
   private final List<PhaseReport> phases = new ArrayList<>();
-  private final CompletableFuture<Void> interrupted = new CompletableFuture<>();
+
   private final PhaseRunner runner;
   private final int threads;
   private final PrintWriter progress;
@@ -67,7 +67,7 @@ public final class Session {
 
   /** Ends the current phase and prevents further ones. Any thread may call this. */
   public void interrupt() {
-    interrupted.complete(null);
+    runner.interrupt();
   }
 
   /** Creates the bucket, then runs {@code steps} and reports all phases, also after a failure. */
@@ -97,12 +97,7 @@ public final class Session {
   /** Runs the measured phase. {@code endSignal} is called when the warm-up has ended. */
   public void runLoad(
       List<TrafficSpec> traffic, Duration warmUp, Supplier<CompletableFuture<?>> endSignal) {
-    PhaseReport report =
-        runner.runPhase(
-            LOAD_PHASE,
-            traffic,
-            warmUp,
-            () -> CompletableFuture.anyOf(interrupted, endSignal.get()));
+    PhaseReport report = runner.runPhase(LOAD_PHASE, traffic, warmUp, endSignal);
     phases.add(report);
     checkOutcome(LOAD_PHASE, report, report.countSucceeded() > 0 || report.countFailed() == 0);
   }
@@ -199,11 +194,11 @@ public final class Session {
   }
 
   private PhaseReport runClosedLoop(String name, TrafficSpec traffic) {
-    return runner.runPhase(name, List.of(traffic), Duration.ZERO, interrupted::copy);
+    return runner.runPhase(name, List.of(traffic), Duration.ZERO, CompletableFuture::new);
   }
 
   private void checkOutcome(String name, PhaseReport report, boolean isSuccess) {
-    if (interrupted.isDone()) {
+    if (runner.isInterrupted()) {
       throw new IncompleteRunException("interrupted during " + name);
     }
     if (!isSuccess) {

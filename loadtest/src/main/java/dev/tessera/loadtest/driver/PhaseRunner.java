@@ -25,6 +25,7 @@ public final class PhaseRunner {
   private final SplittableRandom random;
   private final @Nullable History history;
   private final PrintWriter progress;
+  private final CompletableFuture<Void> interrupted = new CompletableFuture<>();
   private volatile Consumer<TrafficReport.Sample> sampleListener = _ -> {};
 
   public PhaseRunner(
@@ -56,14 +57,20 @@ public final class PhaseRunner {
     try {
       if (warmUp.isPositive()) {
         traffics.forEach(Traffic::restart);
-        sampleUntil("warm-up", traffics, System.nanoTime(), completeAfter(warmUp), () -> {});
+        sampleUntil(
+            "warm-up",
+            traffics,
+            System.nanoTime(),
+            CompletableFuture.anyOf(interrupted, completeAfter(warmUp)),
+            () -> {});
       }
       ServerMonitor monitor = new ServerMonitor(servers);
       double initialGeneratorCpuSeconds = readOwnCpuSeconds();
       traffics.forEach(Traffic::restart);
       long startEpochMillis = System.currentTimeMillis();
       long startNanos = System.nanoTime();
-      endSignal.get().whenComplete((_, _) -> traffics.forEach(Traffic::stop));
+      CompletableFuture.anyOf(interrupted, endSignal.get())
+          .whenComplete((_, _) -> traffics.forEach(Traffic::stop));
       CompletableFuture<?> finished =
           CompletableFuture.allOf(
               traffics.stream().map(Traffic::whenFinished).toArray(CompletableFuture[]::new));
@@ -90,6 +97,15 @@ public final class PhaseRunner {
     } finally {
       traffics.forEach(Traffic::close);
     }
+  }
+
+  /** Ends the current phase and every later one. Any thread may call this. */
+  public void interrupt() {
+    interrupted.complete(null);
+  }
+
+  public boolean isInterrupted() {
+    return interrupted.isDone();
   }
 
   /** Returns a future of the first later sample that matches. Only the latest call is served. */
