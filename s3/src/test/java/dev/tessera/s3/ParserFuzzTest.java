@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import dev.tessera.s3.auth.LegacySignature;
 import dev.tessera.s3.auth.PayloadSigning;
 import dev.tessera.s3.auth.SignatureVerifier;
 import dev.tessera.s3.browser.CorsConfiguration;
@@ -44,6 +45,7 @@ class ParserFuzzTest {
 
   static Stream<byte[]> createRequestHeads() {
     return mutate(
+        "PUT\n/photos/a?AWSAccessKeyId=A&Expires=4000000000&Signature=AA&x-amz-meta-a=b&content-type=a%2Fb",
         "PUT\n/photos/a%20b?partNumber=1&uploadId=2\nhost:photos.s3.test\nx-amz-date:20300101T000000Z\nx-amz-trailer:x-amz-checksum-crc32\n"
             + "authorization:AWS4-HMAC-SHA256 Credential=A/20300101/r/s3/aws4_request, SignedHeaders=host;x-amz-date, Signature=00",
         "GET\n/photos/a?X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential=A%2F20300101%2Fr%2Fs3%2Faws4_request&X-Amz-Date=20300101T000000Z"
@@ -75,6 +77,10 @@ class ParserFuzzTest {
       allowRefusal(() -> UnsupportedHeaders.check(request, Router.route(request)));
       allowRefusal(() -> DeclaredChecksum.find(request));
       allowRefusal(() -> Preconditions.ofRead(request).evaluate("tag", 0));
+      allowRefusal(() -> {
+        LegacySignature.verifyUrl(request, UUID.randomUUID().toString(), NOW_SECONDS);
+        fail("A Version 2 URL was accepted without knowledge of the secret");
+      });
       SignatureVerifier verifier = new SignatureVerifier();
       verifier.verify(request, verifier.parse(request, NOW_SECONDS), UUID.randomUUID().toString());
       fail("A request was accepted without knowledge of the secret");

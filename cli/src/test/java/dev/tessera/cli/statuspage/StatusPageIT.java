@@ -1,10 +1,8 @@
 package dev.tessera.cli.statuspage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.sun.security.auth.module.UnixSystem;
-import dev.tessera.cli.Launcher;
+import dev.tessera.cli.Programs;
 import dev.tessera.cli.admin.Diagnosis;
 import dev.tessera.cli.statuspage.SnapshotCollector.Group;
 import dev.tessera.cli.statuspage.SnapshotCollector.Snapshot;
@@ -13,12 +11,9 @@ import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.rpc.NodeRef;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,16 +29,12 @@ class StatusPageIT {
 
   @BeforeEach
   void startServer() throws IOException {
-    assumeTrue(
-        Stream.of(System.getenv("PATH").split(":", -1))
-            .anyMatch(entry -> Files.isExecutable(Path.of(entry, "chromium"))),
-        "chromium is not on PATH");
     server = new StatusPageServer(0, () -> createSnapshot(snapshotCount.incrementAndGet()));
   }
 
   @Test
   void showsRatesAndWitnessFailoverWithNamesAsText() {
-    assertThat(renderPage(server.getUrl()))
+    assertThat(Programs.renderPage(server.getUrl(), profileDirectory))
         .contains("<span class=\"good\">healthy</span>")
         .contains("<dt>Requests/s</dt><dd>2K</dd>", "<dt>Cache hit rate</dt><dd>90 %</dd>")
         .contains("witness witness-1 → witness-2", "<line class=\"marker\"")
@@ -54,7 +45,8 @@ class StatusPageIT {
 
   @Test
   void showsNothingWithoutTheToken() {
-    assertThat(renderPage(server.getUrl() + "0")).contains("not authorized");
+    assertThat(Programs.renderPage(server.getUrl() + "0", profileDirectory))
+        .contains("not authorized");
     assertThat(snapshotCount).hasValue(0);
   }
 
@@ -82,28 +74,5 @@ class StatusPageIT {
                 List.of(1L),
                 List.of(requestCount),
                 List.of(new HotPrefixes.Rate("photos/" + MARKUP + "/", 10)))));
-  }
-
-  private String renderPage(String url) {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                "--user-data-dir=" + profileDirectory,
-                "--virtual-time-budget=3000",
-                "--dump-dom",
-                url));
-    if (new UnixSystem().getUid() == 0) {
-      command.add("--no-sandbox"); // Chromium does not start as root without it.
-    }
-    return Launcher.runProcess(new ProcessBuilder(command)).requireSuccess();
   }
 }

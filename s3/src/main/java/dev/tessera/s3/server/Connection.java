@@ -177,6 +177,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void sendResponse(Exchange current, S3Response response) {
+    if (listener.revoked) {
+      channel.close(); // The write below then fails, which releases the response.
+    }
     RequestBody body = current.getBody();
     boolean bodyCanBeDiscarded =
         body.isReceived()
