@@ -46,7 +46,9 @@ final class MembershipFollower {
   private void applyVolume(Volume volume) {
     int knownVersion = index.getVolume(volume.id()).membershipVersion();
     if (!peers.isReplica(volume)) {
-      if (knownVersion > 0) {
+      // A rebuilt index has blobs, but no membership version.
+      if (knownVersion > 0
+          || (volume.membershipVersion() > 1 && index.getVolume(volume.id()).blobCount() > 0)) {
         index.fenceVolume(volume.id(), volume.membershipVersion(), true);
       }
     } else if (volume.membershipVersion() >= knownVersion) {

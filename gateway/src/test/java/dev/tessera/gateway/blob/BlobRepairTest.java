@@ -17,8 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -40,15 +42,23 @@ class BlobRepairTest extends BlobClusterFixture {
     // Only the orphans of the attempts that found node 3 down are stored beside the contents.
     waitUntil(() -> cluster.getNode(3).getLiveBytes() == cluster.getNode(1).getLiveBytes());
     assertThat(cluster.getNode(1).getReport().repairedBytes()).isZero();
-    for (BlobRef blob : deleted.keySet()) {
+    // A node that has just started keeps deleted blobs readable for its grace period.
+    waitUntil(() ->
+        listStatuses(cluster.getNode(3), deleted.keySet()).equals(Set.of(ReadStatus.DELETED)));
+  }
+
+  private Set<ReadStatus> listStatuses(FaultyNode node, Set<BlobRef> blobs) {
+    Set<ReadStatus> statuses = new HashSet<>();
+    for (BlobRef blob : blobs) {
       ReadResult result =
           client.callNode(
-              cluster.getNode(3),
+              node,
               BlobMethods.READ_LARGE_BLOBS,
               new ReadBlobs(List.of(new BlobRange(blob, 0, 1))));
       result.payload().release();
-      assertThat(result.statuses()).containsExactly(ReadStatus.DELETED);
+      statuses.addAll(result.statuses());
     }
+    return statuses;
   }
 
   @Test
