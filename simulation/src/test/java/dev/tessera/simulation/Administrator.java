@@ -91,6 +91,13 @@ final class Administrator {
   private CompletableFuture<Empty> moveRange(
       SimulatedGroup source, KeyRange range, SimulatedGroup destination) {
     workload.sendWriteBurst();
+    KeySpace.KEYS.stream()
+        .filter(range::contains)
+        .findFirst()
+        .ifPresent(key ->
+            clients.write(
+                simulator.drawElement(cluster.getGateways()),
+                workload.createPut(key, Condition.NONE)));
     return callNode(
         source.getLeader().getSelf(),
         MoveRpc.MOVE_RANGE,

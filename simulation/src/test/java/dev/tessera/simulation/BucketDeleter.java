@@ -73,9 +73,19 @@ final class BucketDeleter {
     int number = ++attempt;
     clients.markBucketUndecided();
     simulator.trace(() -> "closeBucket attempt=" + number);
-    Futures.onComplete(
+    CompletableFuture<MutationStatus> closed =
         drawGateway()
-            .sendRequest(client -> client.closeBucket(KeySpace.DELETABLE_BUCKET_ID, number)),
+            .sendRequest(client -> client.closeBucket(KeySpace.DELETABLE_BUCKET_ID, number));
+    if (simulator.drawBoolean(0.25)) {
+      // The coordinator aborts the attempt while its closes are still in flight.
+      closed.thenAccept(status ->
+          simulator.countPathIf(
+              status == MutationStatus.ATTEMPT_ABORTED, RarePath.CLOSE_AFTER_REOPEN));
+      reopenBucket(number);
+      return;
+    }
+    Futures.onComplete(
+        closed,
         status -> {
           simulator.trace(() -> "closeBucket = " + status);
           simulator.countPathIf(

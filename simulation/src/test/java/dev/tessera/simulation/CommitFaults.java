@@ -5,6 +5,7 @@ import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.metadata.state.RangeChange;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Faults that a commit triggers, because random times would rarely hit the few milliseconds after
@@ -16,7 +17,7 @@ final class CommitFaults implements SimulatedGroup.Observer {
   private final NodeFaults nodes;
   private final Administrator administrator;
   private final Workload workload;
-  private double crashProbability;
+  private RarePath crashStep;
   private boolean enabled;
 
   CommitFaults(Cluster cluster, NodeFaults nodes, Administrator administrator, Workload workload) {
@@ -27,13 +28,27 @@ final class CommitFaults implements SimulatedGroup.Observer {
     this.workload = workload;
   }
 
+  /** Selects the step of range moves, if any, after which leaders crash in this run. */
   void enable() {
     enabled = true;
-    crashProbability = simulator.drawElement(List.of(0.0, 0.0, 0.03, 0.15));
+    List<RarePath> steps =
+        Stream.of(RarePath.values())
+            .filter(path -> path.name().startsWith("CRASH_AFTER_"))
+            .toList();
+    crashStep = simulator.drawBoolean(0.6) ? simulator.drawElement(steps) : null;
   }
 
   void disable() {
     enabled = false;
+  }
+
+  /** Lets the failure of the next proposal overtake the result of a {@code StartMove}. */
+  @Override
+  public void onProposed(SimulatedGroup group, GroupCommand command) {
+    if (enabled && command instanceof GroupCommand.StartMove && simulator.drawBoolean(0.15)) {
+      group.delayCommits(2);
+      simulator.scheduleMicros(0, group.getLeader()::failNextProposal);
+    }
   }
 
   @Override
@@ -41,10 +56,13 @@ final class CommitFaults implements SimulatedGroup.Observer {
       SimulatedGroup group, GroupCommand command, GroupState before, ApplyResult result) {
     Runnable validate = () -> administrator.requestValidation(group.getId(), before.record());
     if (command instanceof GroupCommand.Open && before.record().epoch() > 0) {
+      if (simulator.drawBoolean(0.6)) {
+        validate.run();
+      }
       simulator.scheduleWithin(0, 1 << simulator.drawInt(0, 9), validate);
     } else if (command instanceof GroupCommand.Seal
         && !before.record().sealed()
-        && simulator.drawBoolean(0.3)) {
+        && simulator.drawBoolean(0.5)) {
       // This starts a confirmation round that races with the fence.
       validate.run();
     }
@@ -52,13 +70,16 @@ final class CommitFaults implements SimulatedGroup.Observer {
     if (step == null || !enabled) {
       return;
     }
-    if (command instanceof GroupCommand.ImportChunk chunk && chunk.chunkIndex() == 0) {
+    if (command instanceof GroupCommand.BeginImport begin) {
       workload.sendWriteBurst();
+      if (simulator.drawBoolean(0.2)) {
+        cluster.getGroup(begin.id().sourceGroupId()).getLeader().failNextProposal();
+      }
     }
     if (simulator.drawBoolean(0.15)) {
       cluster.getNetwork().redeliverRequests(group.getLeader().getNode());
     }
-    if (simulator.drawBoolean(crashProbability)) {
+    if (step == crashStep && simulator.drawBoolean(0.4)) {
       simulator.countPath(step);
       SimulatedGroup victim =
           simulator.drawBoolean(0.7) ? group : simulator.drawElement(cluster.getGroups());

@@ -23,6 +23,9 @@ enum Fault {
   DEPOSE_LEADER,
   TRANSFER_LEADERSHIP,
   STALL_REPLICAS,
+  /** The leader loses its witness, which still reaches followers that apply no entries. */
+  PARTITION_WITNESS_FROM_LEADER,
+  FILL_DISK,
   /** A gateway loses the leader while the followers apply no entries. */
   REFILL_FROM_LAGGING_FOLLOWER,
   FAIL_REPLICA,

@@ -77,7 +77,15 @@ final class FaultInjector {
       case TRANSFER_LEADERSHIP ->
           drawReplica(group)
               .ifPresent(replica -> group.getLeader().transferLeadership(replica.getSelf()));
-      case STALL_REPLICAS -> stallReplicas(group);
+      case PARTITION_WITNESS_FROM_LEADER -> {
+        stallReplicas(group, 1_000);
+        nodes.partitionNode(witness, List.of(group.getLeader().getNode()), 1_000);
+      }
+      case FILL_DISK -> {
+        group.setDiskFull(true);
+        nodes.scheduleEnd(nodes.drawDurationMillis(), () -> group.setDiskFull(false));
+      }
+      case STALL_REPLICAS -> stallReplicas(group, nodes.drawDurationMillis());
       case FAIL_REPLICA -> drawReplica(group).ifPresent(SimulatedReplica::injectFailure);
       case CHANGE_REPLICAS -> cluster.changeReplicas(group);
       case MOVE_RANGE -> administrator.moveRange(workload.drawKey());
@@ -85,7 +93,7 @@ final class FaultInjector {
           administrator.moveRangeAndBack(simulator.drawElement(KeySpace.KEYS));
       case RAISE_GENERATION -> administrator.raiseGeneration(group);
       case REFILL_FROM_LAGGING_FOLLOWER -> {
-        stallReplicas(group);
+        stallReplicas(group, 1_500);
         nodes.partitionNode(
             gateway, List.of(group.getLeader().getNode()), simulator.drawInt(500, 2_000));
       }
@@ -127,10 +135,9 @@ final class FaultInjector {
                         gateways.getLast(), new Mutation.DeleteObject(key, Condition.NONE))));
   }
 
-  private void stallReplicas(SimulatedGroup group) {
+  private void stallReplicas(SimulatedGroup group, int durationMillis) {
     for (SimulatedReplica replica : group.getVotingReplicas()) {
       if (simulator.drawBoolean(replica.equals(group.getLeader()) ? 0.1 : 0.8)) {
-        int durationMillis = nodes.drawDurationMillis();
         replica.stallApplication(durationMillis);
         nodes.scheduleEnd(durationMillis, () -> {});
       }

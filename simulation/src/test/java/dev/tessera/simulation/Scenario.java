@@ -15,6 +15,7 @@ import static dev.tessera.simulation.Fault.MOVE_RANGE;
 import static dev.tessera.simulation.Fault.MOVE_RANGE_AND_BACK;
 import static dev.tessera.simulation.Fault.PARTITION_NODES;
 import static dev.tessera.simulation.Fault.PARTITION_WITNESS;
+import static dev.tessera.simulation.Fault.PARTITION_WITNESS_FROM_LEADER;
 import static dev.tessera.simulation.Fault.PAUSE_NODE;
 import static dev.tessera.simulation.Fault.PAUSE_WITNESS;
 import static dev.tessera.simulation.Fault.PAUSE_WITNESS_AND_GATEWAY;
@@ -62,11 +63,10 @@ public enum Scenario {
       RESTART_WITNESS,
       FAIL_REPLICA),
   EPOCH_CHANGES(
+      PARTITION_WITNESS_FROM_LEADER,
+      PARTITION_WITNESS_FROM_LEADER,
       CHANGE_PREFERRED_WITNESS,
-      CHANGE_PREFERRED_WITNESS,
-      STALL_REPLICAS,
-      DEPOSE_LEADER,
-      TRANSFER_LEADERSHIP),
+      DEPOSE_LEADER),
   REPLICA_CHANGES(
       CHANGE_REPLICAS, CHANGE_REPLICAS, MOVE_RANGE, CRASH_LEADER, FAIL_REPLICA, PARTITION_NODES),
   /** The only fault is a corrupt marker table. */

@@ -21,6 +21,7 @@ import java.util.function.UnaryOperator;
  */
 final class SimulatedGroup {
   private static final int HEARTBEAT_MILLIS = 100;
+  private static final int SLOW_COMMIT_MILLIS = 15;
 
   /** An entry of the log: a command, a change of voters, or neither at the start of a term. */
   record Entry(
@@ -32,6 +33,8 @@ final class SimulatedGroup {
 
   /** Receives each command at the instant at which it commits. */
   interface Observer {
+    default void onProposed(SimulatedGroup group, GroupCommand command) {}
+
     void onCommitted(
         SimulatedGroup group, GroupCommand command, GroupState before, ApplyResult result);
   }
@@ -53,6 +56,9 @@ final class SimulatedGroup {
   private SimulatedReplica leader;
   private long term;
   private long electionMillis;
+  private boolean diskFull;
+  private int slowCommitCount;
+  private long nextCommitMillis;
 
   SimulatedGroup(Cluster cluster, int id, List<NodeRef> founders) {
     this.cluster = cluster;
@@ -105,6 +111,20 @@ final class SimulatedGroup {
     return replicas.stream().filter(replica -> replica.isOpen() && isVoter(replica)).toList();
   }
 
+  boolean isDiskFull() {
+    return diskFull;
+  }
+
+  void setDiskFull(boolean full) {
+    diskFull = full;
+  }
+
+  /** Delays each of the next {@code entryCount} commits. */
+  void delayCommits(int entryCount) {
+    slowCommitCount = entryCount;
+    nextCommitMillis = simulator.getMillis() + SLOW_COMMIT_MILLIS;
+  }
+
   void addObserver(Observer observer) {
     observers.add(observer);
   }
@@ -118,7 +138,11 @@ final class SimulatedGroup {
   void appendEntry(Entry entry) {
     if (entry.term() == term) {
       uncommitted.add(entry);
-      simulator.scheduleWithin(0, simulator.drawBoolean(0.1) ? 30 : 3, this::commitNextEntry);
+      if (entry.command() != null) {
+        GroupCommand command = GroupCommand.CODEC.decode(entry.command());
+        observers.forEach(observer -> observer.onProposed(this, command));
+      }
+      simulator.scheduleWithin(0, simulator.drawBoolean(0.2) ? 30 : 3, this::commitNextEntry);
     } else {
       simulator.countPath(RarePath.DEPOSED_LEADER_PROPOSED);
     }
@@ -174,6 +198,13 @@ final class SimulatedGroup {
   private void commitNextEntry() {
     if (uncommitted.isEmpty() || !hasActiveLeader()) {
       return;
+    }
+    if (slowCommitCount > 0) {
+      if (simulator.getMillis() < nextCommitMillis) {
+        simulator.scheduleWithin(1, 5, this::commitNextEntry);
+        return;
+      }
+      delayCommits(slowCommitCount - 1);
     }
     commitEntry(uncommitted.remove());
     for (SimulatedReplica replica : replicas) {

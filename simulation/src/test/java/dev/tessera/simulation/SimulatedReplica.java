@@ -43,6 +43,7 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   private int knownCommitIndex;
   private long stallEndMillis;
   private boolean closed;
+  private boolean failsNextProposal;
 
   /** The term that this replica won and has not stepped down from, or 0. */
   private long electedTerm;
@@ -100,6 +101,11 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   /** Stops applying entries for {@code durationMillis}, while the replica still votes. */
   void stallApplication(int durationMillis) {
     stallEndMillis = simulator.getMillis() + durationMillis;
+  }
+
+  /** Reports the next proposal as failed, although it stays in the log. */
+  void failNextProposal() {
+    failsNextProposal = true;
   }
 
   /** Stops the replica as a storage error would. */
@@ -170,6 +176,11 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   @Override
   public List<NodeRef> getVoters() {
     return voters;
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    return group.isDiskFull();
   }
 
   @Override
@@ -244,7 +255,8 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
     CompletableFuture<ApplyResult> result = new CompletableFuture<>();
     pendingProposals.add(result);
     group.appendEntry(new SimulatedGroup.Entry(term, command, voterChange, this, result));
-    if (simulator.drawBoolean(failureProbability)) {
+    if (failsNextProposal || simulator.drawBoolean(failureProbability)) {
+      failsNextProposal = false;
       result.completeExceptionally(createUnavailableException());
     }
     return result;

@@ -149,10 +149,13 @@ public final class Simulation {
           .setFaultProbability(simulator.drawElement(List.of(0.0, 0.0, 0.002, 0.01, 0.04)));
       cluster.setProposalFailureProbability(
           simulator.drawElement(List.of(0.0, 0.0, 0.01, 0.05, 0.1)));
+      double slowProbability = scenario == Scenario.EPOCH_CHANGES ? 0.7 : 0.3;
       cluster
           .getNetwork()
           .setSlowMethods(
-              DELAYABLE_METHODS.stream().filter(_ -> simulator.drawBoolean(0.3)).toList());
+              DELAYABLE_METHODS.stream()
+                  .filter(_ -> simulator.drawBoolean(slowProbability))
+                  .toList());
       commitFaults.enable();
     }
     List<Fault> faults = scenario.getFaults();

@@ -33,6 +33,7 @@ class SimulationTest {
             result.pathCounts().forEach((path, count) -> pathCounts.merge(path, count, Long::sum));
             if (result.violation() != null) {
               violations.put(result.seed(), result.violation());
+              System.out.println("seed=" + result.seed() + " " + result.violation().getMessage());
             }
           }
         };

@@ -115,12 +115,14 @@ final class WriteChecker implements SimulatedGroup.Observer {
           .forEach(key -> minGenerations.merge(key, raise.minGeneration(), Math::max));
     } else if (command instanceof GroupCommand.Batch batch && result.accepted()) {
       for (int index = 0; index < batch.requests().size(); index++) {
-        checkRequest(group, batch.requests().get(index), result.writeResults().get(index));
+        checkRequest(
+            group, batch.diskFull(), batch.requests().get(index), result.writeResults().get(index));
       }
     }
   }
 
-  private void checkRequest(SimulatedGroup group, WriteRequest request, WriteResult result) {
+  private void checkRequest(
+      SimulatedGroup group, boolean diskFull, WriteRequest request, WriteResult result) {
     if (!(result instanceof WriteResult.Applied applied)) {
       simulator.countPath(RarePath.EXPIRED_REQUEST);
     } else if (applied.version() == 0) {
@@ -136,7 +138,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
             && !(mutation instanceof Mutation.CloseBucket
                 || mutation instanceof Mutation.ReopenBucket)) {
           checkOrigin(group, mutation);
-          checkVerdict(group, mutation, status);
+          checkVerdict(group, diskFull, mutation, status);
           recordCommit(mutation, status);
         }
       }
@@ -162,7 +164,8 @@ final class WriteChecker implements SimulatedGroup.Observer {
     }
   }
 
-  private void checkVerdict(SimulatedGroup group, Mutation mutation, MutationStatus status) {
+  private void checkVerdict(
+      SimulatedGroup group, boolean diskFull, Mutation mutation, MutationStatus status) {
     List<BlobRef> blobs =
         switch (mutation) {
           case Mutation.PutObject put -> put.object().content().blobs();
@@ -178,6 +181,12 @@ final class WriteChecker implements SimulatedGroup.Observer {
       expected = MutationStatus.WRONG_RANGE;
     } else if (blobs.stream().anyMatch(blob -> blob.generation() < minGeneration)) {
       expected = MutationStatus.GENERATION_FENCED;
+    } else if (diskFull
+        && (!blobs.isEmpty()
+            || mutation instanceof Mutation.SetTags
+            || mutation instanceof Mutation.CreateUpload)) {
+      simulator.countPath(RarePath.STORAGE_FULL);
+      expected = MutationStatus.STORAGE_FULL;
     } else {
       expected = model.apply(mutation);
     }

@@ -117,6 +117,7 @@ enum Rule {
   DIRTY_KEY_COPY(skipStatement("RangeCopy", "dirtyKeys.add(mutation.key());")),
   FAILED_PROPOSAL_ABORTS_COPY(
       new Patch("RangeCopy", "trackingLost |= !applied", "if ($OFF && !applied) return; $0")),
+  FAILURE_DURING_START_MOVE_ABORTS_COPY(replaceValue("RangeMover", "!proposalFailed", "true")),
   CHUNK_IMPORTED_ONCE(
       replaceValue("StateTransition", "command.chunkIndex() == incoming.nextChunkIndex()", "true")),
   IMPORT_BEGINS_ONCE(replaceValue("StateTransition", "moves.hasSeen(begin.id())", "false")),
@@ -145,6 +146,9 @@ enum Rule {
           "Listings",
           "reads.read(new Query.GetObject(prefix))",
           "CompletableFuture.<QueryResult>completedFuture(null)")),
+
+  LISTING_SKIPS_EMITTED_PREFIX(
+      replaceValue("Listings", "new KeyRange(afterEntries, ObjectKey.MAX)", "KeyRange.ALL")),
 
   COMPLETION_CHECKS_PART_BLOBS(
       replaceValue(

@@ -1,0 +1,205 @@
+package dev.tessera.simulation.mutant;
+
+import static dev.tessera.simulation.Invariant.ACCURATE_AUDIT;
+import static dev.tessera.simulation.Invariant.BUCKET_STATE;
+import static dev.tessera.simulation.Invariant.CORRECT_VERDICT;
+import static dev.tessera.simulation.Invariant.EXACTLY_ONCE;
+import static dev.tessera.simulation.Invariant.LIVENESS;
+import static dev.tessera.simulation.Invariant.NO_LATE_WRITE;
+import static dev.tessera.simulation.Invariant.P1_DURABILITY;
+import static dev.tessera.simulation.Invariant.P2_FRESHNESS;
+import static dev.tessera.simulation.Invariant.P3_MONOTONIC_READS;
+import static dev.tessera.simulation.Invariant.P4_FAILOVER;
+import static dev.tessera.simulation.Invariant.P5_FENCING;
+import static dev.tessera.simulation.Invariant.REFERENCED_BLOB_RETAINED;
+import static dev.tessera.simulation.Invariant.SINGLE_OWNER;
+import static dev.tessera.simulation.Invariant.WELL_FORMED_PAGE;
+import static dev.tessera.simulation.Scenario.BUCKET_DELETION;
+import static dev.tessera.simulation.Scenario.CORRUPT_WITNESS;
+import static dev.tessera.simulation.Scenario.EPOCH_CHANGES;
+import static dev.tessera.simulation.Scenario.LAGGING_REPLICAS;
+import static dev.tessera.simulation.Scenario.MOVES;
+import static dev.tessera.simulation.Scenario.OLD_EPOCHS;
+import static dev.tessera.simulation.Scenario.PAUSES;
+import static dev.tessera.simulation.Scenario.REPLICA_CHANGES;
+import static dev.tessera.simulation.Scenario.WITNESS_FAILOVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.simulation.Invariant;
+import dev.tessera.simulation.Scenario;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/**
+ * Shows that the simulation can fail: without a rule of the protocol, it finds the expected
+ * violation.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class MutantTest {
+  /** The search stops at the first violation, usually within 20 seeds. */
+  private static final int MAX_SEED_COUNT = 2_000;
+
+  private static final int REDUNDANT_SEED_COUNT =
+      Integer.getInteger("simulation.redundantSeedCount", 5);
+
+  /** Without {@code rules}, some run of {@code scenario} violates {@code invariant}. */
+  record Mutant(List<Rule> rules, Scenario scenario, Invariant invariant) {
+    Mutant(Rule rule, Scenario scenario, Invariant invariant) {
+      this(List.of(rule), scenario, invariant);
+    }
+  }
+
+  /** A rule whose removal alone violates nothing, for {@code reason}. */
+  record RedundantRule(Rule rule, Scenario scenario, String reason) {}
+
+  static final List<Mutant> MUTANTS =
+      List.of(
+          new Mutant(Rule.ADVANCE_BEFORE_PROPOSAL, EPOCH_CHANGES, P2_FRESHNESS),
+          new Mutant(Rule.ANCESTOR_PREFIX_HASHES, WITNESS_FAILOVER, P2_FRESHNESS),
+          new Mutant(
+              List.of(Rule.APPLY_TIME_EPOCH_CHECK, Rule.NO_PROPOSAL_AFTER_SEAL), MOVES, P5_FENCING),
+          new Mutant(Rule.FIRST_HEARTBEAT_AT_ANY_CLOCK_ORIGIN, WITNESS_FAILOVER, P4_FAILOVER),
+          new Mutant(Rule.FENCE_BEFORE_OPEN, EPOCH_CHANGES, P5_FENCING),
+          new Mutant(Rule.FENCE_MAJORITY, EPOCH_CHANGES, P5_FENCING),
+          new Mutant(Rule.EPOCH_CONFIRMATION, EPOCH_CHANGES, P5_FENCING),
+          new Mutant(Rule.CONFIRMATION_MAJORITY, EPOCH_CHANGES, P5_FENCING),
+          new Mutant(Rule.ROUND_AFTER_ARRIVAL, EPOCH_CHANGES, P5_FENCING),
+          new Mutant(Rule.CATCH_UP_BEFORE_CONFIRMING, OLD_EPOCHS, P5_FENCING),
+          new Mutant(Rule.WITNESS_EPOCH_MATCH, OLD_EPOCHS, P5_FENCING),
+          new Mutant(Rule.FLOOR, EPOCH_CHANGES, P2_FRESHNESS),
+          new Mutant(
+              List.of(Rule.REPLAY_CONTIGUITY, Rule.REPLAY_FROM_CURRENT_REPLICA),
+              EPOCH_CHANGES,
+              P2_FRESHNESS),
+          new Mutant(Rule.TABLE_KEPT_ONLY_FROM_PRECEDING_EPOCH, OLD_EPOCHS, P2_FRESHNESS),
+          new Mutant(Rule.WITNESS_INCARNATION, WITNESS_FAILOVER, P2_FRESHNESS),
+          new Mutant(Rule.NO_REPEATED_GRANT, OLD_EPOCHS, P2_FRESHNESS),
+          new Mutant(Rule.GATEWAY_CHECKS_REFILL_VERSION, LAGGING_REPLICAS, P2_FRESHNESS),
+          new Mutant(Rule.ARRIVAL_VERSION, MOVES, P2_FRESHNESS),
+          new Mutant(Rule.MERGE_KEEPS_LATER_ARRIVAL, MOVES, P2_FRESHNESS),
+          new Mutant(Rule.CACHE_ENTRY_NAMES_GROUP, MOVES, P2_FRESHNESS),
+          new Mutant(Rule.SUPERSEDED_WRITE_NOT_CACHED, MOVES, P2_FRESHNESS),
+          new Mutant(Rule.READ_OWNERSHIP_CHECK, MOVES, P2_FRESHNESS),
+          new Mutant(Rule.WRITE_OWNERSHIP_CHECK, MOVES, CORRECT_VERDICT),
+          new Mutant(Rule.REQUEST_DEDUPLICATION, MOVES, EXACTLY_ONCE),
+          new Mutant(Rule.REQUEST_ID_BEFORE_OWNERSHIP, MOVES, EXACTLY_ONCE),
+          new Mutant(Rule.REQUEST_HISTORY_RESTORED, LAGGING_REPLICAS, P1_DURABILITY),
+          new Mutant(Rule.WRITE_DEADLINE, PAUSES, NO_LATE_WRITE),
+          new Mutant(Rule.CLOCK_GAP_CLOSES_CONNECTIONS, PAUSES, NO_LATE_WRITE),
+          new Mutant(Rule.DIRTY_KEY_COPY, MOVES, P1_DURABILITY),
+          new Mutant(Rule.FAILED_PROPOSAL_ABORTS_COPY, MOVES, P1_DURABILITY),
+          new Mutant(Rule.FAILURE_DURING_START_MOVE_ABORTS_COPY, MOVES, P1_DURABILITY),
+          new Mutant(Rule.CHUNK_IMPORTED_ONCE, MOVES, P1_DURABILITY),
+          new Mutant(Rule.IMPORT_BEGINS_ONCE, MOVES, SINGLE_OWNER),
+          new Mutant(
+              List.of(Rule.RANGE_CLEARED_BEFORE_IMPORT, Rule.RANGE_CLEARED_AFTER_HANDOFF),
+              MOVES,
+              P1_DURABILITY),
+          new Mutant(Rule.GENERATION_LIMIT_MOVES, MOVES, CORRECT_VERDICT),
+          new Mutant(Rule.BUCKET_STATE_HASH, BUCKET_DELETION, BUCKET_STATE),
+          new Mutant(Rule.BUCKET_FENCE_MOVES, BUCKET_DELETION, BUCKET_STATE),
+          new Mutant(Rule.BUCKET_ATTEMPT_ORDER, BUCKET_DELETION, BUCKET_STATE),
+          new Mutant(Rule.CLOSE_REQUIRES_EMPTY_RANGE, BUCKET_DELETION, BUCKET_STATE),
+          new Mutant(Rule.REOPEN_CHECKS_WHOLE_RANGE, BUCKET_DELETION, BUCKET_STATE),
+          new Mutant(Rule.EMPTY_LISTING_VALIDATED, BUCKET_DELETION, BUCKET_STATE),
+          new Mutant(Rule.LISTING_SKIPS_EMITTED_PREFIX, MOVES, WELL_FORMED_PAGE),
+          new Mutant(Rule.COMPLETION_CHECKS_PART_BLOBS, MOVES, CORRECT_VERDICT),
+          new Mutant(Rule.COMPLETION_KEEPS_USED_PARTS, MOVES, REFERENCED_BLOB_RETAINED),
+          new Mutant(Rule.REPLACED_BLOBS_QUEUED, MOVES, LIVENESS),
+          new Mutant(Rule.AUDIT_REPORTS_MISMATCH, CORRUPT_WITNESS, ACCURATE_AUDIT),
+          new Mutant(Rule.CORRUPT_TABLE_DISCARDED, CORRUPT_WITNESS, P2_FRESHNESS),
+          new Mutant(Rule.CORRUPTION_INVALIDATES_CACHES, CORRUPT_WITNESS, P2_FRESHNESS),
+          new Mutant(Rule.ADVANCE_BEFORE_PROPOSAL, EPOCH_CHANGES, P3_MONOTONIC_READS));
+
+  static final List<RedundantRule> REDUNDANT_RULES =
+      List.of(
+          new RedundantRule(
+              Rule.APPLY_TIME_EPOCH_CHECK,
+              MOVES,
+              "the leader proposes no batch after its Seal, and Raft refuses other terms"),
+          new RedundantRule(
+              Rule.NO_PROPOSAL_AFTER_SEAL, MOVES, "the state machine rejects the batch"),
+          new RedundantRule(
+              Rule.REPLAY_CONTIGUITY,
+              EPOCH_CHANGES,
+              "a replica that has applied the Open returns no gap"),
+          new RedundantRule(
+              Rule.REPLAY_FROM_CURRENT_REPLICA, EPOCH_CHANGES, "the replay stops at the gap"),
+          new RedundantRule(
+              Rule.NO_ADVANCE_AFTER_GAP,
+              OLD_EPOCHS,
+              "one advance is in flight, and a failed one ends the epoch"),
+          new RedundantRule(
+              Rule.REPLICA_AWAITS_MIN_VERSION,
+              LAGGING_REPLICAS,
+              "the gateway checks asOf, and repeats the refill"),
+          new RedundantRule(
+              Rule.RANGE_CLEARED_BEFORE_IMPORT,
+              MOVES,
+              "handoffs and aborts have cleared the range"),
+          new RedundantRule(
+              Rule.RANGE_CLEARED_AFTER_HANDOFF, MOVES, "the next import clears the range"),
+          new RedundantRule(
+              Rule.FENCE_SET_CHANGE_BEFORE_REMOVAL,
+              REPLICA_CHANGES,
+              "a removed replica still honors a fence"),
+          new RedundantRule(
+              Rule.EPOCH_CHANGE_AFTER_FAILED_PROPOSAL,
+              OLD_EPOCHS,
+              "the gateway's retry commits a higher version"));
+
+  private static MutatedBuild build;
+
+  @BeforeAll
+  static void compileMutants(@TempDir Path outputDirectory) throws IOException {
+    build = new MutatedBuild(outputDirectory);
+  }
+
+  @ParameterizedTest
+  @FieldSource("MUTANTS")
+  void findsTheViolationWithoutTheRule(Mutant mutant) {
+    long seed =
+        LongStream.range(0, MAX_SEED_COUNT)
+            .filter(candidate -> {
+              String violation = build.findViolation(mutant.rules(), mutant.scenario(), candidate);
+              return violation != null && violation.startsWith(mutant.invariant() + ":");
+            })
+            .findFirst()
+            .orElseThrow(
+                () -> new AssertionError("No seed below " + MAX_SEED_COUNT + " detects " + mutant));
+
+    System.out.println(mutant.rules() + " violates " + mutant.invariant() + " at seed=" + seed);
+    assertThat(build.findViolation(List.of(), mutant.scenario(), seed))
+        .as("seed=%d with all rules", seed)
+        .isNull();
+  }
+
+  @ParameterizedTest
+  @FieldSource("REDUNDANT_RULES")
+  void keepsEveryInvariantWithoutARedundantRule(RedundantRule redundant) {
+    for (long seed = 0; seed < REDUNDANT_SEED_COUNT; seed++) {
+      assertThat(build.findViolation(List.of(redundant.rule()), redundant.scenario(), seed))
+          .as("seed=%d without %s", seed, redundant)
+          .isNull();
+    }
+  }
+
+  @Test
+  void removesEveryRuleInSomeTest() {
+    assertThat(
+            Stream.concat(
+                MUTANTS.stream().flatMap(mutant -> mutant.rules().stream()),
+                REDUNDANT_RULES.stream().map(RedundantRule::rule)))
+        .contains(Rule.values());
+  }
+}
