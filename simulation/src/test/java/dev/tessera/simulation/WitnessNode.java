@@ -3,6 +3,7 @@ package dev.tessera.simulation;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.Scheduler;
 import dev.tessera.witness.WitnessService;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.Map;
 
 /** A node that runs a {@link WitnessService}. */
@@ -30,7 +31,7 @@ class WitnessNode extends Node {
             scheduler,
             createClient(scheduler),
             simulator.splitRandom(),
-            cluster.getMetrics());
+            new SimpleMeterRegistry());
     witness.start(getProcess());
   }
 
