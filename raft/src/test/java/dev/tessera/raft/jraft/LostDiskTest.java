@@ -132,6 +132,24 @@ class LostDiskTest {
     assertRebuiltUnderTheSameId();
   }
 
+  /** An empty replica refuses pre-votes anyway, but not once it has copied part of the log. */
+  @Test
+  void replicaThatDiscardedItsLogRefusesVotesAcrossRestarts() throws IOException {
+    group.close();
+    FileUtils.deleteDirectory(damaged.getReplicaDirectory().toFile());
+    group.restartNode(damaged);
+    assertThat(damaged.grantsVote(100)).isFalse();
+    group.restartNode(damaged);
+    assertThat(damaged.grantsVote(101)).isFalse();
+    damaged.stop();
+
+    group.restartNode(lagging);
+    assertThat(lagging.grantsVote(102)).isTrue();
+    lagging.replica.destroy();
+    lagging.openReplica(group.founders);
+    assertThat(lagging.grantsVote(103)).isFalse();
+  }
+
   @Test
   void replicaWithALostLogTailIsRebuilt() throws IOException {
     group.restartNode(damaged);

@@ -2,8 +2,13 @@ package dev.tessera.raft.jraft;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import dev.tessera.raft.RaftReplica;
+import dev.tessera.raft.identity.DiskReport;
 import dev.tessera.raft.identity.NodeIdentity;
+import dev.tessera.raft.identity.Position;
+import dev.tessera.raft.identity.Progress;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.netty.ClusterCredentials;
@@ -49,6 +54,8 @@ final class TestNode {
 
   private EventLoopGroup loops;
   private NettyRpcServer server;
+  private NettyScheduler scheduler;
+  private NettyRpcClient client;
 
   TestNode(Path directory) {
     this.directory = directory;
@@ -68,8 +75,8 @@ final class TestNode {
 
   void startHost() throws IOException {
     loops = EventLoops.createGroup("test-node", 1);
-    NettyScheduler scheduler = new NettyScheduler(loops.next());
-    NettyRpcClient client = new NettyRpcClient(scheduler, CREDENTIALS);
+    scheduler = new NettyScheduler(loops.next());
+    client = new NettyRpcClient(scheduler, CREDENTIALS);
     server = new NettyRpcServer(loops, address, CREDENTIALS);
     address = server.getAddress();
     identity = NodeIdentity.open(directory);
@@ -84,6 +91,40 @@ final class TestNode {
     state = new RowStateMachine();
     replica = host.openReplica(GROUP, founders, state);
     failure = replica.getFailure();
+  }
+
+  /** Returns whether the replica votes for a candidate that has passed its pre-vote. */
+  boolean grantsVote(long term) {
+    NodeRef candidate = new NodeRef(1, address);
+    Position position = new Position(0, 0);
+    DiskReport report = new DiskReport(new Progress(1, position, position), null);
+    RequestVoteRequest request =
+        RequestVoteRequest.newBuilder()
+            .setGroupId(GROUP)
+            .setServerId(PeerIds.toPeerId(candidate).toString())
+            .setPeerId(PeerIds.toPeerId(self).toString())
+            .setTerm(term)
+            .setLastLogTerm(term - 1)
+            .setLastLogIndex(1)
+            .setPreVote(false)
+            .build();
+    Envelope envelope =
+        new Envelope(
+            GROUP,
+            candidate,
+            self.id(),
+            report,
+            report,
+            new DiskHealth.Condition(false, false),
+            Envelope.Payload.of(request));
+    Envelope response =
+        completedFuture(envelope)
+            .thenComposeAsync(
+                sent -> client.call(address, Envelope.CALL, sent, TestGroup.TIMEOUT.toMillis()),
+                scheduler)
+            .join();
+    return response.payload().parseMessage() instanceof RequestVoteResponse vote
+        && vote.getGranted();
   }
 
   boolean isLeader() {
