@@ -49,7 +49,8 @@ through three threads. Fewer heartbeats would shorten the pause that a leader su
 ## Failover
 The election timeout is 600 ms. JRaft checks it only once every timeout or more, so detection could take over twice as long; our
 timer checks every 40-240 ms. At 3,000 requests/s, a new leader started 0.60-0.74 s after SIGSTOP (5 trials) or SIGKILL (1), and the
-slowest request took 783 ms.
+slowest request took 783 ms. A cluster pinned to 4 contended cores ran 270 s of closed-loop load (512 connections, load average up to
+86) without an election; the full ten minutes were not run.
 
 A leader hands over when a majority of the *other* replicas has acknowledged an entry that its own disk has not synced 300 ms later.
 An absolute threshold would move leaders whenever load slows all disks. With 450 ms added to each fsync of one node, the handover
