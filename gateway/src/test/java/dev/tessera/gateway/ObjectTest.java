@@ -288,6 +288,29 @@ class ObjectTest extends GatewayFixture {
   }
 
   @Test
+  void copyInPlaceUndoesNoConcurrentWrite() throws Exception {
+    put("key", "old");
+    put("other", "new");
+    ObjectKey key = metadata.objects.firstKey();
+    String copy =
+        sign(
+            "PUT",
+            "/photos/key",
+            "",
+            "x-amz-copy-source",
+            "photos/key",
+            "x-amz-metadata-directive",
+            "REPLACE");
+    metadata.afterNextRead =
+        () -> metadata.objects.put(key, metadata.objects.lastEntry().getValue());
+    assertThat(getOutcome(copy)).isEqualTo("503 ServiceUnavailable");
+    assertThat(getText("key")).isEqualTo("new");
+    metadata.afterNextRead = () -> metadata.objects.remove(key);
+    assertThat(getOutcome(copy)).isEqualTo("404 NoSuchKey");
+    assertThat(metadata.objects).doesNotContainKey(key);
+  }
+
+  @Test
   void replacesAndDeletesTags() {
     put("key", "content");
     Tag tag = Tag.builder().key("a<").value("é").build();

@@ -8,6 +8,7 @@ import dev.tessera.gateway.transfer.ContentReader;
 import dev.tessera.gateway.transfer.ContentWriter.Limits;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.cluster.AccessKey.Permission;
+import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.s3.AmzHeaders;
@@ -38,10 +39,11 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
     boolean replacesHeaders = isReplaced(head, "x-amz-metadata-directive");
     boolean replacesTags = isReplaced(head, "x-amz-tagging-directive");
     ChecksumAlgorithm requestedAlgorithm = DeclaredChecksum.findRequestedAlgorithm(head);
-    if (source.equals(new Source(head.bucket(), head.key()))
-        && !replacesHeaders
-        && !replacesTags
-        && requestedAlgorithm == null) {
+    boolean inPlace = source.equals(new Source(head.bucket(), head.key()));
+    Condition requestedCondition = WriteConditions.parse(head);
+    // A copy in place must not undo a write that commits while it reads.
+    boolean guarded = inPlace && requestedCondition.equals(Condition.NONE);
+    if (inPlace && !replacesHeaders && !replacesTags && requestedAlgorithm == null) {
       throw S3Error.INVALID_REQUEST.withMessage(
           "A copy of an object to itself must replace its metadata, tags or checksum.");
     }
@@ -54,22 +56,28 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
                       head.key(),
                       replacesHeaders ? StoredHeaders.extract(head) : object.headers(),
                       replacesTags ? Tagging.parseHeader(head) : object.tags(),
-                      WriteConditions.parse(head));
+                      guarded ? new Condition(object.summary().etag(), false) : requestedCondition);
               ChecksumAlgorithm algorithm =
                   requestedAlgorithm == null && object.checksum() != null
                       ? Checksums.getAlgorithm(object.checksum())
                       : requestedAlgorithm;
               return read(
-                  request,
-                  object,
-                  new ByteRange(0, object.summary().size()),
-                  bytes ->
-                      objectWrites.writeObject(
-                          request,
-                          target,
-                          bytes,
-                          PayloadDigests.createUnchecked(algorithm),
-                          Limits.ofInlineThreshold(store.inlineThresholdBytes())));
+                      request,
+                      object,
+                      new ByteRange(0, object.summary().size()),
+                      bytes ->
+                          objectWrites.writeObject(
+                              request,
+                              target,
+                              bytes,
+                              PayloadDigests.createUnchecked(algorithm),
+                              Limits.ofInlineThreshold(store.inlineThresholdBytes())))
+                  .exceptionallyCompose(failure ->
+                      failedFuture(
+                          guarded && Failures.hasError(failure, S3Error.PRECONDITION_FAILED)
+                              ? Failures.createUnavailable(
+                                  "The object was replaced during the copy.")
+                              : failure));
             })
         .thenApply(copy ->
             S3Response.ofXml(

@@ -61,6 +61,11 @@ final class Failures {
     }
   }
 
+  static boolean hasError(Throwable failure, S3Error error) {
+    return Futures.unwrap(failure) instanceof S3Exception exception
+        && exception.getError() == error;
+  }
+
   static S3Exception createNoSuchBucket() {
     return S3Error.NO_SUCH_BUCKET.withMessage("The specified bucket does not exist.");
   }

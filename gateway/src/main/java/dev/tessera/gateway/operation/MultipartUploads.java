@@ -10,11 +10,9 @@ import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.UploadRecord;
-import dev.tessera.rpc.Futures;
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.PercentEncoding;
 import dev.tessera.s3.S3Error;
-import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.S3Request;
 import dev.tessera.s3.payload.ByteSource;
 import dev.tessera.s3.payload.ChecksumAlgorithm;
@@ -141,8 +139,7 @@ record MultipartUploads(Store store) {
         .thenCompose(completion ->
             commitCompletion(request, completion)
                 .exceptionallyCompose(failure ->
-                    Futures.unwrap(failure) instanceof S3Exception exception
-                            && exception.getError() == S3Error.NO_SUCH_UPLOAD
+                    Failures.hasError(failure, S3Error.NO_SUCH_UPLOAD)
                         ? findCompletedObject(head, completion)
                         : failedFuture(failure)))
         .thenApply(object -> {

@@ -1,0 +1,44 @@
+# Bounding a gateway's memory
+
+## Problem
+A 5 GiB object must pass through a 512 MiB heap, and so must thousands of slow clients. The experiment: a gateway with in-memory
+backends, one loop and `-Xmx512m`; 2,000 connections that all misbehave in one way for 4 to 5 s; one more connection that
+repeats a 4 KiB PUT. The machine was shared and busy, so latencies are rough.
+
+## First design
+Bodies are cut into blocks of 4 MiB, four in flight, each reserved from a process-wide budget. One budget served transfers up to
+256 KiB and another the rest. Above half of the large budget, uploads use one block of 1/16 of their length and downloads one
+slice of 128 KiB; with fixed sizes, 32 slow uploads would hold all of it. Blocks shrink no further, because each one is a
+reference in the object's record. Netty's limit of 16 KiB per header section was assumed to bound the rest.
+
+## What the experiment showed
+| 2,000 connections | First design | After the change |
+|---|---|---|
+| Unfinished head of tiny headers, anonymous | **OutOfMemoryError** (3,200 headers each) | 105 MB of live heap (255 headers, 16 KiB) |
+| 9,000 pipelined requests behind an unread download | 519 MB of live heap | 14 MB |
+| 2,000 pipelined LISTs, unread | 397 MB | 14 MB |
+| 300 pipelined GETs of 64 KiB, unread | 118 MB | 12 MB |
+| Stalled uploads of 256 KiB | The other client's 64 KiB PUT waited for their budget | It does not wait; p99 3 ms for 4 KiB |
+| Stalled uploads of 8 MiB | 27 MB | 27 MB |
+| Stalled anonymous forms | 14 MB | 14 MB |
+
+300 concurrent XML bodies of 4 MiB, of 59,000 elements or of 650,000 character references, caused no failure in the first design.
+
+The wrong guess was that a limit in bytes bounds memory. A five-byte header becomes about 100 bytes of objects, and switching
+`autoRead` off does not stop the decoder from turning the 64 KiB it already has into thousands of requests. Reading the code had
+found neither.
+
+## Changes
+- At most 256 headers and 256 query parameters.
+- The decoder stops while the connection cannot use its output, so waiting input stays in wire form. This replaced the queue of
+  pipelined messages. Closing a connection above some pipeline depth was the alternative; it refuses valid clients, and does not
+  help with tiny HTTP chunks. `ByteToMessageDecoder` requests another read whenever a read produced no message, which would have
+  defeated the backpressure, so that is overridden.
+- Transfers of at most 64 KiB take no reservation; the connection limit bounds them. This also takes a global lock off most PUTs.
+- XML responses above 64 KiB count against a third budget until they are written. This came from arithmetic, not from the
+  experiment: a page can be 3 MB.
+
+## What remains
+While 2,000 unread downloads or pipelines fill their kernel socket buffers, the one loop is saturated, and the other client saw
+single delays of 1 to 1.8 s. A key holder who trickles one byte a minute keeps a reservation indefinitely; there is no minimum
+rate, because real phones on bad links look the same.
