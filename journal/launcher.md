@@ -17,6 +17,9 @@ JDK build, so it was not adopted. Instead the launcher loads only the named subc
 Jackson, and runs coordinators on the serial collector with C1 only. Those changes were not timed separately.
 On 2 cores the 10 s are missed.
 
+Sized for 2 cores and 4 GiB, the ten nodes held 3.2 GiB of anonymous memory after 60,000 objects, 15 s of the main mix and a
+400 MiB upload and download. No memory limit was enforced in that run.
+
 ## Processes
 
 - Nodes run from a copy of the jars. Maven rewrites jars in place, under any JVM that has them open.
@@ -40,5 +43,6 @@ unprivileged user, with internal TLS and HAProxy. systemd was not running, so th
   field passed. It now deletes the compiled classes first.
 
 Restarting all four nodes of each machine in turn, under 1,000 requests/s through HAProxy with client retries off, failed
-no request; each machine took 10 to 13 s, and the slowest request 1.0 s (load 44). rclone copied 5,001 small objects and one
+no request; each machine took 10 to 13 s, and the slowest request 1.0 s (load 44). A second run, which also switched
+builds, failed none either; at load 99 it took 17 to 24 s a machine and 2.6 s for the slowest request. rclone copied 5,001 small objects and one
 of 300 MiB from another cluster in 7.9 s, compared them in 2.9 s, and repeated the sync in 0.4 s.
