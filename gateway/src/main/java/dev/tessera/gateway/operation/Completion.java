@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 record Completion(List<ListedPart> listedParts) {
   private static final long MIN_PART_BYTES = 5 << 20;
   private static final long MAX_OBJECT_BYTES = 1L << 40;
+
+  /** Fits the largest object in full blobs, and keeps its record within one log entry of 8 MiB. */
+  private static final int MAX_BLOB_COUNT = 280_000;
+
   private static final int MD5_HEX_LENGTH = 32;
 
   record ListedPart(int number, String etag, List<ObjectChecksum> checksums) {}
@@ -75,6 +79,10 @@ record Completion(List<ListedPart> listedParts) {
     if (size > MAX_OBJECT_BYTES) {
       throw S3Error.ENTITY_TOO_LARGE.withMessage(
           "size=" + size + " exceeds the maximum of " + MAX_OBJECT_BYTES + " bytes.");
+    }
+    if (parts.stream().mapToLong(part -> part.blobs().size()).sum() > MAX_BLOB_COUNT) {
+      throw S3Error.ENTITY_TOO_LARGE.withMessage(
+          "The parts are stored in more than " + MAX_BLOB_COUNT + " blobs.");
     }
     String declaredSize = head.getHeader("x-amz-mp-object-size");
     if (declaredSize != null && Decimals.parse(declaredSize) != size) {
