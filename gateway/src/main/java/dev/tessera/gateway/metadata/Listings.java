@@ -35,9 +35,7 @@ final class Listings {
     }
     if (range.isEmpty()) {
       // No key can match, but a read must still show that the bucket is open.
-      return reads
-          .read(new Query.GetObject(prefix))
-          .thenApply(_ -> new ObjectPage(List.of(), null));
+      return checkBucketOpen(prefix).thenApply(_ -> new ObjectPage(List.of(), null));
     }
     return listObjectSegments(
         new Query.ListObjects(prefix, range, new String(delimiter, UTF_8), maxEntries), List.of());
@@ -46,8 +44,8 @@ final class Listings {
   CompletableFuture<List<Upload>> listUploads(
       ObjectKey prefix, ObjectKey start, String afterUploadId, int maxEntries) {
     KeyRange range = getRemainingRange(prefix, start);
-    if (range.isEmpty() || maxEntries == 0) {
-      return completedFuture(List.of());
+    if (range.isEmpty()) {
+      return checkBucketOpen(prefix).thenApply(_ -> List.of());
     }
     return reads
         .read(
@@ -55,6 +53,9 @@ final class Listings {
                 prefix, range, start.isBefore(prefix) ? "" : afterUploadId, maxEntries))
         .thenCompose(result -> {
           QueryResult.UploadSegment segment = (QueryResult.UploadSegment) result;
+          if (segment.end().equals(range.end()) || segment.uploads().size() == maxEntries) {
+            return completedFuture(segment.uploads());
+          }
           return listUploads(prefix, segment.end(), "", maxEntries - segment.uploads().size())
               .thenApply(later -> concatenate(segment.uploads(), later));
         });
@@ -94,6 +95,11 @@ final class Listings {
                   query.maxEntries() - page.entries().size()),
               entries);
         });
+  }
+
+  /** An empty range needs no scan, but a deleted bucket must still fail. */
+  private CompletableFuture<?> checkBucketOpen(ObjectKey prefix) {
+    return reads.read(new Query.GetObject(prefix));
   }
 
   private static KeyRange getRemainingRange(ObjectKey prefix, ObjectKey start) {

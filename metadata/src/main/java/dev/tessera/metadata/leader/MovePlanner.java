@@ -12,8 +12,8 @@ import java.util.Optional;
 
 /** Decides which range a group should give away, and to whom. It has no state and does no I/O. */
 final class MovePlanner {
-  /** About a third of what one group's apply thread sustains. */
-  static final int BUSY_WRITES_PER_SECOND = 25_000;
+  /** About half of what one group's apply thread sustains. A second busy group costs two cores. */
+  static final int BUSY_WRITES_PER_SECOND = 35_000;
 
   /** Sizes are balanced only when they differ by this much. */
   static final long MIN_SIZE_GAP_BYTES = 1L << 30;

@@ -109,7 +109,12 @@ final class RangeCopy {
           new RpcException(
               RpcException.Code.UNAVAILABLE, "The writes during the copy are not all known"));
     }
-    return sendCommand(new GroupCommand.ImportChunk(id, chunkIndex++, chunk));
+    CompletableFuture<Empty> sent = completedFuture(Empty.INSTANCE);
+    for (RangeRows.Chunk part : chunk.splitBySize()) {
+      sent =
+          sent.thenCompose(_ -> sendCommand(new GroupCommand.ImportChunk(id, chunkIndex++, part)));
+    }
+    return sent;
   }
 
   private CompletableFuture<Empty> sendCommand(GroupCommand command) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Bulk access to the rows of a key range, in pages that never divide the rows of one key. */
 public final class RangeRows {
   private static final int MAX_PAGE_BYTES = 256 << 10;
+  private static final int MAX_CHUNK_BYTES = 1 << 20;
   private static final int MAX_PAGE_UPLOAD_COUNT = 16;
 
   private RangeRows() {}
@@ -26,7 +27,23 @@ public final class RangeRows {
   public record Row(byte[] key, byte[] value) {}
 
   /** Rows to store after all rows of {@code replacedKeys} have been removed. */
-  public record Chunk(List<ObjectKey> replacedKeys, List<Row> rows) {}
+  public record Chunk(List<ObjectKey> replacedKeys, List<Row> rows) {
+    /** Returns chunks that each fit a log entry, and in sequence have the effect of this one. */
+    public List<Chunk> splitBySize() {
+      List<Chunk> chunks = new ArrayList<>(List.of(new Chunk(replacedKeys, new ArrayList<>())));
+      long byteCount = replacedKeys.stream().mapToLong(key -> key.bytes().length).sum();
+      for (Row row : rows) {
+        int rowBytes = row.key().length + row.value().length;
+        if (byteCount + rowBytes > MAX_CHUNK_BYTES) {
+          chunks.add(new Chunk(List.of(), new ArrayList<>()));
+          byteCount = 0;
+        }
+        chunks.getLast().rows().add(row);
+        byteCount += rowBytes;
+      }
+      return chunks;
+    }
+  }
 
   /** The rows from the start of a range to before {@code end}. */
   public record Page(ObjectKey end, Chunk chunk) {}
