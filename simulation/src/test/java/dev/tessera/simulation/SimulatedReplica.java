@@ -237,6 +237,10 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   @Override
   public void destroy() {
     close();
+    if (group.getVoters().contains(getSelf())) {
+      simulator.reportViolation(
+          Invariant.P1_DURABILITY, node + " destroyed " + name + " while it was a voter");
+    }
     simulator.countPath(RarePath.REPLICA_DESTROYED);
     simulator.trace(() -> node + " destroys " + name);
     node.getDisk().remove(name);
