@@ -2,6 +2,7 @@ package dev.tessera.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.coordinator.placement.BucketPlanner;
 import dev.tessera.coordinator.placement.ClusterView;
 import dev.tessera.coordinator.placement.DecommissionRules;
 import dev.tessera.coordinator.placement.ObservedNode;
@@ -16,6 +17,7 @@ import dev.tessera.protocol.cluster.CoordinatorMethods.CommandResult;
 import dev.tessera.protocol.cluster.CoordinatorMethods.Heartbeat;
 import dev.tessera.protocol.cluster.CoordinatorMethods.StateVersion;
 import dev.tessera.protocol.cluster.CoordinatorMethods.SyncRequest;
+import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.SharedRound;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.cluster.StateDelta;
@@ -147,7 +149,8 @@ final class CoordinatorLeader {
           BucketCommands.createBucket(
               state,
               name,
-              context.random().nextLong(1, Long.MAX_VALUE),
+              BucketPlanner.drawBucketId(
+                  buildView(state), state.buckets().values(), context.random()),
               context.wallClock().millis());
       case Command.ConfigureBucket configure -> BucketCommands.configureBucket(state, configure);
       case Command.StartDeletion start -> BucketCommands.startDeletion(state, start);
@@ -191,7 +194,7 @@ final class CoordinatorLeader {
     metrics.setStatus(buildStatus(view, state));
     membership.convergeVoters(view);
     List<StateChange> changes =
-        formed || nowMillis - tracker.getLastArrivalMillis() >= FORMATION_DELAY_MILLIS
+        formed || canForm(view)
             ? PlacementPlanner.planChanges(view, context.settings().groupCount(), context.random())
             : PlacementPlanner.planNodes(view);
     for (StateChange change : changes) {
@@ -201,6 +204,14 @@ final class CoordinatorLeader {
     }
     changes.stream().limit(MAX_LOGGED_CHANGES).forEach(change -> LOG.info("Placement: {}", change));
     return new Edit(changes, null);
+  }
+
+  private boolean canForm(ClusterView view) {
+    int storageCount =
+        view.getNodes(node -> node.info().role() == NodeInfo.Role.STORAGE && node.info().live())
+            .size();
+    return storageCount >= context.settings().expectedStorageCount()
+        && scheduler.getMillis() - tracker.getLastArrivalMillis() >= FORMATION_DELAY_MILLIS;
   }
 
   private ClusterView buildView(ClusterState state) {

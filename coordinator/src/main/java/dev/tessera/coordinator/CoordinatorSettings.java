@@ -5,9 +5,12 @@ package dev.tessera.coordinator;
  *
  * @param groupCount metadata groups for every three storage nodes, and so replicas for each node
  * @param replaceAfterMillis how long a storage node may be down before its replicas are replaced
+ * @param expectedStorageCount storage nodes that must run before the cluster forms. The groups of
+ *     these nodes divide the key space; later groups start empty.
  */
-public record CoordinatorSettings(int groupCount, long replaceAfterMillis) {
-  public static final CoordinatorSettings DEFAULTS = new CoordinatorSettings(3, 300_000);
+public record CoordinatorSettings(
+    int groupCount, long replaceAfterMillis, int expectedStorageCount) {
+  public static final CoordinatorSettings DEFAULTS = new CoordinatorSettings(3, 300_000, 3);
 
   private static final int MAX_GROUP_COUNT = 64;
 

@@ -3,11 +3,15 @@ package dev.tessera.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.cluster.CoordinatorMethods;
+import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.object.Attribute;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +39,22 @@ class BucketRegistryTest {
     assertThat(network.await(secondResult)).isEmpty();
     assertThat(first.getCachedBucket("photos")).isEqualTo(bucket);
     assertThat(network.await(second.listBuckets())).containsExactly(bucket);
+  }
+
+  @Test
+  void spreadsBucketsEvenlyOverGroups() {
+    for (int bucketsPerGroup = 1; bucketsPerGroup <= 10; bucketsPerGroup++) {
+      for (int index = 0; index < 3; index++) {
+        network.await(first.createBucket("bucket-" + bucketsPerGroup + "-" + index));
+      }
+      List<Bucket> buckets = network.await(first.listBuckets());
+      for (GroupPlacement group : cluster.getStatus().map().groups()) {
+        KeyRange range = group.initialRanges().getFirst();
+        assertThat(buckets)
+            .filteredOn(bucket -> range.contains(ObjectKey.of(bucket.id(), "")))
+            .hasSize(bucketsPerGroup);
+      }
+    }
   }
 
   @Test

@@ -43,6 +43,22 @@ class MembershipTest {
   }
 
   @Test
+  void dividesKeySpaceAmongAllExpectedStorageNodes() {
+    cluster.expectedStorageCount = 6;
+    ADDRESSES.forEach(cluster::startNode);
+    for (int index = 1; index <= 6; index++) {
+      network.runFor(3_000);
+      assertThat(cluster.getStatus().map().groups()).isEmpty();
+      cluster.startNode("storage" + index);
+    }
+    network.runFor(3_000);
+
+    assertThat(cluster.getStatus().map().groups())
+        .hasSize(6)
+        .allSatisfy(group -> assertThat(group.initialRanges()).hasSize(1));
+  }
+
+  @Test
   void wipedMajorityFoundsNoSecondCluster() {
     cluster.startCluster(3);
     network.partition = (address, _) -> address.equals("coordinator3");

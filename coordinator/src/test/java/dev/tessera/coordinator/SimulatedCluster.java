@@ -33,6 +33,7 @@ final class SimulatedCluster {
   final Map<String, Node> nodes = new TreeMap<>();
   final CoordinatorAdmin admin;
   SimulatedRaftGroup raft = new SimulatedRaftGroup(network);
+  int expectedStorageCount = 3;
   private final StorageModel storage = new StorageModel();
   private final Random random = new Random(1);
   private final Path directory;
@@ -81,7 +82,8 @@ final class SimulatedCluster {
       client.reportGroups(() -> storage.getReport(ref.id()).groups());
       client.reportBlobs(() -> storage.getReport(ref.id()).blobs());
     } else if (role == Role.COORDINATOR) {
-      CoordinatorSettings settings = new CoordinatorSettings(3, REPLACE_AFTER_MILLIS);
+      CoordinatorSettings settings =
+          new CoordinatorSettings(3, REPLACE_AFTER_MILLIS, expectedStorageCount);
       CoordinatorService.start(
           new CoordinatorContext(
               host,

@@ -40,7 +40,7 @@ public record Diagnosis(Health health, List<String> advice) {
     int leaderlessCount = status.map().groups().size() - status.groups().size();
     if (status.map().groups().isEmpty()) {
       advice.add(
-          "The cluster forms once storage nodes run in 3 different zones (by default, hosts); "
+          "The cluster forms once expected-storage-nodes storage nodes run in 3 different zones (by default, hosts); "
               + countLive(status, Role.STORAGE)
               + " storage nodes run.");
     } else if (leaderlessCount > 0) {

@@ -47,6 +47,13 @@ public final class CoordinatorNode extends NodeCommand {
           "How long a storage node may be down before its replicas move to other nodes. Default: 5m.")
   Duration replaceAfter = Duration.ofMillis(CoordinatorSettings.DEFAULTS.replaceAfterMillis());
 
+  @Option(
+      names = "--expected-storage-nodes",
+      paramLabel = "N",
+      converter = Converters.Count.class,
+      description = "Storage nodes that must run before a new cluster forms.")
+  int expectedStorageCount = CoordinatorSettings.DEFAULTS.expectedStorageCount();
+
   CoordinatorNode() {
     super(NodeInfo.Role.COORDINATOR, 7100);
   }
@@ -66,7 +73,8 @@ public final class CoordinatorNode extends NodeCommand {
 
   @Override
   void startRole(Node node) throws IOException {
-    CoordinatorSettings settings = new CoordinatorSettings(groupCount, replaceAfter.toMillis());
+    CoordinatorSettings settings =
+        new CoordinatorSettings(groupCount, replaceAfter.toMillis(), expectedStorageCount);
     Node.Disk disk = node.openDisk(requireNonNull(dataDirectory), STORE_MEMORY_BYTES);
     RpcLoop loop = node.shareServerLoop();
     CoordinatorContext context =

@@ -8,6 +8,7 @@ import dev.tessera.protocol.cluster.NodeReport;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.witness.WitnessIdentity;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
@@ -61,7 +62,14 @@ public final class StorageModel {
     WitnessIdentity witness =
         new WitnessIdentity(new NodeRef(witnessIds.getOrDefault(group.id(), 0), ""), 0);
     EpochRecord record =
-        new EpochRecord(1, false, 1, live.getFirst(), List.of(), witness, List.of());
+        new EpochRecord(
+            1,
+            false,
+            1,
+            live.getFirst(),
+            group.initialRanges().stream().map(range -> new OwnedRange(range, 0)).toList(),
+            witness,
+            List.of());
     groupReports
         .computeIfAbsent(live.getFirst().id(), _ -> new ArrayList<>())
         .add(
