@@ -1,0 +1,59 @@
+# Fault runs on real processes
+
+## Problem
+The simulation cannot show what sockets, the JVM and the Raft library do under faults. `tessera chaos` runs the checked
+workload while it kills and pauses real processes.
+
+All figures are single runs on a 32-core machine shared with other builds (load average 20 to 60), with the cluster sized
+for 6 cores, so one event loop per gateway. They show causes and orders of magnitude, not the product's outage figures.
+
+## Design
+- **Few keys.** With a million keys, a write abandoned during a pause is never overwritten, and nothing can go wrong. With
+  about 4,700 keys at 5,000 requests/s, a key is rewritten about every 10 s.
+- **Range moves are forced** (`--move-ranges`). Automatic splits start at 25,000 writes/s per group.
+- **The final verification follows a SIGKILL of every node**, so that no cache can answer it.
+- **The disk faults refuse `--data-dir`**, since they delete a node's data.
+
+## Runs
+| Run | Checked requests | Faults | Range moves | Violations | Failed |
+|---|---|---|---|---|---|
+| Every fault once, 4 s each, 3,000/s | 497,819 | 16 | | 0 | 0 |
+| 30 s faults, mostly pauses, 4,000/s | 863,019 | 6 | | 0 | 0 |
+| Random, 4 storage nodes, with viral traffic, 9,000/s | 1,548,945 | 26 | | 0 | 0 |
+| Named faults, 8,000/s | 1,046,713 | 13 | 306 | 0 | 0 |
+| Random, 20% writes, 10,000/s | 2,957,228 | 17 | 662 | 0 | 0 |
+
+Witness faults cost 0.04 to 1.06 s and storage faults up to 1.1 s. The last run failed P4, for the reason below.
+
+## Can it fail?
+I removed two safety rules in a scratch copy and ran three 21 s pauses.
+- Without closing connections after a clock gap: **94 late writes and a P5 failure**, against 0 in three 30 s gateway pauses of the real code.
+- Without the witness's epoch confirmation: **not detected**. The likely reason is that a woken gateway learns the new epoch before a client
+  tries it again. It would take a partition that leaves a gateway with only the old witness. The simulation has this mutant.
+
+## Wrong attributions
+The first report blamed the wrong fault three times.
+1. `wipe-disk` showed 12.8 s. It was the backlog of the preceding `kill-everything`. The next fault now waits for a second without a slow request.
+2. That aligned fault starts with sample boundaries, and the boundary sample counted for both faults: `none` showed 743 ms. A sample now belongs to one fault.
+3. A late write is seen only when its key is next read, up to a minute later, which could fail P5 for an innocent pause. It is now dated by its attempt.
+
+## Finding: a restarted gateway is the longest outage
+Killing a gateway costs 0.1 to 0.2 s; its *return* costs 2 to 3 s at 6,000 requests/s. At 10,000/s with 20% writes, more than one of these
+gateways could serve alone, the return cost 12 and 26 s, and restarting everything 29 to 42 s.
+
+I first guessed that it accepted connections before it had the cluster map. That was changed and the outage stayed. A profile of its first
+9 s shows the cause: the event loop is saturated in cold code, with both JIT compilers busy, while it receives its full share of requests.
+It then hardly sheds: the worst run had 152,000 client timeouts and 5,800 503s, because its queues are bounded by 32,768 requests and 10 s.
+
+| Gateway JVM (alternating runs, 4 restarts each, 6,000/s) | Outage on return | Restart to ready |
+|---|---|---|
+| Default | 2.1 to 2.9 s | 1.6 to 2.5 s |
+| JDK 25 AOT cache with method profiles, trained for 20 s (44 MB) | 1.2 to 1.4 s | 1.1 s |
+
+The cache is not adopted, because every build would need a training run. Not tried: shedding by queue delay, dropping requests whose
+connection has closed, and a load balancer's slow start.
+
+## Finding: late writes with short client timeouts
+With the 3 s attempt timeout, an abandoned write sometimes commits after its retry and after a later acknowledged write; a late DELETE then
+removes a newer object. This is linearizable, and inside the 5 s write deadline plus the 3 s clock step that a gateway tolerates. By
+that arithmetic a client timeout above 8 s avoids it; I did not run one.
