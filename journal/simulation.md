@@ -15,17 +15,17 @@ different model from the one that wrote the protocol. `docs/simulation.md` says 
 | Oracle | A sequential model follows the commit order; each read is compared with the versions of its keys. A read may miss a committed write that no client knew of. | A black-box linearizability search costs more per run, and reports later than the faulty commit. The price: the model takes from the production state machine which requests were duplicates or expired. Separate checks cover that (commits never exceed sends; each acknowledgement has a commit). |
 | Threads | Each executor of a process (leader loop, apply thread, read pool, connections) is its own queue with random delays. | One queue per process hides the races between a proposal's result and a snapshot read. |
 | Mutants | All source patches go into one build, each behind a switch that exists only in the patched copy. | One class loader per mutant repeats compilation and JIT warm-up 58 times. Not measured. |
-| Regressions | A mutant that restores the defect. | Stored seeds. Seed 212 stopped failing after an unrelated change, because any new message shifts every later random draw. |
+| Regressions | A mutant that restores the defect. | Stored seeds. Any new message shifts every later random draw, so an old seed would pass without testing anything. |
 
 ## Defects found
 
 | # | Where | What | Found by | State |
 |---|---|---|---|---|
 | 1 | `WritePipeline` | The time of the last advance started at 0, but the scheduler's origin is arbitrary. With a negative clock an idle group sent no heartbeat and never replaced a dead witness. Linux clocks are positive, so it was latent there. | `P4_FAILOVER`, `LIVENESS`; 14 of the first 3,000 seeds | fixed |
-| 2 | `Listings` | A LIST that starts past its prefix returned an empty page without a validation, so a deleted bucket answered 200. | `BUCKET_STATE`; 6 of 3,000 | fixed for objects; reported for uploads |
+| 2 | `Listings` | A LIST that starts past its prefix returned an empty page without a validation, so a deleted bucket answered 200. | `BUCKET_STATE`; 6 of 3,000 | fixed |
 | 3 | `ReopenBucket` | It named a position, not a range. With a route from before a handoff, the gateway reopened the source only and reported success; the moved part stayed closed. | predicted by reading, then `BUCKET_STATE`; 3 of 2,000 | fixed |
 | 4 | `RangeMover` | **Lost write.** A batch proposed after `StartMove` failed before that command's result arrived, when nothing tracked writes yet. It still committed, after the scan, and the handoff dropped it. The contract permits this order; I did not establish that SOFAJRaft produces it. | `P1_DURABILITY`; 1 of 2,400, and only after the tuning below | fixed |
-| 5 | `RangeRows` | Chunks are bounded by counts of keys and uploads, not by bytes. Six uploads of 10,000 parts make an entry of 9.85 MB, above the 8 MiB limit, so the range cannot move. Nothing is lost. | reading, then a measurement | reported |
+| 5 | `RangeRows` | Chunks are bounded by counts of keys and uploads, not by bytes. Six uploads of 10,000 parts make an entry of 9.85 MB, above the 8 MiB limit, so the range cannot move. Nothing is lost. | reading, then a measurement | fixed after both long runs; simulated rows are too small to split a chunk |
 
 I had read `RangeCopy` looking for defect 4's kind of bug and concluded that it was safe. I considered a batch that
 fails before the move and one that fails during the copy, but not one in between.
@@ -129,7 +129,8 @@ Rough: the 32-core machine had a load of 30 to 60 from other work.
 | | |
 |---|---|
 | Seeds 0 to 99,999, on 6 threads, with defects 1 to 4 fixed | no violation; 14 min 35 s; 43 ms of CPU per seed |
-| Checked reads; cache hits; acknowledged writes | 26.7 million; 12.2 million; 13.9 million |
+| Seeds 100,000 to 149,999, on 4 threads, at commit 3bd9b03 | no violation; 8 min 43 s |
+| In the first 100,000: checked reads; cache hits; acknowledged writes | 26.7 million; 12.2 million; 13.9 million |
 | Epochs; validations of old epochs refused | 2.6 million; 9.9 million |
 | Moves adopted; aborted | 61,158; 105,145 |
 | Rarest path: a crash after a handoff | 2,174 times |
