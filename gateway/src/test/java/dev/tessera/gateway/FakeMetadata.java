@@ -97,7 +97,7 @@ final class FakeMetadata {
 
       @Override
       public WriteDeadline createDeadline() {
-        return new WriteDeadline(Map.of(0, (long) deadlineCount.incrementAndGet()));
+        return new WriteDeadline(Map.of(0, (long) deadlineCount.incrementAndGet()), 0);
       }
 
       @Override

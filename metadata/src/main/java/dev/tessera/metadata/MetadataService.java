@@ -20,11 +20,15 @@ import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.Counter;
@@ -70,6 +74,7 @@ public final class MetadataService {
                 .readSnapshot(
                     request.minVersion(),
                     (view, state) -> state.changeLog().readPage(view, request.endIndex())));
+    server.register(MetadataRpc.RELAY_WRITE, scheduler, this::relayWrite);
     server.register(MetadataRpc.RELAY_VALIDATE, scheduler, this::relayValidation);
     server.register(
         MetadataRpc.WRITE, scheduler, request -> getLeader(request.groupId()).write(request));
@@ -190,9 +195,31 @@ public final class MetadataService {
           RpcException.Code.UNAVAILABLE,
           "groupId=" + request.groupId() + " is not in epoch=" + request.epoch());
     }
+    return forwardCall(record.witness().node(), WitnessRpc.VALIDATE, request);
+  }
+
+  private CompletableFuture<WriteResult> relayWrite(WriteRequest request) {
+    NodeRef leader = getReplica(request.groupId()).getRecord().leader();
+    if (leader.id() == 0) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE,
+          "This replica of groupId=" + request.groupId() + " has no epoch yet");
+    }
+    return forwardCall(leader, MetadataRpc.WRITE, request);
+  }
+
+  /**
+   * A failure becomes {@code UNAVAILABLE}, so that the gateway does not take this node for
+   * unreachable.
+   */
+  private <Q, R> CompletableFuture<R> forwardCall(
+      NodeRef target, RpcMethod<Q, R> method, Q request) {
     return node.rpc()
-        .call(
-            record.witness().node().address(), WitnessRpc.VALIDATE, request, RELAY_TIMEOUT_MILLIS);
+        .call(target.address(), method, request, RELAY_TIMEOUT_MILLIS)
+        .exceptionally(failure -> {
+          throw new RpcException(
+              RpcException.Code.UNAVAILABLE, "The relayed call failed: " + failure.getMessage());
+        });
   }
 
   private GroupLeader getLeader(int groupId) {

@@ -30,7 +30,7 @@ final class EpochChannel {
   private static final long VALIDATE_TIMEOUT_MILLIS = 700;
   private static final long READ_TIMEOUT_MILLIS = 400;
 
-  /** How long an unreachable witness or replica is avoided. */
+  /** How long a replica that failed a refill is avoided. */
   private static final long DETOUR_MILLIS = 2_000;
 
   private static final BatchQueue.Policy VALIDATION_POLICY = new BatchQueue.Policy(1, 4_096, 6, 1);
@@ -63,7 +63,7 @@ final class EpochChannel {
   private final BatchQueue<Reader> waitingRefills;
 
   private long committedVersion;
-  private long relayEndMillis = Long.MIN_VALUE;
+
   private long replicaDetourEndMillis = Long.MIN_VALUE;
   private int detourReplicaIndex;
 
@@ -117,12 +117,16 @@ final class EpochChannel {
       hashes[offset++] = query.getSecondaryHash();
       hashes[offset++] = KeyHashes.hashBucketState(query.getStart().getBucketId());
     }
-    boolean relayed = getMillis() < relayEndMillis;
+    Reachability reachability = calls.getReachability();
+    boolean relayed = !reachability.isReachable(record.witness().node());
     ValidateRequest request = new ValidateRequest(groupId, record.epoch(), hashes);
     CompletableFuture<ValidateResponse> call =
         relayed
             ? callNode(
-                record.leader(), MetadataRpc.RELAY_VALIDATE, request, VALIDATE_TIMEOUT_MILLIS)
+                replicas.get(reachability.findReachable(replicas, 0)),
+                MetadataRpc.RELAY_VALIDATE,
+                request,
+                VALIDATE_TIMEOUT_MILLIS)
             : callNode(
                 record.witness().node(), WitnessRpc.VALIDATE, request, VALIDATE_TIMEOUT_MILLIS);
     Futures.onComplete(
@@ -132,12 +136,7 @@ final class EpochChannel {
             readers.get(index).onValidated(response.markers()[index], response.through());
           }
         },
-        failure -> {
-          if (isUnreachable(failure)) {
-            relayEndMillis = relayed ? Long.MIN_VALUE : getMillis() + DETOUR_MILLIS;
-          }
-          readers.forEach(Reader::onFailure);
-        });
+        _ -> readers.forEach(Reader::onFailure));
     return call;
   }
 
@@ -152,7 +151,10 @@ final class EpochChannel {
       readersByQuery.computeIfAbsent(reader.getQuery(), _ -> new ArrayList<>(1)).add(reader);
       minVersion = Math.max(minVersion, reader.getMinVersion());
     }
-    int replicaIndex = getMillis() < replicaDetourEndMillis ? detourReplicaIndex : 0;
+    int replicaIndex =
+        calls
+            .getReachability()
+            .findReachable(replicas, getMillis() < replicaDetourEndMillis ? detourReplicaIndex : 0);
     CompletableFuture<ReadResponse> call =
         callNode(
             replicas.get(replicaIndex),
@@ -186,11 +188,6 @@ final class EpochChannel {
               RpcException.Code.UNAVAILABLE, "epoch=" + record.epoch() + " has ended"));
     }
     return calls.call(groupId, record.epoch(), node, method, request, timeoutMillis);
-  }
-
-  private static boolean isUnreachable(Throwable failure) {
-    return RpcException.hasCode(failure, RpcException.Code.TIMEOUT)
-        || RpcException.hasCode(failure, RpcException.Code.DISCONNECTED);
   }
 
   private long getMillis() {

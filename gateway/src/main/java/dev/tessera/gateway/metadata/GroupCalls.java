@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * replacement takes.
  */
 final class GroupCalls {
-  /** The longest time for which a request is retried before it fails. */
+  /** The longest time for which a read is retried before it fails. */
   static final long REQUEST_TIMEOUT_MILLIS = 10_000;
 
   private static final long RETRY_DELAY_MILLIS = 10;
@@ -29,6 +29,7 @@ final class GroupCalls {
   private final Scheduler scheduler;
   private final RpcClient rpc;
   private final GroupDirectory directory;
+  private final Reachability reachability;
   private final List<Call> calls = new ArrayList<>();
   private List<Runnable> retries = new ArrayList<>();
   private boolean watching;
@@ -37,10 +38,15 @@ final class GroupCalls {
     this.scheduler = scheduler;
     this.rpc = rpc;
     this.directory = directory;
+    this.reachability = new Reachability(scheduler, rpc);
   }
 
   Scheduler getScheduler() {
     return scheduler;
+  }
+
+  Reachability getReachability() {
+    return reachability;
   }
 
   GroupDirectory getDirectory() {
@@ -61,6 +67,7 @@ final class GroupCalls {
         },
         failure -> {
           calls.remove(call);
+          reachability.recordFailure(node, failure);
           result.completeExceptionally(failure);
         });
     if (!watching) {

@@ -17,8 +17,10 @@ import org.slf4j.LoggerFactory;
  * <p>A gap in a clock means that the gateway was paused or cut off. A request in a socket buffer
  * may then be so old that its client has retried elsewhere and deleted the object since. The
  * gateway therefore closes its connections before it uses the new time. A request that it reads
- * first gets a deadline that has already passed. The local clock plays no part, so it may freeze or
- * jump.
+ * first gets a deadline that has already passed.
+ *
+ * <p>The local clock is observed in the same way. The groups' clocks cover a pause in which the
+ * local clock froze, and the local clock covers one in which the groups had no leader.
  */
 final class GroupClocks {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupClocks.class);
@@ -26,12 +28,13 @@ final class GroupClocks {
 
   private final Scheduler scheduler;
   private final Supplier<CompletableFuture<?>> closeConnections;
-  private volatile WriteDeadline current = new WriteDeadline(Map.of());
+  private volatile WriteDeadline current;
   private boolean closing;
 
   GroupClocks(Scheduler scheduler, Supplier<CompletableFuture<?>> closeConnections) {
     this.scheduler = scheduler;
     this.closeConnections = closeConnections;
+    this.current = new WriteDeadline(Map.of(), scheduler.getMillis());
   }
 
   /** Callable from any thread. */
@@ -44,7 +47,8 @@ final class GroupClocks {
       return;
     }
     Map<Integer, Long> clocks = new HashMap<>(current.groupClocks());
-    long stepMillis = 0;
+    long nowMillis = scheduler.getMillis();
+    long stepMillis = nowMillis - current.localClockMillis();
     for (GroupStatus status : statuses) {
       Long previous = clocks.get(status.groupId());
       // A first observation may come from a replica that is catching up, so it waits for one that
@@ -54,13 +58,13 @@ final class GroupClocks {
         clocks.merge(status.groupId(), status.clockMillis(), Math::max);
       }
     }
-    WriteDeadline observed = new WriteDeadline(clocks);
+    WriteDeadline observed = new WriteDeadline(clocks, nowMillis);
     if (stepMillis <= MAX_STEP_MILLIS) {
       current = observed;
       return;
     }
     LOGGER.warn(
-        "Closing all client connections, because a group clock moved by stepMillis={}", stepMillis);
+        "Closing all client connections, because a clock moved by stepMillis={}", stepMillis);
     closing = true;
     Futures.onCompleteAsync(
         closeConnections.get().thenApply(_ -> observed),

@@ -10,6 +10,7 @@ import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,7 +52,12 @@ public final class GroupDirectory {
 
   public void start() {
     requestRefresh(ALL_GROUPS);
-    scheduler.scheduleRepeating(POLL_PERIOD_MILLIS, () -> pollGroups(Set.of(ALL_GROUPS)));
+    scheduler.scheduleRepeating(
+        POLL_PERIOD_MILLIS,
+        () -> {
+          clocks.observeClocks(List.of());
+          pollGroups(Set.of(ALL_GROUPS));
+        });
   }
 
   /** Returns whether every key has a route, and every group a clock. */

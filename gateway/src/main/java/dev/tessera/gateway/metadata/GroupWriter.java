@@ -11,6 +11,7 @@ import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.rpc.BatchQueue;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class GroupWriter {
   private static final BatchQueue.Policy REQUEST_POLICY = new BatchQueue.Policy(4, 256 << 10, 3, 3);
-  private static final long WRITE_TIMEOUT_MILLIS = 2_000;
+  private static final long WRITE_TIMEOUT_MILLIS = 1_000;
 
   /** A write this close to its deadline fails alone, so that it cannot expire its whole batch. */
   private static final long MIN_REMAINING_MILLIS = 1_000;
@@ -35,7 +36,7 @@ final class GroupWriter {
    * A mutation that waits for its verdict.
    *
    * @param groupDeadlineMillis on the group's clock; after it the write cannot commit
-   * @param localDeadlineMillis on the scheduler's clock; after it the gateway stops waiting
+   * @param localDeadlineMillis on the scheduler's clock; after it the write is not sent
    */
   private record PendingWrite(
       Mutation mutation,
@@ -63,13 +64,12 @@ final class GroupWriter {
             this::sendBatch);
   }
 
-  CompletableFuture<MutationStatus> write(
-      Mutation mutation, WriteDeadline deadline, long localDeadlineMillis) {
+  CompletableFuture<MutationStatus> write(Mutation mutation, WriteDeadline deadline) {
     PendingWrite write =
         new PendingWrite(
             mutation,
             deadline.getGroupClock(groupId) + WriteRequest.LIFETIME_MILLIS,
-            localDeadlineMillis,
+            deadline.getLocalDeadlineMillis(),
             new CompletableFuture<>());
     queue.add(write);
     return write.status();
@@ -83,7 +83,7 @@ final class GroupWriter {
     long deadlineMillis = Long.MAX_VALUE;
     for (PendingWrite write : batch) {
       if (write.groupDeadlineMillis() - groupClockMillis < MIN_REMAINING_MILLIS
-          || nowMillis >= write.localDeadlineMillis()) {
+          || write.localDeadlineMillis() - nowMillis < MIN_REMAINING_MILLIS) {
         failWrites(List.of(write));
       } else {
         writes.add(write);
@@ -105,13 +105,21 @@ final class GroupWriter {
 
   private void sendRequest(
       WriteRequest request, List<PendingWrite> writes, CompletableFuture<Empty> finished) {
+    long nowMillis = calls.getScheduler().getMillis();
+    if (writes.stream().anyMatch(write -> nowMillis >= write.localDeadlineMillis())) {
+      finished.complete(Empty.INSTANCE);
+      failWrites(writes);
+      return;
+    }
     EpochRecord record = calls.getDirectory().getTable().getRecord(groupId);
+    List<NodeRef> replicas = record.getReplicasLeaderFirst();
+    int replicaIndex = calls.getReachability().findReachable(replicas, 0);
     Futures.onComplete(
         calls.call(
             groupId,
             record.epoch(),
-            record.leader(),
-            MetadataRpc.WRITE,
+            replicas.get(replicaIndex),
+            replicaIndex == 0 ? MetadataRpc.WRITE : MetadataRpc.RELAY_WRITE,
             request,
             WRITE_TIMEOUT_MILLIS),
         result -> {
@@ -122,14 +130,7 @@ final class GroupWriter {
             failWrites(writes);
           }
         },
-        _ -> {
-          if (calls.getScheduler().getMillis() < writes.getLast().localDeadlineMillis()) {
-            calls.retryLater(groupId, () -> sendRequest(request, writes, finished));
-          } else {
-            finished.complete(Empty.INSTANCE);
-            failWrites(writes);
-          }
-        });
+        _ -> calls.retryLater(groupId, () -> sendRequest(request, writes, finished)));
   }
 
   private void completeWrites(List<PendingWrite> writes, WriteResult.Applied result) {

@@ -51,7 +51,6 @@ final class RoutedWrites {
         mutation.key(),
         _ -> mutation,
         deadline,
-        getLocalDeadline(),
         (_, status) -> {
           pendingCount--;
           if (status == MutationStatus.BUCKET_CLOSED) {
@@ -80,7 +79,6 @@ final class RoutedWrites {
         range.start(),
         route -> createMutation.apply(range.intersect(route.owned().range())),
         calls.getDirectory().getClocks(),
-        getLocalDeadline(),
         (route, status) ->
             rest.complete(
                 status == MutationStatus.OK
@@ -94,17 +92,13 @@ final class RoutedWrites {
       ObjectKey key,
       Function<Route, Mutation> createMutation,
       WriteDeadline deadline,
-      long localDeadlineMillis,
       BiConsumer<Route, MutationStatus> onVerdict,
       Consumer<Throwable> onFailure) {
     IntConsumer retry =
         groupId -> {
-          if (calls.getScheduler().getMillis() < localDeadlineMillis) {
+          if (calls.getScheduler().getMillis() < deadline.getLocalDeadlineMillis()) {
             calls.retryLater(
-                groupId,
-                () ->
-                    routeWrite(
-                        key, createMutation, deadline, localDeadlineMillis, onVerdict, onFailure));
+                groupId, () -> routeWrite(key, createMutation, deadline, onVerdict, onFailure));
           } else {
             onFailure.accept(GroupCalls.createTimeoutException(key));
           }
@@ -119,7 +113,7 @@ final class RoutedWrites {
             route.groupId(),
             groupId -> new GroupWriter(groupId, calls, random.nextLong(), listener));
     Futures.onComplete(
-        writer.write(createMutation.apply(route), deadline, localDeadlineMillis),
+        writer.write(createMutation.apply(route), deadline),
         status -> {
           if (status == MutationStatus.WRONG_RANGE) {
             retry.accept(route.groupId());
@@ -128,9 +122,5 @@ final class RoutedWrites {
           }
         },
         onFailure);
-  }
-
-  private long getLocalDeadline() {
-    return calls.getScheduler().getMillis() + GroupCalls.REQUEST_TIMEOUT_MILLIS;
   }
 }

@@ -2,10 +2,20 @@ package dev.tessera.gateway.metadata;
 
 import java.util.Map;
 
-/** The groups' clocks when a request's last byte arrived. A write expires a fixed time later. */
-public record WriteDeadline(Map<Integer, Long> groupClocks) {
+/**
+ * The clocks as last observed when a request's last byte arrived. The write cannot commit after its
+ * group's deadline, and is not sent after the local one.
+ */
+public record WriteDeadline(Map<Integer, Long> groupClocks, long localClockMillis) {
+  /** Longer than any failover, during which the group's clock stands still. */
+  private static final long LOCAL_LIFETIME_MILLIS = 7_000;
+
   /** A group that was unknown then had a clock of at least 0. */
   long getGroupClock(int groupId) {
     return groupClocks.getOrDefault(groupId, 0L);
+  }
+
+  long getLocalDeadlineMillis() {
+    return localClockMillis + LOCAL_LIFETIME_MILLIS;
   }
 }

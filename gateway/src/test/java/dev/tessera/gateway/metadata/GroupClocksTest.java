@@ -14,6 +14,10 @@ import org.junit.jupiter.api.Test;
 
 class GroupClocksTest implements Scheduler {
   private final List<CompletableFuture<Empty>> closeRequests = new ArrayList<>();
+
+  /** Frozen, except in the test of the local trigger: a gap in a group clock must suffice. */
+  private long localClockMillis;
+
   private final GroupClocks clocks =
       new GroupClocks(
           this,
@@ -60,6 +64,20 @@ class GroupClocksTest implements Scheduler {
     assertThat(closeRequests).hasSize(2);
   }
 
+  @Test
+  void detectsAPauseDuringWhichTheGroupClockStoodStill() {
+    observeClock(1_000, true);
+    localClockMillis = 16_000;
+
+    assertThat(clocks.getCurrent().getLocalDeadlineMillis()).isLessThan(localClockMillis);
+    observeClock(1_100, true);
+
+    assertThat(closeRequests).hasSize(1);
+    assertThat(clocks.getCurrent().getLocalDeadlineMillis()).isLessThan(localClockMillis);
+    closeRequests.getFirst().complete(Empty.INSTANCE);
+    assertThat(clocks.getCurrent().getLocalDeadlineMillis()).isGreaterThan(localClockMillis);
+  }
+
   @Override
   public void execute(Runnable task) {
     task.run();
@@ -67,7 +85,7 @@ class GroupClocksTest implements Scheduler {
 
   @Override
   public long getMillis() {
-    throw new AssertionError("Deadlines must not depend on the local clock");
+    return localClockMillis;
   }
 
   @Override

@@ -25,7 +25,9 @@ public record ChangeLog(long startIndex, long endIndex, long weight) {
   /** Bounds the record count, and so the replay time, when batches are small. */
   private static final int RECORD_WEIGHT = 64;
 
-  private static final int PAGE_RECORD_COUNT = 512;
+  /** About 1 MiB. Pages are read in sequence, so their number sets the round trips of a replay. */
+  private static final long PAGE_WEIGHT = 1 << 18;
+
   private static final Codec<ChangeRecord> CODEC = Codec.of(ChangeRecord.class);
 
   /** Adds a record, drops the oldest ones beyond the limit, and returns the new bounds. */
@@ -44,7 +46,8 @@ public record ChangeLog(long startIndex, long endIndex, long weight) {
   /** Returns the newest records before {@code beforeIndex}. */
   public ChangeLogPage readPage(KeyValueView view, long beforeIndex) {
     long pageEnd = Math.min(beforeIndex, endIndex);
-    long pageStart = Math.max(startIndex, pageEnd - PAGE_RECORD_COUNT);
+    long recordCount = 1 + PAGE_WEIGHT * (endIndex - startIndex) / Math.max(1, weight);
+    long pageStart = Math.max(startIndex, pageEnd - recordCount);
     List<ChangeRecord> records = new ArrayList<>();
     if (pageStart < pageEnd) {
       RowKeys.getNumberedRows(RowKeys.CHANGE_LOG, pageStart, pageEnd)

@@ -34,7 +34,7 @@ public final class MetadataRpc {
   public static final RpcMethod<ChangeLogRequest, ChangeLogPage> READ_CHANGE_LOG =
       RpcMethod.of(45, "readChangeLog", ChangeLogRequest.class, ChangeLogPage.class).onBulkLane();
 
-  /** From a gateway that cannot reach the witness to the leader, which forwards the validation. */
+  /** From a gateway that cannot reach the witness to a replica, which forwards the validation. */
   public static final RpcMethod<WitnessRpc.ValidateRequest, WitnessRpc.ValidateResponse>
       RELAY_VALIDATE =
           RpcMethod.of(
@@ -54,6 +54,10 @@ public final class MetadataRpc {
   /** To any replica: one page of the blob references of objects and parts, and of object totals. */
   public static final RpcMethod<ScanRequest, ScanPage> SCAN_RANGE =
       RpcMethod.of(49, "scanRange", ScanRequest.class, ScanPage.class).onBulkLane();
+
+  /** From a gateway that cannot reach the leader to another replica, which forwards the request. */
+  public static final RpcMethod<WriteRequest, WriteResult> RELAY_WRITE =
+      RpcMethod.of(50, "relayWrite", WriteRequest.class, WriteResult.class);
 
   private MetadataRpc() {}
 
