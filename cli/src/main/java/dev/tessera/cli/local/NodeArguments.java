@@ -22,6 +22,9 @@ import picocli.CommandLine.ParameterException;
 final class NodeArguments {
   private static final long MIB = 1 << 20;
 
+  /** ZGC needs more headroom than a smaller heap has. */
+  private static final long MIN_ZGC_HEAP_MIB = 4096;
+
   /** A witness table, on a witness or on a storage node that stands in for one, and some slack. */
   private static final long HEAP_MIB_PER_GROUP = 48;
 
@@ -99,8 +102,17 @@ final class NodeArguments {
                 "-Xmx" + heapMib + "m", "-XX:MaxDirectMemorySize=" + Math.max(512, heapMib) + "m"));
     // This bounds the threads of the collector, the compiler and the libraries.
     int processorCount =
-        role == Role.GATEWAY || role == Role.STORAGE ? getThreadCount(layout, role) : 1;
+        switch (role) {
+          case GATEWAY -> getThreadCount(layout, role);
+          case STORAGE -> coreCount / 5;
+          default -> 1;
+        };
     flags.add("-XX:ActiveProcessorCount=" + Math.max(2, processorCount));
+    // G1's young pauses, 25 to 40 ms with a busy cache, would set the read p99
+    // (journal/throughput.md).
+    if (role == Role.GATEWAY && heapMib >= MIN_ZGC_HEAP_MIB) {
+      flags.addAll(List.of("-XX:+UseZGC", "-Xms" + heapMib / 4 + "m"));
+    }
     if (role == Role.COORDINATOR) {
       flags.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
     }
@@ -134,9 +146,10 @@ final class NodeArguments {
     return flags;
   }
 
-  /** Gateways get half of the cores and storage nodes a quarter, each for its event loops. */
+  /** Few busy event loops cost less per request than many that sleep between requests. */
   private int getThreadCount(ClusterLayout layout, Role role) {
-    return Math.max(1, coreCount / (role == Role.GATEWAY ? 2 : 4) / layout.getMembers(role).size());
+    return Math.max(
+        1, coreCount * (role == Role.GATEWAY ? 7 : 2) / 16 / layout.getMembers(role).size());
   }
 
   private long getMemoryShareMib(ClusterLayout layout, Role role) {
