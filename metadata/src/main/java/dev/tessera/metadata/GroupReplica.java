@@ -1,5 +1,6 @@
 package dev.tessera.metadata;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.metadata.leader.GroupLeader;
@@ -117,6 +118,10 @@ public final class GroupReplica {
               }
             },
             node.readExecutor());
+  }
+
+  <T> CompletableFuture<T> readLinearizably(BiFunction<KeyValueView, GroupState, T> reader) {
+    return requireNonNull(log).awaitReadIndex().thenCompose(_ -> readSnapshot(0, reader));
   }
 
   void expireReads() {

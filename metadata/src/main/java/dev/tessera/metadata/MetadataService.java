@@ -163,14 +163,12 @@ public final class MetadataService {
 
   private CompletableFuture<ReadResponse> evaluateQueries(ReadRequest request) {
     return getReplica(request.groupId())
-        .readSnapshot(
-            request.minVersion(),
-            (view, state) -> {
-              metadataReads.increment(request.queries().size());
-              return new ReadResponse(
-                  state.version(),
-                  new QueryEvaluator(view, state.record()).evaluateAll(request.queries()));
-            });
+        .readLinearizably((view, state) -> {
+          metadataReads.increment(request.queries().size());
+          return new ReadResponse(
+              state.version(),
+              new QueryEvaluator(view, state.record()).evaluateAll(request.queries()));
+        });
   }
 
   private CompletableFuture<ScanPage> scanRange(ScanRequest request) {

@@ -110,11 +110,8 @@ final class ValidatedReads {
     }
 
     void start() {
-      channel.validate(this);
-      entry = cache.findEntry(query, channel.getGroupId());
-      if (entry == null) {
-        startRefill();
-      }
+      validated = true;
+      startRefill();
     }
 
     @Override
