@@ -1,6 +1,5 @@
 package dev.tessera.metadata;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.metadata.leader.GroupLeader;
@@ -118,10 +117,6 @@ public final class GroupReplica {
               }
             },
             node.readExecutor());
-  }
-
-  <T> CompletableFuture<T> readLinearizably(BiFunction<KeyValueView, GroupState, T> reader) {
-    return requireNonNull(log).awaitReadIndex().thenCompose(_ -> readSnapshot(0, reader));
   }
 
   void expireReads() {

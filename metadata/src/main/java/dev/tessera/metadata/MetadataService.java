@@ -163,12 +163,14 @@ public final class MetadataService {
 
   private CompletableFuture<ReadResponse> evaluateQueries(ReadRequest request) {
     return getReplica(request.groupId())
-        .readLinearizably((view, state) -> {
-          metadataReads.increment(request.queries().size());
-          return new ReadResponse(
-              state.version(),
-              new QueryEvaluator(view, state.record()).evaluateAll(request.queries()));
-        });
+        .readSnapshot(
+            request.minVersion(),
+            (view, state) -> {
+              metadataReads.increment(request.queries().size());
+              return new ReadResponse(
+                  state.version(),
+                  new QueryEvaluator(view, state.record()).evaluateAll(request.queries()));
+            });
   }
 
   private CompletableFuture<ScanPage> scanRange(ScanRequest request) {

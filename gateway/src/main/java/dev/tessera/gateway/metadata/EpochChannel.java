@@ -168,7 +168,7 @@ final class EpochChannel {
           Iterator<QueryResult> results = response.results().iterator();
           readersByQuery.forEach((query, sharers) -> {
             CacheEntry entry = new CacheEntry(groupId, response.asOf(), results.next());
-
+            cache.putEntry(query, entry);
             sharers.forEach(reader -> reader.onRefilled(entry));
           });
         },

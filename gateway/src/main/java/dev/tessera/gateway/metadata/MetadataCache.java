@@ -38,7 +38,7 @@ public final class MetadataCache {
   }
 
   void putEntry(Query query, CacheEntry entry) {
-    if (isCacheable(entry.getResult()) && entry.getAsOf() < 0) {
+    if (isCacheable(entry.getResult())) {
       entries.put(query, entry);
     }
   }

@@ -110,8 +110,11 @@ final class ValidatedReads {
     }
 
     void start() {
-      validated = true;
-      startRefill();
+      channel.validate(this);
+      entry = cache.findEntry(query, channel.getGroupId());
+      if (entry == null) {
+        startRefill();
+      }
     }
 
     @Override
