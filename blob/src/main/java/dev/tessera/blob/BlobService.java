@@ -151,7 +151,7 @@ public final class BlobService implements AutoCloseable {
         OrphanMethods.ADVANCE_GENERATION,
         indexPool,
         request -> completedFuture(generation.persistGeneration(request.value())));
-    new OrphanSweeper(index, leases, workers.createPool("sweep", 1), metrics).start(server);
+    new OrphanSweeper(peers, index, leases, workers.createPool("sweep", 1), metrics).start(server);
     OrphanCollector collector = new OrphanCollector(peers, settings.graceMillis(), metrics);
     long intervalMillis = settings.orphanIntervalMillis();
     workers.startPeriodic("orphans", intervalMillis, intervalMillis, collector::collectOrphans);

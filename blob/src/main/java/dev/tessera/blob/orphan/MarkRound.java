@@ -9,6 +9,7 @@ import dev.tessera.blob.orphan.OrphanMethods.SweptVolume;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.NodeRef;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -25,7 +26,7 @@ final class MarkRound {
   private static final int MAX_BUFFERED_HASHES = 1 << 19;
 
   private final Peers peers;
-  private final long roundId = new java.security.SecureRandom().nextLong();
+  private final long roundId = new SecureRandom().nextLong();
   private final int minGeneration;
   private final Map<Integer, Volume> volumes = new HashMap<>();
   private final Map<NodeRef, LongStream.Builder> hashesByNode = new HashMap<>();
@@ -66,6 +67,7 @@ final class MarkRound {
                 OrphanMethods.MARK_BLOBS,
                 node ->
                     new MarkRequest(
+                        node.id(),
                         roundId,
                         sequence,
                         requireNonNull(hashesByNode.get(node)).build().toArray()))
@@ -92,6 +94,10 @@ final class MarkRound {
         OrphanMethods.SWEEP_BLOBS,
         node ->
             new SweepRequest(
-                roundId, sequence, minGeneration, volumesByNode.getOrDefault(node, List.of())));
+                node.id(),
+                roundId,
+                sequence,
+                minGeneration,
+                volumesByNode.getOrDefault(node, List.of())));
   }
 }

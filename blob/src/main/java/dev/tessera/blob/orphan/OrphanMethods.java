@@ -28,10 +28,12 @@ public final class OrphanMethods {
   /**
    * Referenced blobs.
    *
+   * @param nodeId the receiver. A node that has taken over another's address must refuse that
+   *     node's requests, or they would replace its own marks
    * @param sequence counts the requests of a round to one node; 0 starts the round
    * @param hashes {@link BlobRef#computeHash} of each blob, with {@code roundId} as the seed
    */
-  public record MarkRequest(long roundId, int sequence, long[] hashes) {}
+  public record MarkRequest(int nodeId, long roundId, int sequence, long[] hashes) {}
 
   /**
    * Ends a round.
@@ -40,7 +42,7 @@ public final class OrphanMethods {
    * @param minGeneration no group accepts a new reference to a blob below it
    */
   public record SweepRequest(
-      long roundId, int sequence, int minGeneration, List<SweptVolume> volumes) {}
+      int nodeId, long roundId, int sequence, int minGeneration, List<SweptVolume> volumes) {}
 
   /**
    * A volume all of whose references were sent to the node.

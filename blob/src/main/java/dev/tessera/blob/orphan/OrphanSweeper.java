@@ -3,6 +3,7 @@ package dev.tessera.blob.orphan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.blob.node.Leases;
+import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.orphan.OrphanMethods.MarkRequest;
 import dev.tessera.blob.orphan.OrphanMethods.SweepRequest;
 import dev.tessera.blob.orphan.OrphanMethods.SweptVolume;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class OrphanSweeper {
   private static final int BATCHES_PER_PAGE = 1024;
 
+  private final Peers peers;
   private final BlobIndex index;
   private final Leases leases;
   private final Executor thread;
@@ -35,7 +37,9 @@ public final class OrphanSweeper {
   private long roundId;
   private int nextSequence;
 
-  public OrphanSweeper(BlobIndex index, Leases leases, Executor thread, MeterRegistry metrics) {
+  public OrphanSweeper(
+      Peers peers, BlobIndex index, Leases leases, Executor thread, MeterRegistry metrics) {
+    this.peers = peers;
     this.index = index;
     this.leases = leases;
     this.thread = thread;
@@ -48,6 +52,7 @@ public final class OrphanSweeper {
   }
 
   private CompletableFuture<Empty> markBlobs(MarkRequest request) {
+    peers.checkReceiver(request.nodeId());
     if (request.sequence() == 0) {
       marks = new MarkSet(index.listVolumes().stream().mapToLong(VolumeState::blobCount).sum());
       roundId = request.roundId();
@@ -59,6 +64,7 @@ public final class OrphanSweeper {
   }
 
   private CompletableFuture<Empty> startSweep(SweepRequest request) {
+    peers.checkReceiver(request.nodeId());
     MarkSet complete = advanceRound(request.roundId(), request.sequence());
     marks = null;
     for (SweptVolume volume : request.volumes()) {

@@ -4,8 +4,13 @@ import static dev.tessera.gateway.blob.BlobCluster.sumLengths;
 import static dev.tessera.gateway.blob.BlobCluster.waitUntil;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessera.blob.BlobSettings;
+import dev.tessera.blob.orphan.OrphanMethods;
+import dev.tessera.blob.orphan.OrphanMethods.MarkRequest;
+import dev.tessera.blob.orphan.OrphanMethods.SweepRequest;
+import dev.tessera.blob.orphan.OrphanMethods.SweptVolume;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
@@ -27,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /** Deleted and orphaned blobs are reclaimed, and nothing else is. */
@@ -178,6 +184,32 @@ class BlobCollectionTest extends BlobClusterFixture {
     waitUntil(() -> group.failedScanCount.get() > 5);
     cluster.nodes.forEach(node -> cluster.assertStoredOn(node, contents));
     assertThat(cluster.getNode(1).getCount("tessera.blob.orphans")).isZero();
+  }
+
+  @Test
+  void ignoresRoundOfPreviousNodeAtSameAddress() throws IOException {
+    startCluster(3);
+    var contents = client.writeMix(20);
+    client.writeBlobs(100);
+    FaultyNode node = cluster.getNode(1);
+    int previousId = 99;
+    long roundId = 7;
+    long[] hashes =
+        contents.keySet().stream().mapToLong(blob -> blob.computeHash(roundId)).toArray();
+    IntFunction<SweepRequest> createSweep =
+        nodeId -> new SweepRequest(nodeId, roundId, 1, 1, List.of(new SweptVolume(1, false)));
+
+    client.callNode(node, OrphanMethods.MARK_BLOBS, new MarkRequest(1, roundId, 0, hashes));
+    MarkRequest noMarks = new MarkRequest(previousId, roundId, 0, new long[0]);
+    assertThatThrownBy(() -> client.callNode(node, OrphanMethods.MARK_BLOBS, noMarks))
+        .hasMessageContaining("reached nodeId=1");
+    assertThatThrownBy(
+            () -> client.callNode(node, OrphanMethods.SWEEP_BLOBS, createSweep.apply(previousId)))
+        .hasMessageContaining("reached nodeId=1");
+    client.callNode(node, OrphanMethods.SWEEP_BLOBS, createSweep.apply(1));
+
+    waitUntil(() -> node.getLiveBytes() <= sumLengths(contents.keySet()));
+    cluster.assertStoredOn(node, contents);
   }
 
   @Test
