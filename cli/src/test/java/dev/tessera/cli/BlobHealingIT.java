@@ -1,10 +1,12 @@
 package dev.tessera.cli;
 
+import static dev.tessera.cli.LocalCluster.readMetric;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +31,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 class BlobHealingIT {
   private static final String BUCKET = "photos";
   private static final String LIVE_BYTES = "tessera_blob_live_bytes";
+  private static final String TWO_COPY_WRITES = "tessera_blob_two_copy_writes_total";
 
   /** Too long for the caches, so that every read reaches a disk. */
   private static final int OBJECT_BYTES = 300_000;
@@ -46,9 +50,11 @@ class BlobHealingIT {
         S3Client client = cluster.createClient(0)) {
       client.createBucket(request -> request.bucket(BUCKET));
       putObjects(client, 30);
+      // A node that is still warming up may have been skipped as slow.
+      double earlierCount = cluster.sumMetric(TWO_COPY_WRITES);
       LocalCluster.stopNodes("KILL", List.of(cluster.getNode("storage-3")));
       putObjects(client, 30);
-      assertThat(cluster.sumMetric("tessera_blob_two_copy_writes_total")).isEqualTo(30);
+      assertThat(cluster.sumMetric(TWO_COPY_WRITES)).isEqualTo(earlierCount + 30);
       cluster.startMissingNodes();
       NodeRow returned = cluster.getNode("storage-3");
       waitUntil(() -> readMetric(returned, LIVE_BYTES) >= 60L * OBJECT_BYTES);
@@ -107,7 +113,7 @@ class BlobHealingIT {
       try (InputStream download =
           client.getObject(request -> request.bucket(BUCKET).key("video"))) {
         client.deleteObject(request -> request.bucket(BUCKET).key("video"));
-        java.io.ByteArrayOutputStream received = new java.io.ByteArrayOutputStream();
+        ByteArrayOutputStream received = new ByteArrayOutputStream();
         // The download crawls until the deletion and an orphan sweep have reached the nodes.
         waitUntil(() -> {
           received.write(download.readNBytes(64 << 10));
@@ -166,15 +172,7 @@ class BlobHealingIT {
     }
   }
 
-  private static double readMetric(NodeRow node, String name) {
-    return LocalCluster.fetchText(node.metricsUrl())
-        .lines()
-        .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
-        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-        .sum();
-  }
-
-  private static void waitUntil(java.util.concurrent.Callable<Boolean> condition) {
+  private static void waitUntil(Callable<Boolean> condition) {
     await().pollInterval(Duration.ofMillis(500)).atMost(Duration.ofMinutes(3)).until(condition);
   }
 }

@@ -155,11 +155,7 @@ class DiskLossIT {
   }
 
   private static double countLeaderStarts(NodeRow node) {
-    return LocalCluster.fetchText(node.metricsUrl())
-        .lines()
-        .filter(line -> line.startsWith("tessera_raft_leader_starts_total "))
-        .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
-        .sum();
+    return LocalCluster.readMetric(node, "tessera_raft_leader_starts_total");
   }
 
   private void restoreBackup(Path dataDirectory) throws IOException {

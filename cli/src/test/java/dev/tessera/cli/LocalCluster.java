@@ -155,7 +155,14 @@ public final class LocalCluster implements AutoCloseable {
   public double sumMetric(String name) {
     return getStatus().nodes().stream()
         .filter(node -> node.pid() != null)
-        .flatMap(node -> fetchText(node.metricsUrl()).lines())
+        .mapToDouble(node -> readMetric(node, name))
+        .sum();
+  }
+
+  /** Returns the sum of the Prometheus series {@code name} of one node. */
+  public static double readMetric(NodeRow node, String name) {
+    return fetchText(node.metricsUrl())
+        .lines()
         .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
         .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
         .sum();

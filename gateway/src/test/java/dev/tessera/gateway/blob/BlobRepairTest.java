@@ -35,13 +35,16 @@ class BlobRepairTest extends BlobClusterFixture {
     client.deleteBlobs(deleted.keySet(), 1, 2);
     var contents = client.writeMix(100);
     assertThat(client.getTwoCopyCount()).isEqualTo(101);
+    // The comparisons after the cluster's start may have copied a write that was still in flight.
+    waitUntil(() -> !listUnsyncedPeers(cluster.getNode(1)).contains(2));
+    long repairedBytes = cluster.getNode(1).getReport().repairedBytes();
 
     cluster.getNode(3).start();
     waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.isSynced(1)));
     cluster.assertStoredOn(cluster.getNode(3), contents);
     // Only the orphans of the attempts that found node 3 down are stored beside the contents.
     waitUntil(() -> cluster.getNode(3).getLiveBytes() == cluster.getNode(1).getLiveBytes());
-    assertThat(cluster.getNode(1).getReport().repairedBytes()).isZero();
+    assertThat(cluster.getNode(1).getReport().repairedBytes()).isEqualTo(repairedBytes);
     // A node that has just started keeps deleted blobs readable for its grace period.
     waitUntil(() ->
         listStatuses(cluster.getNode(3), deleted.keySet()).equals(Set.of(ReadStatus.DELETED)));
