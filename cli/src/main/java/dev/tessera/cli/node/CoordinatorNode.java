@@ -10,6 +10,7 @@ import dev.tessera.coordinator.CoordinatorService;
 import dev.tessera.coordinator.CoordinatorSettings;
 import dev.tessera.protocol.cluster.CoordinatorClient;
 import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.raft.jraft.RaftSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,7 +76,10 @@ public final class CoordinatorNode extends NodeCommand {
   void startRole(Node node) throws IOException {
     CoordinatorSettings settings =
         new CoordinatorSettings(groupCount, replaceAfter.toMillis(), expectedStorageCount);
-    Node.Disk disk = node.openDisk(requireNonNull(dataDirectory), STORE_MEMORY_BYTES);
+    Node.Disk disk =
+        node.openDisk(
+            requireNonNull(dataDirectory),
+            RaftSettings.of(STORE_MEMORY_BYTES, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL));
     RpcLoop loop = node.shareServerLoop();
     CoordinatorContext context =
         new CoordinatorContext(

@@ -119,7 +119,7 @@ final class Node {
   }
 
   /** Locks {@code directory}, checks that it has not rolled back, and starts the Raft host. */
-  Disk openDisk(Path directory, long memoryBytes) throws IOException {
+  Disk openDisk(Path directory, RaftSettings settings) throws IOException {
     RpcLoop loop = startLoop("raft");
     PrivateFiles.createDirectories(directory);
     NodeIdentity identity = NodeIdentity.open(directory);
@@ -138,13 +138,7 @@ final class Node {
           Lifecycle.halt(1);
         });
     RaftHost raftHost =
-        new JraftHost(
-            identity,
-            server,
-            loop.scheduler(),
-            loop.client(),
-            RaftSettings.of(memoryBytes),
-            meters);
+        new JraftHost(identity, server, loop.scheduler(), loop.client(), settings, meters);
     return new Disk(
         identity.getSelf(), identity.getDataDirectory(), new LeadershipHandover(raftHost));
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tessera.blob.BlobService;
+import dev.tessera.cli.config.Converters;
 import dev.tessera.cli.config.Settings;
 import dev.tessera.cli.support.RpcLoop;
 import dev.tessera.coordinator.RecordFile;
@@ -15,9 +16,11 @@ import dev.tessera.protocol.cluster.CoordinatorClient;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.raft.jraft.RaftSettings;
 import dev.tessera.rpc.NodeRef;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -25,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -51,6 +55,14 @@ public final class StorageNode extends NodeCommand {
       description = "Run only one service: metadata or blobs.")
   @Nullable Service onlyService;
 
+  @Option(
+      names = "--snapshot-interval",
+      paramLabel = "DURATION",
+      converter = Converters.Period.class,
+      showDefaultValue = Visibility.NEVER,
+      description = "Longest pause between two snapshots of a metadata replica. Default: 10m.")
+  Duration snapshotInterval = RaftSettings.DEFAULT_SNAPSHOT_INTERVAL;
+
   @Mixin BlobOptions blobOptions = new BlobOptions();
 
   @Mixin CapacityOptions capacity = new CapacityOptions();
@@ -73,7 +85,9 @@ public final class StorageNode extends NodeCommand {
   @Override
   void startRole(Node node) throws IOException {
     long serviceCacheBytes = capacity.cacheBytes / (onlyService == null ? 2 : 1);
-    Node.Disk disk = node.openDisk(requireNonNull(dataDirectory), serviceCacheBytes);
+    Node.Disk disk =
+        node.openDisk(
+            requireNonNull(dataDirectory), RaftSettings.of(serviceCacheBytes, snapshotInterval));
     RpcLoop controlLoop = node.startLoop("control");
     CoordinatorClient coordinator = node.createCoordinatorClient(controlLoop, disk.self());
     coordinator.persistTo(

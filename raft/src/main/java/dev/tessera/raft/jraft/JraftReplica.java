@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.EnumOutter;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
@@ -154,7 +155,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
   private void stopNode() {
     host.meters().counter("tessera.raft.replica.failures").increment();
     failPendingResults();
-    if (node.getNodeState() != com.alipay.sofa.jraft.core.State.STATE_UNINITIALIZED) {
+    if (node.getNodeState() != State.STATE_UNINITIALIZED) {
       node.onError(
           new RaftException(
               EnumOutter.ErrorType.ERROR_TYPE_STATE_MACHINE, RaftError.EIO, "Replica failed"));

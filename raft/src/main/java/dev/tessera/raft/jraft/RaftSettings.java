@@ -8,6 +8,8 @@ import java.time.Duration;
  * @param memoryBudgetBytes native memory for the block cache and the memtables of all replicas
  * @param snapshotLogBytes log growth that triggers a snapshot; the log holds about twice as much
  * @param maxRetainedLogBytes log growth that triggers one even while a follower is catching up
+ * @param snapshotInterval the age at which a snapshot is replaced after any log growth. A snapshot
+ *     pins table files, so an old one keeps deleted rows on disk
  * @param minFreeBytes the disk counts as full below this, or below 1% of its size up to 32 GiB
  * @param scrubPeriod the pause between checksum passes over a replica's files
  */
@@ -15,11 +17,14 @@ public record RaftSettings(
     long memoryBudgetBytes,
     long snapshotLogBytes,
     long maxRetainedLogBytes,
+    Duration snapshotInterval,
     long minFreeBytes,
     Duration scrubPeriod) {
-  public static RaftSettings of(long memoryBudgetBytes) {
+  public static final Duration DEFAULT_SNAPSHOT_INTERVAL = Duration.ofMinutes(10);
+
+  public static RaftSettings of(long memoryBudgetBytes, Duration snapshotInterval) {
     return new RaftSettings(
-        memoryBudgetBytes, 128L << 20, 4L << 30, 256L << 20, Duration.ofHours(6));
+        memoryBudgetBytes, 128L << 20, 4L << 30, snapshotInterval, 256L << 20, Duration.ofHours(6));
   }
 
   int getSegmentBytes() {

@@ -8,9 +8,6 @@ import java.util.concurrent.TimeUnit;
  * Decides when a replica takes a snapshot, which lets JRaft drop the log below the previous one.
  */
 final class SnapshotTrigger {
-  /** A snapshot pins table files, so an old one keeps deleted data on disk. */
-  private static final long MAX_SNAPSHOT_AGE_NANOS = TimeUnit.MINUTES.toNanos(10);
-
   private static final long FULL_DISK_SNAPSHOT_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final NodeImpl node;
@@ -52,7 +49,8 @@ final class SnapshotTrigger {
       // The log then cycles through the few segments that it already has.
       return logBytes >= settings.getSegmentBytes() || ageNanos > FULL_DISK_SNAPSHOT_AGE_NANOS;
     }
-    if (logBytes < settings.snapshotLogBytes() && ageNanos < MAX_SNAPSHOT_AGE_NANOS) {
+    if (logBytes < settings.snapshotLogBytes()
+        && ageNanos < settings.snapshotInterval().toNanos()) {
       return false;
     }
     // Under steady writes, a follower that needs one snapshot after another would never catch up.

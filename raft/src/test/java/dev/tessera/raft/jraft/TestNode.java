@@ -83,7 +83,13 @@ final class TestNode {
     identity.verify(address, coordinatorAddresses, server, scheduler, client);
     self = identity.getSelf();
     RaftSettings settings =
-        new RaftSettings(32 << 20, 256 << 10, 64 << 20, minFreeBytes, scrubPeriod);
+        new RaftSettings(
+            32 << 20,
+            256 << 10,
+            64 << 20,
+            RaftSettings.DEFAULT_SNAPSHOT_INTERVAL,
+            minFreeBytes,
+            scrubPeriod);
     host = new JraftHost(identity, server, scheduler, client, settings, new StallingRegistry());
   }
 
