@@ -15,6 +15,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -117,7 +118,7 @@ final class ReadHandler {
     for (Miss miss : misses) {
       statuses[miss.index()] = store.read(miss.range(), miss.output());
       if (statuses[miss.index()] != ReadStatus.FOUND) {
-        java.lang.foreign.MemorySegment.ofBuffer(miss.output()).fill((byte) 0);
+        MemorySegment.ofBuffer(miss.output()).fill((byte) 0);
       }
     }
     diskCounter.increment(misses.size());

@@ -3,6 +3,7 @@ package dev.tessera.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,7 +58,7 @@ public final class Launcher {
     }
   }
 
-  private static CompletableFuture<String> readAll(java.io.BufferedReader reader) {
+  private static CompletableFuture<String> readAll(BufferedReader reader) {
     return CompletableFuture.supplyAsync(
         () -> reader.lines().collect(Collectors.joining("\n")), task -> new Thread(task).start());
   }

@@ -26,17 +26,18 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** In-memory metadata with the contract of {@link MetadataClient}, shared by all event loops. */
 final class FakeMetadata {
-  final NavigableMap<ObjectKey, ObjectRecord> objects =
-      new java.util.concurrent.ConcurrentSkipListMap<>();
+  final NavigableMap<ObjectKey, ObjectRecord> objects = new ConcurrentSkipListMap<>();
   final Map<Long, Integer> closedAttempts = new ConcurrentHashMap<>();
   final AtomicInteger deadlineCount = new AtomicInteger();
-  final List<WriteDeadline> writeDeadlines = new java.util.concurrent.CopyOnWriteArrayList<>();
+  final List<WriteDeadline> writeDeadlines = new CopyOnWriteArrayList<>();
   volatile boolean admitting = true;
   volatile RuntimeException failure;
   volatile Runnable afterNextRead;

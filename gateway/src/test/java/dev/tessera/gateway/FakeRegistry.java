@@ -12,12 +12,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 
 /** A bucket registry whose local copy changes only through this gateway's own calls. */
 final class FakeRegistry implements BucketRegistry {
-  final Map<String, Bucket> current = new java.util.concurrent.ConcurrentSkipListMap<>();
+  final Map<String, Bucket> current = new ConcurrentSkipListMap<>();
   volatile boolean available = true;
   private final Map<String, Bucket> cached = new ConcurrentHashMap<>();
   private final AtomicLong nextId = new AtomicLong();

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -64,7 +65,7 @@ final class RawConnection implements AutoCloseable {
       for (int length; (length = input.read(new byte[8192])) >= 0; ) {
         byteCount += length;
       }
-    } catch (java.net.SocketException reset) {
+    } catch (SocketException reset) {
       return byteCount;
     }
     return byteCount;

@@ -2,7 +2,9 @@ package dev.tessera.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import io.netty.util.AsciiString;
+import io.netty.util.CharsetUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.NavigableMap;
@@ -74,8 +76,8 @@ public final class AmzHeaders {
   /** Adds a query parameter or form field to {@code request} as if it were a header. */
   public static void addAsHeader(S3Request request, String name, String text) {
     if (name.isEmpty()
-        || !io.netty.util.CharsetUtil.US_ASCII.newEncoder().canEncode(name)
-        || io.netty.handler.codec.http.HttpHeaderValidationUtil.validateToken(name) >= 0) {
+        || !CharsetUtil.US_ASCII.newEncoder().canEncode(name)
+        || HttpHeaderValidationUtil.validateToken(name) >= 0) {
       throw S3Error.INVALID_ARGUMENT.withMessage("name=" + name + " is not a valid header name.");
     }
     request.headers().add(name, toHeaderValue(name, text));

@@ -18,6 +18,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.Example;
@@ -118,8 +119,7 @@ class ParserPropertyTest {
     return output.toString() + decoder.finish();
   }
 
-  private static void checkRange(
-      String header, int size, java.util.function.IntPredicate selected) {
+  private static void checkRange(String header, int size, IntPredicate selected) {
     int[] offsets = IntStream.range(0, size).filter(selected).toArray();
     if (offsets.length == 0) {
       assertThatThrownBy(() -> ByteRange.parse(header, size))

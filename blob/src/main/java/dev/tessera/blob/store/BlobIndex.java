@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -62,8 +63,7 @@ public final class BlobIndex implements AutoCloseable {
   private final AtomicLong diskBytes = new AtomicLong();
 
   /** Fair, so that a bulk update yields to a commit between its parts. */
-  private final java.util.concurrent.locks.ReentrantLock lock =
-      new java.util.concurrent.locks.ReentrantLock(true);
+  private final ReentrantLock lock = new ReentrantLock(true);
 
   BlobIndex(Path directory) {
     database = new IndexDatabase(directory);

@@ -14,9 +14,11 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -97,9 +99,9 @@ final class IndexDatabase implements AutoCloseable {
    */
   void scan(byte[] start, int prefixLength, BiPredicate<byte[], byte[]> visitor) {
     byte[] end = new ObjectKey(Arrays.copyOf(start, prefixLength)).getPrefixEnd().bytes();
-    try (org.rocksdb.Slice bound = new org.rocksdb.Slice(end);
-        org.rocksdb.ReadOptions readOptions =
-            new org.rocksdb.ReadOptions().setIterateUpperBound(bound).setFillCache(false);
+    try (Slice bound = new Slice(end);
+        ReadOptions readOptions =
+            new ReadOptions().setIterateUpperBound(bound).setFillCache(false);
         RocksIterator iterator = database.newIterator(readOptions)) {
       iterator.seek(start);
       while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {

@@ -3,6 +3,7 @@ package dev.tessera.blob.store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -19,7 +20,7 @@ public class SegmentFiles {
   private static final int MAX_WRITE_BYTES = 1 << 20;
 
   private final Path directory;
-  private final java.nio.file.FileStore fileSystem;
+  private final FileStore fileSystem;
 
   public SegmentFiles(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory).toAbsolutePath();

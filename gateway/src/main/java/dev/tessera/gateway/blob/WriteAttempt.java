@@ -13,6 +13,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -58,7 +59,7 @@ final class WriteAttempt {
       payloadLength += BlobRange.computeEncodedLength(lengths[slot]);
       blobs.add(BlobRef.of(target.volume().id(), generation, batchId, slot, lengths[slot]));
     }
-    payload = io.netty.buffer.ByteBufAllocator.DEFAULT.directBuffer(payloadLength);
+    payload = ByteBufAllocator.DEFAULT.directBuffer(payloadLength);
     for (int slot = 0; slot < lengths.length; slot++) {
       BlobRange.ofBlob(blobs.get(slot)).encode(contents.get(slot), payload);
     }

@@ -39,7 +39,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -53,7 +55,7 @@ final class BlobCluster implements AutoCloseable {
   final BlobSettings settings;
   final List<FaultyNode> nodes = new ArrayList<>();
   private final EventLoopGroup loops = EventLoops.createGroup("blob-test", 2);
-  private final List<AutoCloseable> resources = new java.util.concurrent.CopyOnWriteArrayList<>();
+  private final List<AutoCloseable> resources = new CopyOnWriteArrayList<>();
   private final Map<Integer, Volume> volumes = new TreeMap<>();
   private List<GroupPlacement> groups = List.of();
   private volatile ClusterMap map = ClusterMap.EMPTY;
@@ -239,7 +241,7 @@ final class BlobCluster implements AutoCloseable {
     return blobs.stream().mapToLong(BlobRef::length).sum();
   }
 
-  static void waitUntil(java.util.concurrent.Callable<Boolean> condition) {
+  static void waitUntil(Callable<Boolean> condition) {
     await().pollInterval(Duration.ofMillis(20)).atMost(Duration.ofSeconds(60)).until(condition);
   }
 

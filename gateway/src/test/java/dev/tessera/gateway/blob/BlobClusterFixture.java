@@ -6,6 +6,7 @@ import dev.tessera.blob.BlobSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -14,7 +15,7 @@ abstract class BlobClusterFixture {
   @TempDir Path directory;
   BlobCluster cluster;
   BlobCluster.Client client;
-  private final List<Throwable> defects = new java.util.concurrent.CopyOnWriteArrayList<>();
+  private final List<Throwable> defects = new CopyOnWriteArrayList<>();
 
   /** Starts {@code nodeCount} nodes, with volume 1 on the first three. */
   void startCluster(int nodeCount, BlobSettings settings) throws IOException {

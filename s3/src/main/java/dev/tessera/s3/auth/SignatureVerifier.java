@@ -13,6 +13,7 @@ import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.S3Request;
 import dev.tessera.s3.Timestamps;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import java.security.MessageDigest;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -258,7 +259,7 @@ public final class SignatureVerifier {
       boolean checksumValue =
           AmzHeaders.hasPrefix(name, "x-amz-sdk-checksum-")
               || (AmzHeaders.hasPrefix(name, AmzHeaders.CHECKSUM_PREFIX)
-                  && request.method().equals(io.netty.handler.codec.http.HttpMethod.PUT));
+                  && request.method().equals(HttpMethod.PUT));
       if (AmzHeaders.hasPrefix(name, AmzHeaders.PREFIX)
           && !SIGNING_PARAMETERS.contains(name)
           && !checksumValue

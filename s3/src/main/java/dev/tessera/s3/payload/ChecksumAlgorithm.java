@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
 /** The checksum algorithms of S3. Values are Base64 text. */
@@ -89,8 +90,8 @@ public enum ChecksumAlgorithm {
 
   Hasher createHasher() {
     return switch (this) {
-      case CRC32 -> Hasher.ofChecksum(new java.util.zip.CRC32(), byteCount);
-      case CRC32C -> Hasher.ofChecksum(new java.util.zip.CRC32C(), byteCount);
+      case CRC32 -> Hasher.ofChecksum(new CRC32(), byteCount);
+      case CRC32C -> Hasher.ofChecksum(new CRC32C(), byteCount);
       case CRC64NVME -> Hasher.ofChecksum(new Crc64Nvme(), byteCount);
       case SHA1 -> Hasher.ofDigest("SHA-1");
       case SHA256 -> Hasher.ofDigest("SHA-256");

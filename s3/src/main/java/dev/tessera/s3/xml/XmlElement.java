@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessera.s3.S3Error;
 import java.io.ByteArrayInputStream;
+import java.io.InputStreamReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -33,7 +34,7 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
     try {
       int start = document.length >= 3 && document[0] == (byte) 0xef ? 3 : 0; // Byte order mark.
       var text =
-          new java.io.InputStreamReader(
+          new InputStreamReader(
               new ByteArrayInputStream(document, start, document.length - start),
               UTF_8.newDecoder());
       XmlElement root = readRoot(factory.createXMLStreamReader(text));

@@ -3,6 +3,7 @@ package dev.tessera.s3.payload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -38,9 +39,7 @@ class ChecksumAlgorithmTest {
     String whole =
         compute(
             algorithm,
-            List.of(
-                io.netty.buffer.ByteBufUtil.getBytes(
-                    Unpooled.wrappedBuffer(parts.toArray(byte[][]::new)))));
+            List.of(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(parts.toArray(byte[][]::new)))));
     assertThat(compute(algorithm, parts)).isEqualTo(whole);
     if (algorithm.supportsMultipartType(ChecksumAlgorithm.FULL_OBJECT)) {
       assertThat(
