@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
+import java.security.cert.CertificateException;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -134,7 +135,8 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
 
   private static String describeFailure(Throwable cause) {
     if (cause instanceof SSLHandshakeException
-        && String.valueOf(cause.getMessage()).contains("certificate")) {
+        && (cause.getCause() instanceof CertificateException
+            || String.valueOf(cause.getMessage()).contains("CERTIFICATE"))) {
       return PeerRefusedException.OTHER_CLUSTER;
     }
     // Netty's message would include the received bytes.
