@@ -42,16 +42,34 @@ Killing a gateway costs 0.1 to 0.2 s; its *return* costs 2 to 3 s at 6,000 reque
 gateways could serve alone, the return cost 12 and 26 s, and restarting everything 29 to 42 s.
 
 I first guessed that it accepted connections before it had the cluster map. That was changed and the outage stayed. A profile of its first
-9 s shows the cause: the event loop is saturated in cold code, with both JIT compilers busy, while it receives its full share of requests.
-It then hardly sheds: the worst run had 152,000 client timeouts and 5,800 503s, because its queues are bounded by 32,768 requests and 10 s.
+9 s shows half of the cause: the event loop is saturated in cold code, with both JIT compilers busy, while it receives its full share of requests.
+The worst run had 152,000 client timeouts and only 5,800 503s.
 
 | Gateway JVM (alternating runs, 4 restarts each, 6,000/s) | Outage on return | Restart to ready |
 |---|---|---|
 | Default | 2.1 to 2.9 s | 1.6 to 2.5 s |
 | JDK 25 AOT cache with method profiles, trained for 20 s (44 MB) | 1.2 to 1.4 s | 1.1 s |
 
-The cache is not adopted, because every build would need a training run. Not tried: shedding by queue delay, dropping requests whose
-connection has closed, and a load balancer's slow start.
+The cache is not adopted, because every build would need a training run.
+
+### The other half: one accept per pass
+I blamed the timeouts on queues that are bounded by count, and wrote a shedder that answers 503 once a pass of the event loop has spent
+100 ms on starting requests. It never fired. `ss -ltn` showed why: **3,179 connections sat in the accept backlog**, and the gateway
+had accepted 121, about 30 a second. Netty 4.2.21's epoll listener continues accepting only if `lastBytesRead`, which it sets to the new
+file descriptor, equals the 1 that it "attempted". So it accepts one connection per pass, whatever `maxMessagesPerRead` says, and the
+acceptor shares a loop with requests. Each timeout then opens another connection. `AcceptBatchAllocator` drains the backlog in each pass.
+
+One run each, with two gateway restarts at 5,000 requests/s; cluster and generator confined to 6 cores, load average 40 to 75:
+
+| Version | Outages | Client timeouts | 503s | Late writes |
+|---|---|---|---|---|
+| Before | 5.7 and 3.7 s | 11,939 | 0 | 65 |
+| Shedder, and `maxMessagesPerRead` 4,096 | 9.5 and 3.4 s | 13,647 | 0 | 106 |
+| Shedder, and the whole backlog per pass | 2.1 and 3.1 s | 33 | 3,848 | 0 |
+| The whole backlog per pass (chosen) | 3.1 and 2.4 s | 135 | 1,870 | 0 |
+
+The shedder gained nothing that these runs can tell from noise, and it adds 503s, so it was not committed. The remaining 503s probably come
+from the connection limit. The remaining 2 to 3 s are the cold JIT. Not tried: a warm-up before binding, and a load balancer's slow start.
 
 ## Finding: late writes with short client timeouts
 With the 3 s attempt timeout, an abandoned write sometimes commits after its retry and after a later acknowledged write; a late DELETE then

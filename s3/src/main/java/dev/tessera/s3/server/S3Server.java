@@ -167,6 +167,7 @@ public final class S3Server implements AutoCloseable {
         .channel(channelType)
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+        .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptBatchAllocator(ACCEPT_BACKLOG))
         .childOption(ChannelOption.TCP_NODELAY, true)
         .childOption(
             ChannelOption.RECVBUF_ALLOCATOR,
