@@ -157,7 +157,7 @@ public final class StorageNode extends NodeCommand {
   }
 
   private Executor createReadPool() {
-    int threadCount = Math.max(2, capacity.threadCount);
+    int threadCount = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
     return new ThreadPoolExecutor(
         threadCount,
         threadCount,
