@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -116,8 +117,8 @@ public final class GroupHost {
     return remote.groupId() == local.groupId()
         && remote.leading()
         && remote.record().epoch() >= local.record().epoch()
-        && !remote.record().fenceSet().contains(node.self())
-        && !remote.voters().contains(node.self());
+        && Stream.concat(remote.record().fenceSet().stream(), remote.voters().stream())
+            .noneMatch(replica -> replica.id() == node.self().id());
   }
 
   private void destroyReplica(int groupId) {

@@ -2,13 +2,16 @@ package dev.tessera.metadata.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.ChangeRecord;
 import dev.tessera.protocol.metadata.MetadataRpc.ChangeLogPage;
 import dev.tessera.raft.KeyValueView;
 import dev.tessera.raft.WriteSet;
 import dev.tessera.rpc.Codec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The bounds of the change log, from which a fresh witness rebuilds its table. The rows are
@@ -22,16 +25,46 @@ public record ChangeLog(long startIndex, long endIndex, long weight) {
    */
   private static final long MAX_WEIGHT = 1 << 22;
 
-  /** Bounds the record count, and so the replay time, when batches are small. */
-  private static final int RECORD_WEIGHT = 64;
+  /** What a record costs a replay besides its hashes. */
+  private static final int RECORD_WEIGHT = 16;
+
+  /** Without merging, the records of a lightly loaded group would be mostly overhead. */
+  static final int MAX_MERGED_HASH_COUNT = 256;
 
   /** About 1 MiB. Pages are read in sequence, so their number sets the round trips of a replay. */
   private static final long PAGE_WEIGHT = 1 << 18;
 
   private static final Codec<ChangeRecord> CODEC = Codec.of(ChangeRecord.class);
 
-  /** Adds a record, drops the oldest ones beyond the limit, and returns the new bounds. */
+  /**
+   * Adds a record and returns the new bounds. A small batch joins a small batch before it, under
+   * the newer version, which is still an upper bound. An {@code Open}, where a replay starts, stays
+   * alone.
+   */
   ChangeLog append(ChangeRecord record, KeyValueView view, WriteSet changes) {
+    if (endIndex > startIndex && isMergeable(record)) {
+      ChangeRecord last =
+          CODEC.decode(
+              requireNonNull(view.get(RowKeys.getNumberedRow(RowKeys.CHANGE_LOG, endIndex - 1))));
+      if (isMergeable(last)) {
+        int[] hashes =
+            IntStream.concat(Arrays.stream(last.hashes()), Arrays.stream(record.hashes()))
+                .toArray();
+        return new ChangeLog(startIndex, endIndex - 1, weight - getWeight(last))
+            .writeRecord(
+                new ChangeRecord(record.version(), last.previousVersion(), hashes), view, changes);
+      }
+    }
+    return writeRecord(record, view, changes);
+  }
+
+  private static boolean isMergeable(ChangeRecord record) {
+    return record.hashes().length < MAX_MERGED_HASH_COUNT
+        && record.version() != Versions.getOpenVersion(Versions.getEpoch(record.version()));
+  }
+
+  /** Writes the row at the end, and drops the oldest ones beyond the limit. */
+  private ChangeLog writeRecord(ChangeRecord record, KeyValueView view, WriteSet changes) {
     long newStartIndex = startIndex;
     long newWeight = weight + getWeight(record);
     while (newWeight > MAX_WEIGHT && newStartIndex < endIndex) {

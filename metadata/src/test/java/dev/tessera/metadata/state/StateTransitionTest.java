@@ -111,7 +111,9 @@ class StateTransitionTest {
       if (count % 100 == 0) {
         group.changeEpoch(new RangeChange.Keep());
       } else {
-        group.apply(group.createBatch(group.getState().version() + 2, new int[] {count}));
+        group.apply(
+            group.createBatch(
+                group.getState().version() + 2, new int[ChangeLog.MAX_MERGED_HASH_COUNT]));
       }
     }
 
@@ -121,6 +123,25 @@ class StateTransitionTest {
     for (int index = 1; index < records.size(); index++) {
       assertThat(records.get(index).previousVersion()).isEqualTo(records.get(index - 1).version());
     }
+  }
+
+  @Test
+  void mergesSmallBatchesUnderTheNewestVersionButNotAcrossAnOpen() {
+    long firstOpenVersion = group.getState().version();
+    group.apply(group.createBatch(firstOpenVersion + 1, new int[] {1}));
+    group.apply(group.createBatch(firstOpenVersion + 2, new int[] {2, 3}));
+    group.changeEpoch(new RangeChange.Keep());
+    long secondOpenVersion = group.getState().version();
+    group.apply(group.createBatch(secondOpenVersion + 1, new int[] {4}));
+
+    assertThat(readChangeLog())
+        .usingRecursiveComparison()
+        .isEqualTo(
+            List.of(
+                new ChangeRecord(firstOpenVersion, 0, new int[0]),
+                new ChangeRecord(firstOpenVersion + 2, firstOpenVersion, new int[] {1, 2, 3}),
+                new ChangeRecord(secondOpenVersion, firstOpenVersion + 2, new int[0]),
+                new ChangeRecord(secondOpenVersion + 1, secondOpenVersion, new int[] {4})));
   }
 
   private long startMove() {
