@@ -5,7 +5,7 @@ are measured against it with `bin/benchmark tessera`. Its Java code is that of 1
 
 ## Main mix
 
-An idle 32-vCPU sandbox, defaults, commands and configurations as in `docs/performance.md` at the tag. Rounds alternated
+An idle 32-vCPU virtual machine, defaults, commands and configurations as in `docs/performance.md` at the tag. Rounds alternated
 between the peers and Tessera. In round 1 the vCPUs waited 152 to 192 s for the host, against 7 to 43 s later; it is the
 slowest round of every store, and is kept. No request failed in any run.
 

@@ -38,6 +38,11 @@ nodes: a write below it is refused with the current value, and nodes gossip it. 
 from their first 4 s tick, so short ones send nothing. References reach the nodes as hashes in a Bloom filter with a new
 seed in each round, so an error can only keep an orphan for another round.
 
+A later review found that the mark and sweep requests named no receiver. A wiped node and its successor share an address, and
+the map can show both as live for about 3 s. In a round that began then, the successor would get both nodes' marks, keep only
+the later set, and could sweep referenced blobs. This was found by reading, and never seen in a run. Both requests now carry
+the node ID, as writes and comparisons do.
+
 ## Do the tests notice?
 I removed nine rules, one at a time. Seven failed a test at once: the second fence check, fdatasync, the download lease, the
 upload lease, aborting on a scan error, the generation bound of the sweep, and the missed-write hint. Ignoring local
