@@ -114,7 +114,7 @@ class BlobHealingIT {
           client.getObject(request -> request.bucket(BUCKET).key("video"))) {
         client.deleteObject(request -> request.bucket(BUCKET).key("video"));
         ByteArrayOutputStream received = new ByteArrayOutputStream();
-        // The download crawls until the deletion and an orphan sweep have reached the nodes.
+        // The download is throttled until the deletion and an orphan sweep have reached the nodes.
         waitUntil(() -> {
           received.write(download.readNBytes(64 << 10));
           return cluster.sumMetric("tessera_blob_orphans_total") >= 3

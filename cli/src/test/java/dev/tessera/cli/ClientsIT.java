@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import javax.net.ssl.TrustManager;
@@ -31,7 +32,7 @@ import software.amazon.awssdk.utils.AttributeMap;
  * serves HTTP and the second HTTPS, over which clients frame and sign bodies differently.
  */
 class ClientsIT {
-  private static final List<String> AWKWARD_NAMES =
+  private static final List<String> SPECIAL_CHARACTER_NAMES =
       List.of(
           "a b",
           "a+b",
@@ -57,7 +58,7 @@ class ClientsIT {
   static Path authorityFile;
 
   @TempDir Path output;
-  private final String bucket = "bucket-" + java.util.UUID.randomUUID();
+  private final String bucket = "bucket-" + UUID.randomUUID();
   private String endpoint;
 
   @BeforeAll
@@ -83,7 +84,7 @@ class ClientsIT {
         "--node-flag=gateway:--tls-key="
             + Files.writeString(directory.resolve("key.pem"), server.getPrivateKeyPEM()));
     source = directory.resolve("source");
-    for (String name : AWKWARD_NAMES) {
+    for (String name : SPECIAL_CHARACTER_NAMES) {
       Files.createDirectories(source.resolve(name).getParent());
       Files.writeString(source.resolve(name), name);
     }

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 /** The settings of a {@link Gateway}. Start with {@link #of}. */
 public record GatewaySettings(
     ServerSettings server, Dispatcher.Settings operations, boolean accessLog) {
-  private static final int DEFAULT_INLINE_THRESHOLD_BYTES = 1024;
+  private static final int INLINE_THRESHOLD_BYTES = 1024;
   private static final long DEFAULT_IDLE_TIMEOUT_MILLIS = 60_000;
 
   /** Outside the transfer budgets a connection buffers at most about this much. */
@@ -20,16 +20,8 @@ public record GatewaySettings(
         Math.clamp(Runtime.getRuntime().maxMemory() / 2 / CONNECTION_BYTES, 1, Integer.MAX_VALUE);
     return new GatewaySettings(
         new ServerSettings(listenAddress, null, maxConnections, DEFAULT_IDLE_TIMEOUT_MILLIS),
-        new Dispatcher.Settings(region, null, DEFAULT_INLINE_THRESHOLD_BYTES),
+        new Dispatcher.Settings(region, null, INLINE_THRESHOLD_BYTES),
         false);
-  }
-
-  /** Stores objects of at most {@code byteCount} bytes in their metadata instead of in blobs. */
-  public GatewaySettings withInlineThreshold(int byteCount) {
-    return new GatewaySettings(
-        server,
-        new Dispatcher.Settings(operations.region(), operations.domain(), byteCount),
-        accessLog);
   }
 
   /** Also accepts {@code <bucket>.<domain>} as the host. */

@@ -33,11 +33,6 @@ public final class PercentEncoding {
     return encode(text, false);
   }
 
-  /** Returns whether {@code text} is its own path encoding. */
-  public static boolean isPlainPath(String text) {
-    return isPlain(text, true);
-  }
-
   private static boolean isPlain(String text, boolean keepSlash) {
     for (int index = 0; index < text.length(); index++) {
       if (!isKept(text.charAt(index), keepSlash)) {
