@@ -34,3 +34,9 @@ transport's own code.
 
 **Not measured:** the recovery time after real packet loss, because this kernel has no `netem`. A test with a proxy that
 discards a connection's bytes shows that the connection is replaced, and another that a paused server keeps its calls.
+
+## BoringSSL
+
+Between machines, at 70% of peak load, killing a witness stalled reads for 0.7 to 1.6 s although the new epoch opened in 60 ms. The
+standby witness was JIT-cold, and each JDK handshake took 100 to 200 ms of its one event loop. With `netty-tcnative` the stall
+was 0.45 to 0.65 s, and 1.1 s once. A throughput gain of 8% in the first pair of runs did not repeat (+2%, -8%).
