@@ -74,4 +74,5 @@ from the connection limit. The remaining 2 to 3 s are the cold JIT. Not tried: a
 ## Finding: late writes with short client timeouts
 With the 3 s attempt timeout, an abandoned write sometimes commits after its retry and after a later acknowledged write; a late DELETE then
 removes a newer object. This is linearizable, and inside the 5 s write deadline plus the 3 s clock step that a gateway tolerates. By
-that arithmetic a client timeout above 8 s avoids it; I did not run one.
+that arithmetic I concluded that a client timeout above 8 s avoids it. That was wrong: both figures are on the group's clock, which stands
+still without a leader, and [the independent check](independent-check.md) saw late writes with a 12 s timeout.
