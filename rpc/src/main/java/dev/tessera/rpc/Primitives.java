@@ -3,6 +3,7 @@ package dev.tessera.rpc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -75,11 +76,12 @@ final class Primitives {
     output.writeBytes(value);
   }
 
+  /** Fixed width, because these arrays hold hashes, and a bulk copy is quick even in a cold JVM. */
   static void write(int[] values, ByteBuf output) {
+    ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES * values.length);
+    bytes.asIntBuffer().put(values);
     writeUnsigned(values.length, output);
-    for (int value : values) {
-      write(value, output);
-    }
+    output.writeBytes(bytes);
   }
 
   static void write(long[] values, ByteBuf output) {
@@ -132,8 +134,10 @@ final class Primitives {
   }
 
   static int[] readInts(ByteBuf input) {
-    int[] values = new int[readLength(input)];
-    Arrays.setAll(values, _ -> readInt(input));
+    int count = readLength(input);
+    requireBytes((long) Integer.BYTES * count, input);
+    int[] values = new int[count];
+    input.readSlice(Integer.BYTES * count).nioBuffer().asIntBuffer().get(values);
     return values;
   }
 

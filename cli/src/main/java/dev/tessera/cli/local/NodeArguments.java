@@ -21,6 +21,7 @@ import picocli.CommandLine.ParameterException;
 /** Builds each local node's command line, dividing the machine's cores and memory among them. */
 final class NodeArguments {
   private static final long MIB = 1 << 20;
+  private static final long MIN_PRE_TOUCH_SHARE_MIB = 8192;
 
   /** ZGC needs more headroom than a smaller heap has. */
   private static final long MIN_ZGC_HEAP_MIB = 4096;
@@ -112,6 +113,12 @@ final class NodeArguments {
     // (journal/throughput.md).
     if (role == Role.GATEWAY && heapMib >= MIN_ZGC_HEAP_MIB) {
       flags.addAll(List.of("-XX:+UseZGC", "-Xms" + heapMib / 4 + "m"));
+    }
+    // The page faults of a new 32 MiB table would be most of a witness failover.
+    if (role == Role.WITNESS && shareMib >= MIN_PRE_TOUCH_SHARE_MIB) {
+      flags.addAll(
+          List.of(
+              "-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch", "-XX:CompileThresholdScaling=0.1"));
     }
     if (role == Role.COORDINATOR) {
       flags.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
