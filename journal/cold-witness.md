@@ -1,0 +1,46 @@
+# A cold witness for 20 million keys (F2)
+
+**Goal.** After a witness is replaced, extra storage reads stay under 5% of the client read rate in every second, and the
+outage does not depend on the number of keys.
+
+**Set-up.** Separate virtual machines with a 2 ms round trip and internal TLS: 3 storage nodes (8 cores), 2 gateways (8 cores,
+24 GiB heap), 2 witnesses (2 cores), 3 generators with one bucket each. Objects have 100 bytes. Every key was first read
+through each gateway. Then the main mix ran with `--skew 0 --recency 0` at 36,000 requests/s, of which 32,400 are reads. Storage reads
+are `tessera_metadata_reads_total` over all storage nodes, sampled each second. Each row is one event, not a worst of five.
+
+## First measurement (4aff029)
+
+Without a fault, storage served 6,200 reads/s with 20 million keys and 4,300 with 1 million: LIST pages and keys written since.
+
+| Event | 20 million: extra reads, worst second | Outage | 1 million: extra reads | Outage |
+|---|---|---|---|---|
+| One witness killed (two events) | 3,100 (10%), 14,800 (46%) | 185, 522 ms | 7,200 (22%), 7,900 (24%) | 505, 556 ms |
+| Both killed (two events) | 6,100 (19%), 7,000 (22%) | 356, 327 ms | 3,700 (11%), 2,400 (7%) | 533, 307 ms |
+| One returns and takes shards (two events) | 9,800 (30%), 7,200 (22%) | 895, 646 ms | 4,800 (15%), 7,400 (23%) | 1,090, 859 ms |
+| Both return | 31,700 (98%) | 1,143 ms | 19,000 (59%) | 1,237 ms |
+| Both return with a build that only sets its floor | 25,000 (77%) **in every second** until the run ended | 969 ms | 26,900 (83%), 16,900 after 30 s | 1,340 ms |
+| Both killed after 440 s of load | 16,000 (49%) **in every second** until the run ended | 1,064 ms | | |
+
+- The outage does not depend on the number of keys, and the replay works: the extra reads ended within 3 s, where the
+  floor-only witness (a local patch that skips `ChangeLogReplay`) has to refill every entry of every gateway.
+- **The 5% bound was missed.** A fresh witness holds validations for 150 ms, but the replay took 0.3 to 1.3 s: up to 128
+  sequential pages of 512 records, each a round trip, on a JVM that had compiled nothing. Meanwhile most reads refill.
+- **The last row was the real defect,** and a short test hides it. The log was sized for 4 million hashes, but each record also
+  weighed 64, and at 1,200 writes/s per group a batch has about 11 hashes. So it held 65,000 batches, 0.7 million hashes, and
+  roughly 200 s. With uniform reads an entry is revisited every 20 minutes, so most entries were older than the log.
+
+That finding led to 96e9667, which merges consecutive small batches into one record.
+
+## Cold gateways
+
+Both gateways were killed at once and restarted 1.5 s later, with 20 million keys. Storage reads peaked at 77,000/s while the
+backlog drained, and settled at 32,000/s. Storage did not collapse: no epoch changed and no request failed. The longest request took
+12.6 s (15.1 s with 1 million keys): 4 s without a gateway, and then cold JVMs that barely exceeded the offered rate.
+
+## Side findings
+
+- A move by size, at 210 s of the long run, invalidated the moved range in every gateway. Storage reads rose from 7,000 to
+  11,700/s and stayed there. An arrival version has no replay.
+- Two warm-up runs reported 2,852 wrong LIST answers. They were my scheduling mistake: the measured generator began to write the same
+  keys while a verification with a copy of the state file was still listing them. Every recorded example is later than its first
+  write. The measured runs had no violation.
