@@ -16,4 +16,4 @@ bound to its own.
 I expected SIGTERM and a restart to move rows into RocksDB's table files. The first archive had none: a node exits without closing
 its stores, and replays its log. A snapshot needed 128 MiB of log or ten minutes, so the interval became the setting
 `snapshot-interval`, which also bounds how long deleted rows stay on disk. The coordinators' state is still only in their logs.
-The archive has 296 KB.
+The archive has about 300 KB.
