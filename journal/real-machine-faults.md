@@ -1,0 +1,93 @@
+# Faults on separate machines
+
+`chaos` on one machine cannot cut the network, drop the page cache or slow a disk, and its loopback connections have no TLS.
+
+**Set-up.** Three identical clusters took every fault at the same moment. Each had 3 storage nodes and 2 gateways (4 cores),
+2 witnesses (2 cores), 3 coordinators (1 core) and a generator, all on their own virtual machines, with a 2 ms round trip through
+a user-space tunnel. The load was the main mix on 200,000 objects in one bucket, open loop at 18,000 requests/s: 59% to 74% of the
+measured peaks (24,400 to 30,700). Each fault went to every witness or storage node in turn, so it always hit the busy group's
+witness or leader. Partitions drop packets silently. A power loss drops unsynced writes. The data set was carried from run to run
+with `--state`, and every key was verified after each run.
+
+**Result.** 93 million checked requests in four runs: no violation, no late write, and no request that exhausted its attempts (5 in
+the first two runs, then 100). Several outage targets were missed.
+
+## Outage
+
+The longest request in ms, retries included, over all injections. The count is per cell.
+
+| Fault | Target | Count | 4aff029 | 94f9b0c with BoringSSL | 3ea797c |
+|---|---|---|---|---|---|
+| One witness killed | 250 | 12 | 1,588 | 1,127 | **781** |
+| All witnesses killed | 1,000 | 6 | 749 | 1,263 | **687** |
+| All witnesses return | | 6 | 1,547 | 1,629 | **1,140** |
+| Witness paused | 1,000 | 6 | 1,664 (30 s) | | **1,357** (6 s) |
+| Both paused 30 s with frozen clocks | 1,000 | 3 | | **1,527** | |
+| Witness cut off | 1,000 | 6 | 1,465 | 1,573 | **1,512** |
+| Witness cut off one way, either direction | 1,000 | 12 | **1,672** | | |
+| Witnesses cut from storage only | | 3 | **1,782** | | |
+| Witnesses cut from gateways only | | 3 | 1,516, every 3 s | | **1,750**, once |
+| Storage node cut off | 2,000 | 9 | 980 | | **1,557** |
+| Storage node cut off one way | 2,000 | 9 | **1,142** | | |
+| Storage node cut from gateways only | | 9 | 9,746 | | **1,129** |
+| Storage node paused 30 s | 2,000 | 9 | **999** | **937** (frozen clock) | |
+| Power loss of one storage node | 2,000 | 9 | | **967** | |
+| Storage node destroyed (9,000/s) | 2,000 | 3 | | **812** | |
+| One disk limited to 20 operations/s for 15 s | 1,000 | 9 | | 794 at its start; **1,964** once at its end | |
+| Power loss of all coordinators | 1,000 | 3 | | **168** | |
+| Wall clocks jump by -1 h to +1 day, and back | | 3 | | **172** | |
+| Power loss of all storage nodes, restarted after 1 s | | 3 | | 13,055 (9,000/s) | **11,405** |
+| The same, with all coordinators (9,000/s) | | 3 | | **16,825** | |
+
+- The machines are noisy. Without a fault, single requests took 200 to 700 ms, and once 1.6 s, mostly in one of the three clusters. That cluster
+  also has the worst figure of most rows. In the last run the other two had 671 ms for a killed witness, 1,212 ms for one cut off,
+  and 901 ms for a storage node cut off.
+- A storage node that leads the busy group costs 0.8 to 1.1 s, and any other 0.5 s.
+- After a power loss of all storage nodes, the first answers came after about 4 s. The rest is the backlog of the open loop, served by cold JVMs.
+- Gateway clocks jumped by only 10 minutes, because SigV4 refuses a skew of over 15.
+- The frozen clock was a preloaded library that subtracts the pause from `CLOCK_MONOTONIC`, together with `date -s`.
+
+## What was wrong
+
+1. **The first guess, a slow epoch change, was wrong.** The new epoch opened 60 ms after a kill. The standby witness was the
+   problem: its JVM had compiled nothing, and each JDK TLS handshake took 100 to 200 ms of its only event loop. BoringSSL halved the
+   typical outage. It did not change throughput (three pairs: +8%, +2%, -8%).
+2. **The replay outlasts the hold.** Reading the change log took 0.9 to 1.3 s in small sequential pages, and 0.6 s with pages
+   of 1 MiB. After 150 ms, reads refill instead. See [cold-witness.md](cold-witness.md). This and the cold JVM are why the witness targets are still missed.
+3. **A leader that gateways cannot reach stays the leader,** because its followers still hear it. Writes stalled for the whole
+   partition and took every client connection with them. Gateways now relay writes through another replica.
+4. **Gateways retried an unreachable witness with real reads** every 2 s, and each try stalled all reads. They now probe in the background.
+
+## Recovery
+
+- **Power loss during snapshot installation.** One storage node of each cluster was wiped and limited to 100 Mbit/s. It lost power
+  while its snapshot directory was filling. During its second attempt all three storage nodes lost power. Each cluster was
+  fully redundant within 50 s of the restart.
+- **A destroyed machine** was replaced by an empty one at the same address, and had all replicas (1.2 GiB of objects) within 41 s, without load.
+  The last run then used those nodes.
+
+## Gateways
+
+A gateway was cut off (both ways, one way, and from the cluster only) or paused for 30 s with a frozen clock, also together with both
+witnesses: 15 injections at 9,000 requests/s. No answer was stale, and no write was late. With no load balancer, the
+outage is the client's timeout of 10 s plus the backlog, 10.6 to 20.9 s. A gateway that has lost the cluster accepts requests and holds
+them for 10 s, so a deployment needs the balancer's health check.
+
+## 30 minutes of chaos
+
+`chaos --duration 30m --seed 7 --move-ranges --rate 3000` at 4aff029, on one 8-core machine: 102 faults, 4,109 range moves and 5.4
+million requests. P1 to P5 passed, and no request failed.
+
+| Faults | Count | Longest outage in ms, recovery included |
+|---|---|---|
+| One witness killed, paused | 4, 5 | 375, 927 |
+| All witnesses killed, paused | 9, 4 | 1,508, 1,115 |
+| Leader killed, paused | 7, 6 | 945, 866 |
+| Follower killed, paused | 13, 8 | 744, 780 |
+| Disk wiped, restored to an old state | 9, 10 | 1,031, 1,537 |
+| All coordinators killed, paused | 2, 4 | 352, 176 |
+| Gateway killed, paused, paused with a witness | 8, 4, 4 | 3,334, 3,175, 3,598 |
+| Everything killed | 5 | 26,466 |
+
+Killing everything also produced all 127 late writes, which came after the client's timeout of 3 s. That build accepted one
+connection per loop pass ([chaos.md](chaos.md)); the run was not repeated after the fix.
