@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,7 @@ public final class ContentWriter {
   private CompletableFuture<Optional<PayloadDigests.Result>> hashing =
       completedFuture(Optional.empty());
 
+  private final ReadDelay readDelay = new ReadDelay(getMillis());
   private byte[] inlineBytes = NO_BYTES;
   private long size;
   private int blocksInFlight;
@@ -122,6 +124,7 @@ public final class ContentWriter {
   }
 
   private void readBlock(Reservation reservation) {
+    readDelay.endPause(size, getMillis());
     Futures.onComplete(
         source.read(reservation.byteCount()),
         block -> hashBlock(block, reservation),
@@ -141,6 +144,14 @@ public final class ContentWriter {
       result.completeExceptionally(
           S3Error.ENTITY_TOO_SMALL.withMessage(
               "size=" + size + " is below the minimum of " + limits.minBytes + " bytes."));
+    }
+    readDelay.startPause(getMillis());
+    if (lastBlockRead && readDelay.isExcessive()) {
+      result.completeExceptionally(
+          S3Error.SLOW_DOWN.withMessage(
+              "The end of the body waited over "
+                  + ReadDelay.MAX_DELAY_MILLIS
+                  + " ms for the gateway."));
     }
     blocksInFlight++;
     Optional<Map<String, String>> finalTrailers =
@@ -180,6 +191,10 @@ public final class ContentWriter {
       result.completeExceptionally(failure);
     }
     advance();
+  }
+
+  private static long getMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
   private void checkMaxSize(long byteCount) {
