@@ -29,7 +29,22 @@ Without a fault, storage served 6,200 reads/s with 20 million keys and 4,300 wit
   weighed 64, and at 1,200 writes/s per group a batch has about 11 hashes. So it held 65,000 batches, 0.7 million hashes, and
   roughly 200 s. With uniform reads an entry is revisited every 20 minutes, so most entries were older than the log.
 
-That finding led to 96e9667, which merges consecutive small batches into one record.
+## With merged records (3ea797c)
+
+Consecutive small batches now share a record, and pages have 1 MiB. The same test with 20 million keys, with all faults after 420 s of load:
+
+| Event | Extra reads, worst second | Outage |
+|---|---|---|
+| One witness killed (two events) | 4,700 (15%), 8,500 (26%) | 318, 442 ms |
+| Both killed | 9,100 (28%) | 527 ms |
+| One returns and takes shards (two events) | 7,200 (22%), 5,700 (18%) | 633, 557 ms |
+| Both return | 10,900 (34%) | 511 ms |
+
+Each replay covered 4.0 million hashes. After a kill, the extra reads lasted one second, and the lasting cost fell from 49% to about 1%. The
+5% bound is **still missed in that one second,** because the replay takes longer than the hold. A longer hold would trade it for outage.
+
+Without any fault, storage reads rose from 6,000 to 9,200/s during those 420 s. Presumably more and more entries had been written or
+shared a slot with a written key; I did not separate the two. An entry that is older than 4 million hashes is not saved by the replay.
 
 ## Cold gateways
 
@@ -41,6 +56,6 @@ backlog drained, and settled at 32,000/s. Storage did not collapse: no epoch cha
 
 - A move by size, at 210 s of the long run, invalidated the moved range in every gateway. Storage reads rose from 7,000 to
   11,700/s and stayed there. An arrival version has no replay.
-- Two warm-up runs reported 2,852 wrong LIST answers. They were my scheduling mistake: the measured generator began to write the same
-  keys while a verification with a copy of the state file was still listing them. Every recorded example is later than its first
-  write. The measured runs had no violation.
+- Four of twelve warm-up runs of the long tests reported wrong LIST answers, 14,561 in all. They were my scheduling mistake, made twice: the measured generator began to write the same
+  keys while a verification with a copy of the state file was still listing them. Only runs that overlapped it had findings, all in their LIST phase, and every recorded example is later than its start.
+  The measured runs had no violation.
