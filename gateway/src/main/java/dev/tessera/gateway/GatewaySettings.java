@@ -1,7 +1,9 @@
 package dev.tessera.gateway;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.tessera.gateway.operation.Dispatcher;
 import dev.tessera.s3.server.ServerSettings;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 
@@ -16,8 +18,17 @@ public record GatewaySettings(
 
   /** Returns the defaults: plain HTTP, path-style addressing, and as many connections as fit. */
   public static GatewaySettings of(InetSocketAddress listenAddress, String region) {
+    // A quarter of the descriptors is for connections to other nodes, and for those being refused.
+    long descriptorLimit =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount()
+            / 4
+            * 3;
     int maxConnections =
-        Math.clamp(Runtime.getRuntime().maxMemory() / 2 / CONNECTION_BYTES, 1, Integer.MAX_VALUE);
+        Math.clamp(
+            Math.min(Runtime.getRuntime().maxMemory() / 2 / CONNECTION_BYTES, descriptorLimit),
+            1,
+            Integer.MAX_VALUE);
     return new GatewaySettings(
         new ServerSettings(listenAddress, null, maxConnections, DEFAULT_IDLE_TIMEOUT_MILLIS),
         new Dispatcher.Settings(region, null, INLINE_THRESHOLD_BYTES),
