@@ -101,3 +101,8 @@ URLs, prefix grants, resource limits, upgrades between versions, and the perform
 
 **Errors of the check itself.** It first blamed a witness phase for connections that the next phase's gateway kill had cut;
 requests in flight at a gateway that is killed or paused are now excluded from the availability checks, and only from those.
+
+## After round 2
+
+The early readiness of a restarted storage node is fixed as proposed; the independent check was not repeated after that change. For the slow leadership transfer, a likely
+but unverified cause is that the transfer waits for the target's log and not for its state machine, and a leader starts only once it has applied everything.

@@ -98,8 +98,9 @@ public final class StorageNode extends NodeCommand {
       startBlobs(node, disk, coordinator, controlLoop, serviceCacheBytes);
     }
     node.getLifecycle().addShutdownStep(node.getServer());
-    node.getLifecycle().setReadiness(coordinator::isFormed);
-    if (onlyService != Service.BLOBS) {
+    if (onlyService == Service.BLOBS) {
+      node.getLifecycle().setReadiness(coordinator::isFormed);
+    } else {
       startMetadata(node, disk, coordinator);
     }
     coordinator.start();
