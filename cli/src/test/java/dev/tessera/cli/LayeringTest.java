@@ -20,7 +20,7 @@ class LayeringTest {
   @CsvSource({
     "rpc, ''",
     "s3, ''",
-    "loadtest, ''",
+    "loadtest, rpc",
     "protocol, rpc",
     "raft, rpc",
     "witness, rpc protocol",

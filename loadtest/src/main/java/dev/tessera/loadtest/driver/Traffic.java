@@ -2,11 +2,9 @@ package dev.tessera.loadtest.driver;
 
 import dev.tessera.loadtest.client.S3Client;
 import dev.tessera.loadtest.client.Target;
+import dev.tessera.rpc.netty.EventLoops;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -26,11 +24,7 @@ final class Traffic implements AutoCloseable {
   Traffic(TrafficSpec spec, Target target, SplittableRandom random, @Nullable History history) {
     this.spec = spec;
     Pace pace = spec.pace();
-    eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            pace.threads(),
-            new DefaultThreadFactory("load-" + spec.name(), true),
-            EpollIoHandler.newFactory());
+    eventLoops = EventLoops.createGroup("load-" + spec.name(), pace.threads());
     for (int index = 0; index < pace.threads(); index++) {
       EventLoop eventLoop = eventLoops.next();
       RandomGenerator workloadRandom = random.split();

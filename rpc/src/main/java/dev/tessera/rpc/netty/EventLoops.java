@@ -2,6 +2,7 @@ package dev.tessera.rpc.netty;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -19,10 +20,12 @@ public final class EventLoops {
 
   /** Returns {@code threadCount} event loops on daemon threads. */
   public static EventLoopGroup createGroup(String name, int threadCount) {
+    IoHandlerFactory factory =
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(name, true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        executor -> new PollingIoHandler(factory.newHandler(executor)));
   }
 
   public static Class<? extends Channel> getChannelType() {
