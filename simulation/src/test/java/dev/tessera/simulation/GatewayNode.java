@@ -7,6 +7,7 @@ import dev.tessera.gateway.metadata.ValidatingMetadataClient;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,8 +15,8 @@ import java.util.function.Function;
 
 /** A gateway without HTTP: two event loops, their shared cache, and the clients' connections. */
 final class GatewayNode extends Node {
-  /** Large enough that nothing is evicted, because eviction is not deterministic. */
-  private static final long CACHE_BYTES = 1L << 30;
+  /** Small enough that the ring buffers wrap around. */
+  private static final long CACHE_BYTES = 64 << 10;
 
   private static final int LOOP_COUNT = 2;
 
@@ -37,7 +38,7 @@ final class GatewayNode extends Node {
     directory =
         new GroupDirectory(control, createClient(control), this::getMap, this::closeConnections);
     directory.start();
-    MetadataCache cache = new MetadataCache(CACHE_BYTES, cluster.getMetrics());
+    MetadataCache cache = new MetadataCache(CACHE_BYTES, Arena.ofAuto(), cluster.getMetrics());
     loops.clear();
     for (int index = 0; index < LOOP_COUNT; index++) {
       Scheduler loop = getProcess().createThread();

@@ -23,9 +23,6 @@ final class NodeArguments {
   private static final long MIB = 1 << 20;
   private static final long MIN_PRE_TOUCH_SHARE_MIB = 8192;
 
-  /** ZGC needs more headroom than a smaller heap has. */
-  private static final long MIN_ZGC_HEAP_MIB = 4096;
-
   /** A witness table, on a witness or on a storage node that stands in for one, and some slack. */
   private static final long HEAP_MIB_PER_GROUP = 48;
 
@@ -109,10 +106,10 @@ final class NodeArguments {
           default -> 1;
         };
     flags.add("-XX:ActiveProcessorCount=" + Math.max(2, processorCount));
-    // G1's young pauses, 25 to 40 ms with a busy cache, would set the read p99
-    // (journal/throughput.md).
-    if (role == Role.GATEWAY && heapMib >= MIN_ZGC_HEAP_MIB) {
-      flags.addAll(List.of("-XX:+UseZGC", "-Xms" + heapMib / 4 + "m"));
+    // Little survives a young collection, and a growing one would fault on fresh pages under load.
+    if (role == Role.GATEWAY && shareMib >= MIN_PRE_TOUCH_SHARE_MIB) {
+      flags.addAll(
+          List.of("-Xms1g", "-Xmn512m", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages"));
     }
     // The page faults of a new 32 MiB table would be most of a witness failover.
     if (role == Role.WITNESS && shareMib >= MIN_PRE_TOUCH_SHARE_MIB) {

@@ -24,6 +24,7 @@ import dev.tessera.rpc.netty.EventLoops;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -151,8 +152,9 @@ public final class GatewayNode extends NodeCommand {
   private Function<EventLoop, Backends> createBackendFactory(
       Node node, CoordinatorClient coordinator, GroupDirectory directory) {
     MeterRegistry meters = node.getMeters();
-    MetadataCache metadataCache = new MetadataCache(Runtime.getRuntime().maxMemory() / 3, meters);
-    BlobCache blobCache = new BlobCache(capacity.cacheBytes);
+    MetadataCache metadataCache =
+        new MetadataCache(capacity.cacheBytes / 3, Arena.global(), meters);
+    BlobCache blobCache = new BlobCache(capacity.cacheBytes / 3 * 2);
     return eventLoop -> {
       RpcLoop loop = node.wrapLoop(eventLoop);
       return new Backends(

@@ -42,7 +42,7 @@ final class CacheAudit {
     long nowMillis = calls.getScheduler().getMillis();
     if (nowMillis >= nextAuditMillis) {
       nextAuditMillis = nowMillis + MIN_PERIOD_MILLIS;
-      channel.refill(new Sample(channel, query, entry.getAsOf(), entry.getResult()));
+      channel.refill(new Sample(channel, query, entry.asOf(), entry.result()));
     }
   }
 
@@ -92,10 +92,10 @@ final class CacheAudit {
 
     @Override
     public void onRefilled(CacheEntry stored) {
-      if (stored.getAsOf() >= cachedAsOf
-          && MetadataCache.isCacheable(stored.getResult())
+      if (stored.asOf() >= cachedAsOf
+          && MetadataCache.isCacheable(stored.result())
           && !Arrays.equals(
-              RESULT_CODEC.encode(stored.getResult()), RESULT_CODEC.encode(cachedResult))) {
+              RESULT_CODEC.encode(stored.result()), RESULT_CODEC.encode(cachedResult))) {
         channel.validate(this);
       }
     }

@@ -167,8 +167,8 @@ final class EpochChannel {
           observeCommit(response.asOf());
           Iterator<QueryResult> results = response.results().iterator();
           readersByQuery.forEach((query, sharers) -> {
-            CacheEntry entry = new CacheEntry(groupId, response.asOf(), results.next());
-            cache.putEntry(query, entry);
+            CacheEntry entry = new CacheEntry(response.asOf(), results.next());
+            cache.putEntry(query, groupId, entry);
             sharers.forEach(reader -> reader.onRefilled(entry));
           });
         },

@@ -1,11 +1,14 @@
 package dev.tessera.gateway.metadata;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.RingCache;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.rpc.Codec;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,33 +16,66 @@ import org.jspecify.annotations.Nullable;
  * entry: each use is validated by the witness.
  */
 public final class MetadataCache {
-  /** Heap bytes, besides the variable-length fields. */
-  private static final int ENTRY_OVERHEAD_BYTES = 240;
+  private static final Codec<Query> QUERY_CODEC = Codec.of(Query.class);
+  private static final int OBJECT_BYTES_PER_INDEX_SLOT = 256;
+  private static final int PAGE_BYTES_PER_INDEX_SLOT = 1024;
 
-  private final Cache<Query, CacheEntry> entries;
+  // A value is asOf, the group ID, and the result. That of an absent object is empty, and that of
+  // a page starts with the length of its end key.
+  private static final int AS_OF_OFFSET = 0;
+  private static final int GROUP_ID_OFFSET = Long.BYTES;
+  private static final int RESULT_OFFSET = GROUP_ID_OFFSET + Integer.BYTES;
+
+  private final RingCache objects;
+
+  /** Pages are large and often replaced, so they would evict the objects. */
+  private final RingCache pages;
+
   private final Counter hits;
   private final Counter misses;
 
-  public MetadataCache(long maxBytes, MeterRegistry metrics) {
-    this.entries =
-        Caffeine.newBuilder()
-            .maximumWeight(maxBytes)
-            .weigher(MetadataCache::estimateEntryBytes)
-            .executor(Runnable::run)
-            .build();
+  /** Creates a cache that allocates up to {@code maxBytes} from {@code arena}. */
+  public MetadataCache(long maxBytes, Arena arena, MeterRegistry metrics) {
+    this.objects = new RingCache(maxBytes / 4 * 3, OBJECT_BYTES_PER_INDEX_SLOT, arena);
+    this.pages = new RingCache(maxBytes / 4, PAGE_BYTES_PER_INDEX_SLOT, arena);
     this.hits = metrics.counter("tessera.cache.hits");
     this.misses = metrics.counter("tessera.cache.misses");
   }
 
-  /** Returns the entry of {@code query}, if it was read from {@code groupId}. */
-  @Nullable CacheEntry findEntry(Query query, int groupId) {
-    CacheEntry entry = entries.getIfPresent(query);
-    return entry != null && entry.getGroupId() == groupId ? entry : null;
+  /** Returns whether {@code query} probably has an entry, valid or not. */
+  boolean isProbablyPresent(Query query) {
+    return getRing(query).isProbablyPresent(createKey(query));
   }
 
-  void putEntry(Query query, CacheEntry entry) {
-    if (isCacheable(entry.getResult())) {
-      entries.put(query, entry);
+  /**
+   * Returns the entry of {@code query}, if it was read from {@code groupId} and has every write up
+   * to {@code minVersion}. Then nothing has changed it up to {@code through} either, and recording
+   * that keeps it valid when its witness slots are reused.
+   */
+  @Nullable CacheEntry findValidEntry(Query query, int groupId, long minVersion, long through) {
+    return getRing(query)
+        .read(
+            createKey(query),
+            value -> {
+              long asOf = value.getLong(AS_OF_OFFSET);
+              if (value.getInt(GROUP_ID_OFFSET) != groupId || asOf < minVersion) {
+                return null;
+              }
+              if (asOf < through) {
+                value.putLong(AS_OF_OFFSET, through);
+              }
+              return new CacheEntry(
+                  Math.max(asOf, through), readResult(query, value.position(RESULT_OFFSET)));
+            });
+  }
+
+  void putEntry(Query query, int groupId, CacheEntry entry) {
+    ByteBuffer value = encodeResult(entry.result());
+    if (value != null) {
+      getRing(query)
+          .put(
+              createKey(query),
+              value.putLong(AS_OF_OFFSET, entry.asOf()).putInt(GROUP_ID_OFFSET, groupId).rewind());
     }
   }
 
@@ -48,19 +84,50 @@ public final class MetadataCache {
   }
 
   static boolean isCacheable(QueryResult result) {
-    return result instanceof QueryResult.FoundObject
-        || result instanceof QueryResult.Absent
-        || result instanceof QueryResult.ObjectSegment;
+    return encodeResult(result) != null;
   }
 
-  private static int estimateEntryBytes(Query query, CacheEntry entry) {
-    return ENTRY_OVERHEAD_BYTES
-        + query.getStart().bytes().length
-        + switch (entry.getResult()) {
-          case QueryResult.FoundObject found -> found.encodedObject().length;
-          case QueryResult.ObjectSegment segment ->
-              ENTRY_OVERHEAD_BYTES + segment.encodedPage().length;
-          default -> 0;
-        };
+  /** Returns a value with an unset header, or null if {@code result} is not cacheable. */
+  private static @Nullable ByteBuffer encodeResult(QueryResult result) {
+    return switch (result) {
+      case QueryResult.Absent _ -> allocateValue(0);
+      case QueryResult.FoundObject(byte[] object) -> allocateValue(object.length).put(object);
+      case QueryResult.ObjectSegment(byte[] page, ObjectKey end) ->
+          allocateValue(Integer.BYTES + end.bytes().length + page.length)
+              .putInt(end.bytes().length)
+              .put(end.bytes())
+              .put(page);
+      default -> null;
+    };
+  }
+
+  private static ByteBuffer allocateValue(int resultLength) {
+    return ByteBuffer.allocate(RESULT_OFFSET + resultLength).position(RESULT_OFFSET);
+  }
+
+  private static QueryResult readResult(Query query, ByteBuffer input) {
+    if (query instanceof Query.ListObjects) {
+      ObjectKey end = new ObjectKey(readBytes(input, input.getInt()));
+      return new QueryResult.ObjectSegment(readBytes(input, input.remaining()), end);
+    }
+    return input.hasRemaining()
+        ? new QueryResult.FoundObject(readBytes(input, input.remaining()))
+        : new QueryResult.Absent();
+  }
+
+  private static byte[] readBytes(ByteBuffer input, int length) {
+    byte[] bytes = new byte[length];
+    input.get(bytes);
+    return bytes;
+  }
+
+  private RingCache getRing(Query query) {
+    return query instanceof Query.GetObject ? objects : pages;
+  }
+
+  private static byte[] createKey(Query query) {
+    return query instanceof Query.GetObject(ObjectKey key)
+        ? key.bytes()
+        : QUERY_CODEC.encode(query);
   }
 }

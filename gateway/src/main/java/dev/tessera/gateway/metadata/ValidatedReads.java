@@ -111,8 +111,7 @@ final class ValidatedReads {
 
     void start() {
       channel.validate(this);
-      entry = cache.findEntry(query, channel.getGroupId());
-      if (entry == null) {
+      if (!cache.isProbablyPresent(query)) {
         startRefill();
       }
     }
@@ -161,19 +160,18 @@ final class ValidatedReads {
         return;
       }
       CacheEntry candidate = entry;
-      if (candidate == null || !candidate.revalidate(minVersion, through)) {
-        // Another read may have refilled the entry while this one waited.
-        candidate = cache.findEntry(query, channel.getGroupId());
-        if (candidate == null || !candidate.revalidate(minVersion, through)) {
-          startRefill();
-          return;
-        }
+      if (candidate == null || candidate.asOf() < minVersion) {
+        candidate = cache.findValidEntry(query, channel.getGroupId(), minVersion, through);
       }
-      finishRead(candidate);
+      if (candidate == null) {
+        startRefill();
+      } else {
+        finishRead(candidate);
+      }
     }
 
     private void finishRead(CacheEntry valid) {
-      switch (valid.getResult()) {
+      switch (valid.result()) {
         case QueryResult.WrongRange _ -> onFailure();
         case QueryResult.BucketClosed _ ->
             failRead(read, new BucketClosedException(query.getStart().getBucketId()));
@@ -183,7 +181,7 @@ final class ValidatedReads {
             audit.sampleHit(channel, query, valid);
           }
           pendingCount--;
-          read.result().complete(valid.getResult());
+          read.result().complete(valid.result());
         }
       }
     }

@@ -110,10 +110,9 @@ public final class ValidatingMetadataClient implements MetadataClient {
     if (mutation instanceof Mutation.PutObject put) {
       cache.putEntry(
           new Query.GetObject(put.key()),
+          groupId,
           new CacheEntry(
-              groupId,
-              version,
-              new QueryResult.FoundObject(ObjectRecord.CODEC.encode(put.object()))));
+              version, new QueryResult.FoundObject(ObjectRecord.CODEC.encode(put.object()))));
     }
   }
 }

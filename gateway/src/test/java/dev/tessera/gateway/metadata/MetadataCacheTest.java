@@ -2,60 +2,67 @@ package dev.tessera.gateway.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
-import dev.tessera.protocol.object.Content;
-import dev.tessera.protocol.object.ObjectRecord;
-import dev.tessera.protocol.object.ObjectSummary;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.util.List;
+import java.lang.foreign.Arena;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MetadataCacheTest {
   private static final Query QUERY = createQuery(0);
 
-  private final MetadataCache cache = new MetadataCache(1 << 20, new SimpleMeterRegistry());
+  private final MetadataCache cache =
+      new MetadataCache(1 << 20, Arena.ofAuto(), new SimpleMeterRegistry());
 
   @Test
   void raisesOnlyAValidEntryToThrough() {
-    CacheEntry entry = new CacheEntry(1, 10, new QueryResult.Absent());
-
-    assertThat(entry.revalidate(11, 20)).isFalse();
-    assertThat(entry.revalidate(10, 5)).isTrue();
-    assertThat(entry.getAsOf()).isEqualTo(10);
-    assertThat(entry.revalidate(10, 20)).isTrue();
-    assertThat(entry.getAsOf()).isEqualTo(20);
+    cache.putEntry(QUERY, 1, new CacheEntry(10, new QueryResult.Absent()));
+    assertThat(cache.findValidEntry(QUERY, 1, 11, 20)).isNull();
+    assertThat(cache.findValidEntry(QUERY, 2, 10, 20)).isNull();
+    assertThat(cache.findValidEntry(QUERY, 1, 10, 5).asOf()).isEqualTo(10);
+    assertThat(cache.findValidEntry(QUERY, 1, 10, 20).asOf()).isEqualTo(20);
+    assertThat(cache.findValidEntry(QUERY, 1, 20, 20))
+        .isEqualTo(new CacheEntry(20, new QueryResult.Absent()));
   }
 
   @Test
   void storesNoRefusal() {
-    cache.putEntry(QUERY, new CacheEntry(1, 10, new QueryResult.BucketClosed()));
-    cache.putEntry(QUERY, new CacheEntry(1, 10, new QueryResult.WrongRange()));
+    cache.putEntry(QUERY, 1, new CacheEntry(10, new QueryResult.BucketClosed()));
+    cache.putEntry(QUERY, 1, new CacheEntry(10, new QueryResult.WrongRange()));
+    assertThat(cache.isProbablyPresent(QUERY)).isFalse();
+    assertThat(cache.findValidEntry(QUERY, 1, 0, 0)).isNull();
+  }
 
-    assertThat(cache.findEntry(QUERY, 1)).isNull();
+  @Test
+  void keepsPagesOfDifferentQueriesApart() {
+    ObjectKey prefix = ObjectKey.of(1, "a/");
+    KeyRange range = new KeyRange(prefix, prefix.getPrefixEnd());
+    Query query = new Query.ListObjects(prefix, range, "/", 10);
+    QueryResult page = new QueryResult.ObjectSegment(new byte[] {1, 2, 3}, range.end());
+    cache.putEntry(query, 1, new CacheEntry(10, page));
+
+    assertThat(cache.findValidEntry(query, 1, 0, 0).result())
+        .usingRecursiveComparison()
+        .isEqualTo(page);
+    assertThat(cache.findValidEntry(new Query.ListObjects(prefix, range, "/", 11), 1, 0, 0))
+        .isNull();
+    assertThat(cache.findValidEntry(new Query.GetObject(prefix), 1, 0, 0)).isNull();
   }
 
   @Test
   void evictsByTheSizeOfInlineContent() {
-    ObjectRecord object =
-        new ObjectRecord(
-            new ObjectSummary(1, 0, "etag"),
-            new Content(new byte[1 << 14], List.of()),
-            List.of(),
-            List.of(),
-            null,
-            null);
     for (int index = 0; index < 1_000; index++) {
       cache.putEntry(
           createQuery(index),
-          new CacheEntry(1, 10, new QueryResult.FoundObject(ObjectRecord.CODEC.encode(object))));
+          1,
+          new CacheEntry(10, new QueryResult.FoundObject(new byte[1 << 14])));
     }
-
     assertThat(
             IntStream.range(0, 1_000)
-                .filter(index -> cache.findEntry(createQuery(index), 1) != null)
+                .filter(index -> cache.isProbablyPresent(createQuery(index)))
                 .count())
         .isBetween(32L, 64L);
   }

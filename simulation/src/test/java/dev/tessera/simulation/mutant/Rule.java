@@ -95,7 +95,8 @@ enum Rule {
           "OwnedRanges",
           "Math.max(previous.arrivalVersion(), owned.arrivalVersion())",
           "Math.min(previous.arrivalVersion(), owned.arrivalVersion())")),
-  CACHE_ENTRY_NAMES_GROUP(replaceValue("MetadataCache", "entry.getGroupId() == groupId", "true")),
+  CACHE_ENTRY_NAMES_GROUP(
+      replaceValue("MetadataCache", "value.getInt(GROUP_ID_OFFSET) != groupId", "false")),
   SUPERSEDED_WRITE_NOT_CACHED(
       replaceValue("GroupWriter", "!result.supersededIndexes().contains(index)", "true")),
   READ_OWNERSHIP_CHECK(replaceValue("QueryEvaluator", "!record.owns(query.range())", "false")),
