@@ -73,7 +73,10 @@ public final class MetadataService {
             getReplica(request.groupId())
                 .readSnapshot(
                     request.minVersion(),
-                    (view, state) -> state.changeLog().readPage(view, request.endIndex())));
+                    (view, state) ->
+                        state
+                            .changeLog()
+                            .readPage(view, request.startIndex(), request.endIndex())));
     server.register(MetadataRpc.RELAY_WRITE, scheduler, this::relayWrite);
     server.register(MetadataRpc.RELAY_VALIDATE, scheduler, this::relayValidation);
     server.register(

@@ -1,8 +1,6 @@
 package dev.tessera.witness;
 
-import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.ChangeRecord;
-import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.ChangeLogPage;
 import dev.tessera.protocol.metadata.MetadataRpc.ChangeLogRequest;
@@ -10,39 +8,51 @@ import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * Lowers the floor of a fresh table by reading the group's change log from storage, newest first. A
- * gap, the end of the log or repeated failures stop it; the table is safe at every step.
+ * Lowers the floor of a table by reading the group's change log from storage, newest first. It
+ * stops at the writes that the table already has, at a gap, at the end of the log, or after
+ * repeated failures; the table is safe at every step.
  */
 final class ChangeLogReplay {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ChangeLogReplay.class);
   private static final long PAGE_TIMEOUT_MILLIS = 1_000;
   private static final int MAX_FAILURE_COUNT = 6;
 
-  private final RpcClient rpc;
-  private final int groupId;
-  private final MarkerTable table;
-  private final List<NodeRef> replicas;
-  private final long openVersion;
-  private final Runnable onFinished;
-  private int failureCount;
-  private long hashCount;
-
-  ChangeLogReplay(
-      RpcClient rpc, int groupId, EpochRecord record, MarkerTable table, Runnable onFinished) {
-    this.rpc = rpc;
-    this.groupId = groupId;
-    this.table = table;
-    this.onFinished = onFinished;
-    this.openVersion = Versions.getOpenVersion(record.epoch());
-    this.replicas = record.getReplicasLeaderFirst();
+  /**
+   * The writes that a table has: all after {@code floor}, up to {@code through}.
+   *
+   * @param throughIndex the log index of the record with {@code through}; it only shortens pages
+   */
+  record Coverage(long floor, long through, long throughIndex) {
+    static final Coverage NONE = new Coverage(0, 0, 0);
   }
 
-  void start() {
+  private final RpcClient rpc;
+  private final int groupId;
+  private final List<NodeRef> replicas;
+  private final MarkerTable table;
+  private final Coverage previous;
+  private final long startVersion;
+  private final CompletableFuture<Coverage> result = new CompletableFuture<>();
+  private long startVersionIndex;
+  private int failureCount;
+
+  /** Creates a replay that starts at the floor of {@code table}, which is an applied version. */
+  ChangeLogReplay(
+      RpcClient rpc, int groupId, List<NodeRef> replicas, MarkerTable table, Coverage previous) {
+    this.rpc = rpc;
+    this.groupId = groupId;
+    this.replicas = replicas;
+    this.table = table;
+    this.previous = previous;
+    this.startVersion = table.getFloor();
+  }
+
+  /** Returns the new coverage. Once that future is cancelled, the table is no longer changed. */
+  CompletableFuture<Coverage> start() {
     requestPage(Long.MAX_VALUE);
+    return result;
   }
 
   private void requestPage(long endIndex) {
@@ -51,40 +61,50 @@ final class ChangeLogReplay {
         rpc.call(
             address,
             MetadataRpc.READ_CHANGE_LOG,
-            new ChangeLogRequest(groupId, openVersion, endIndex),
+            new ChangeLogRequest(groupId, startVersion, previous.throughIndex(), endIndex),
             PAGE_TIMEOUT_MILLIS),
         this::replayPage,
         failure -> {
-          if (++failureCount < MAX_FAILURE_COUNT) {
+          if (++failureCount < MAX_FAILURE_COUNT && !result.isDone()) {
             requestPage(endIndex);
           } else {
-            finishReplay("failure=" + failure.getMessage());
+            result.completeExceptionally(failure);
           }
         });
   }
 
   private void replayPage(ChangeLogPage page) {
-    for (ChangeRecord record : page.records().reversed()) {
+    if (result.isDone()) {
+      return;
+    }
+    for (int index = page.records().size() - 1; index >= 0; index--) {
+      ChangeRecord record = page.records().get(index);
       if (record.version() < table.getFloor()) {
-        finishReplay("a gap");
+        finishReplay();
         return;
       }
-      // Records above the floor belong to this epoch, and their advances are already in the table.
-      if (record.version() == table.getFloor()) {
-        table.lowerFloor(record);
-        hashCount += record.hashes().length;
+      // Records above the floor come later, or have come already, as advances or in a next replay.
+      if (record.previousVersion() >= table.getFloor()) {
+        continue;
+      }
+      if (table.getFloor() == startVersion) {
+        startVersionIndex = page.startIndex() + index;
+      }
+      table.lowerFloor(record);
+      if (table.getFloor() <= previous.through()) {
+        table.setFloor(Math.min(table.getFloor(), previous.floor()));
+        finishReplay();
+        return;
       }
     }
     if (page.records().isEmpty()) {
-      finishReplay("the end of the log");
+      finishReplay();
     } else {
       requestPage(page.startIndex());
     }
   }
 
-  private void finishReplay(String reason) {
-    LOGGER.info(
-        "Replay of groupId={} stopped at {} after hashCount={}", groupId, reason, hashCount);
-    onFinished.run();
+  private void finishReplay() {
+    result.complete(new Coverage(table.getFloor(), startVersion, startVersionIndex));
   }
 }

@@ -24,6 +24,11 @@ final class MarkerTable {
     return floor;
   }
 
+  /** The caller guarantees that the table has every write after {@code version}, or gets it. */
+  void setFloor(long version) {
+    floor = version;
+  }
+
   void raiseMarkers(int[] hashes, long version) {
     for (int hash : hashes) {
       long[] slots = hash < 0 ? bucketSlots : keySlots;

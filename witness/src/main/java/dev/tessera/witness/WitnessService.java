@@ -9,6 +9,9 @@ import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.protocol.witness.WitnessRpc.AdvanceRequest;
 import dev.tessera.protocol.witness.WitnessRpc.AdvanceResponse;
 import dev.tessera.protocol.witness.WitnessRpc.GrantRequest;
+import dev.tessera.protocol.witness.WitnessRpc.PrepareRequest;
+import dev.tessera.protocol.witness.WitnessRpc.PrepareResponse;
+import dev.tessera.protocol.witness.WitnessRpc.StandbyState;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
 import dev.tessera.rpc.Empty;
@@ -44,6 +47,15 @@ public final class WitnessService {
   /** A shard without advances for this long has moved elsewhere, and its table is freed. */
   private static final long SHARD_IDLE_TIMEOUT_MILLIS = 30_000;
 
+  /** A standby table without requests for this long is freed. */
+  private static final long STANDBY_IDLE_TIMEOUT_MILLIS = 5_000;
+
+  /**
+   * The least time between new standby tables. It bounds the replay work beside validations, and
+   * spreads the groups over witnesses that start at about the same time.
+   */
+  private static final long STANDBY_INTERVAL_MILLIS = 250;
+
   private static final long EXPIRY_PERIOD_MILLIS = 100;
 
   private final WitnessIdentity identity;
@@ -53,6 +65,8 @@ public final class WitnessService {
   private final ConfirmationRounds rounds;
   private final Counter validations;
   private final Map<Integer, WitnessShard> shards = new HashMap<>();
+  private final Map<Integer, StandbyTable> standbys = new HashMap<>();
+  private long nextStandbyMillis = Long.MIN_VALUE;
 
   /** Outlives the shards, so that a repeated grant never creates a table that lacks advances. */
   private final Map<Integer, Integer> grantedEpochs = new HashMap<>();
@@ -77,15 +91,45 @@ public final class WitnessService {
     this.rounds = new ConfirmationRounds(scheduler, rpc);
     this.validations = metrics.counter("tessera.witness.validations");
     metrics.gaugeMapSize("tessera.witness.shards", List.of(), shards);
+    metrics.gaugeMapSize("tessera.witness.standbys", List.of(), standbys);
   }
 
   public void start(RpcServer server) {
     server.register(WitnessRpc.IDENTIFY, request -> completedFuture(identity));
+    server.register(
+        WitnessRpc.PREPARE,
+        scheduler,
+        request -> completedFuture(new PrepareResponse(identity.node(), prepareStandby(request))));
     server.register(WitnessRpc.GRANT, scheduler, request -> completedFuture(grantShard(request)));
     server.register(
         WitnessRpc.ADVANCE, scheduler, request -> completedFuture(advanceShard(request)));
     server.register(WitnessRpc.VALIDATE, scheduler, this::validateReads);
     scheduler.scheduleRepeating(EXPIRY_PERIOD_MILLIS, this::expireState);
+  }
+
+  private StandbyState prepareStandby(PrepareRequest request) {
+    int groupId = request.groupId();
+    if (request.record().witness().equals(identity)
+        || request.record().epoch() <= grantedEpochs.getOrDefault(groupId, 0)) {
+      return StandbyState.REFUSED;
+    }
+    // A later epoch has another witness. The old table is not reused, because it may be corrupt.
+    WitnessShard ended = shards.remove(groupId);
+    if (ended != null) {
+      ended.close();
+    }
+    long nowMillis = scheduler.getMillis();
+    StandbyTable standby = standbys.get(groupId);
+    if (standby == null) {
+      if (nowMillis < nextStandbyMillis) {
+        return StandbyState.REFUSED;
+      }
+      nextStandbyMillis = nowMillis + STANDBY_INTERVAL_MILLIS;
+      standby = new StandbyTable(rpc, groupId, slotCount);
+      standbys.put(groupId, standby);
+    }
+    standby.followLog(request.record(), request.version(), nowMillis);
+    return standby.isReady() ? StandbyState.READY : StandbyState.LOADING;
   }
 
   private Empty grantShard(GrantRequest request) {
@@ -112,18 +156,21 @@ public final class WitnessService {
       if (previous != null) {
         previous.close();
       }
-      shards.put(groupId, createColdShard(groupId, record));
+      shards.put(groupId, createShard(groupId, record, request.discardTable()));
     }
     LOGGER.info("Granted groupId={} epoch={} keepsTable={}", groupId, record.epoch(), keepsTable);
     return Empty.INSTANCE;
   }
 
-  private WitnessShard createColdShard(int groupId, EpochRecord record) {
-    MarkerTable table = new MarkerTable(slotCount, Versions.getOpenVersion(record.epoch()));
+  private WitnessShard createShard(int groupId, EpochRecord record, boolean discardsStandby) {
+    StandbyTable standby = standbys.remove(groupId);
+    if (standby == null || discardsStandby) {
+      standby = new StandbyTable(rpc, groupId, slotCount);
+    }
     CompletableFuture<Empty> warm = new CompletableFuture<>();
     Runnable releaseValidations = () -> warm.complete(Empty.INSTANCE);
     scheduler.schedule(MAX_REPLAY_HOLD_MILLIS, releaseValidations);
-    new ChangeLogReplay(rpc, groupId, record, table, releaseValidations).start();
+    MarkerTable table = standby.promote(record, releaseValidations);
     return new WitnessShard(groupId, record, table, warm, scheduler.getMillis());
   }
 
@@ -151,6 +198,10 @@ public final class WitnessService {
 
   private void expireState() {
     long nowMillis = scheduler.getMillis();
+    standbys
+        .values()
+        .removeIf(
+            standby -> nowMillis - standby.getLastRequestMillis() > STANDBY_IDLE_TIMEOUT_MILLIS);
     for (Iterator<WitnessShard> iterator = shards.values().iterator(); iterator.hasNext(); ) {
       WitnessShard shard = iterator.next();
       shard.expireValidations(nowMillis);

@@ -41,7 +41,6 @@ class ChangeLogReplayTest implements RpcClient {
   private final MarkerTable table = new MarkerTable(16, OPEN_VERSION);
   private final Queue<List<ChangeRecord>> pages = new ArrayDeque<>();
   private final List<String> calledAddresses = new ArrayList<>();
-  private int finishCount;
 
   @Test
   void lowersTheFloorAcrossPagesAndSkipsRecordsOfItsOwnEpoch() {
@@ -107,8 +106,11 @@ class ChangeLogReplayTest implements RpcClient {
   }
 
   private void runReplay() {
-    new ChangeLogReplay(this, 1, RECORD, table, () -> finishCount++).start();
-    assertThat(finishCount).isEqualTo(1);
+    assertThat(
+            new ChangeLogReplay(
+                    this, 1, RECORD.getReplicasLeaderFirst(), table, ChangeLogReplay.Coverage.NONE)
+                .start())
+        .isDone();
   }
 
   private static ChangeRecord createRecord(long version, long previousVersion, int... hashes) {

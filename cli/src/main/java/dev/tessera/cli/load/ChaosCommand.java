@@ -64,7 +64,7 @@ public final class ChaosCommand implements Callable<Integer> {
       converter = FaultConverter.class,
       description =
           "Faults to inject, in order. Default: all. kill- or pause- followed by witness, all-witnesses, gateway, leader, follower or"
-              + " all-coordinators; pause-witness-and-gateway, kill-everything, wipe-disk, restore-old-disk, none.")
+              + " all-coordinators; pause-witness-and-gateway, kill-everything, wipe-disk, restore-old-disk, none. With --fault-helper: cut-off-witness, cut-off-leader, slow-leader-disk, slow-follower-disk.")
   @Nullable List<Fault> namedFaults;
 
   @Option(
@@ -107,6 +107,13 @@ public final class ChaosCommand implements Callable<Integer> {
       names = "--move-ranges",
       description = "Keep moving random key ranges between metadata groups during the faults.")
   boolean movesRanges;
+
+  @Option(
+      names = "--fault-helper",
+      paramLabel = "PROGRAM",
+      description =
+          "Run as PROGRAM start|stop cut-off|slow-disk PID PORT. bin/chaos-isolated sets it.")
+  @Nullable Path faultHelper;
 
   @Option(names = "--no-history", description = "Do not write history.jsonl.")
   boolean skipsHistory;
@@ -173,12 +180,18 @@ public final class ChaosCommand implements Callable<Integer> {
     if (namedFaults == null) {
       return Arrays.stream(Fault.values())
           .filter(fault -> dataDirectory == null || !fault.replacesDisk())
+          .filter(fault -> faultHelper != null || !fault.needsHelper())
           .toList();
     }
     if (dataDirectory != null && namedFaults.stream().anyMatch(Fault::replacesDisk)) {
       throw new ParameterException(
           requireNonNull(spec).commandLine(),
           "wipe-disk and restore-old-disk destroy a node's data, so they cannot be used with --data-dir");
+    }
+    if (faultHelper == null && namedFaults.stream().anyMatch(Fault::needsHelper)) {
+      throw new ParameterException(
+          requireNonNull(spec).commandLine(),
+          "The cut-off and slow disk faults need --fault-helper; use bin/chaos-isolated");
     }
     return namedFaults;
   }
@@ -213,7 +226,12 @@ public final class ChaosCommand implements Callable<Integer> {
       interrupted.thenRun(session::interrupt);
       FaultInjector injector =
           new FaultInjector(
-              cluster, session, new SplittableRandom(workload.seed), interrupted, getProgress());
+              cluster,
+              faultHelper,
+              session,
+              new SplittableRandom(workload.seed),
+              interrupted,
+              getProgress());
       RangeShuffler shuffler =
           new RangeShuffler(
               cluster.directory(), workload.bucket, session, new SplittableRandom(workload.seed));

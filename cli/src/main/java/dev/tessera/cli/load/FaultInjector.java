@@ -1,7 +1,9 @@
 package dev.tessera.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import dev.tessera.cli.local.ClusterStatusCommand.GroupRow;
 import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
 import dev.tessera.cli.local.ClusterStatusCommand.Report;
 import dev.tessera.cli.support.CommandException;
@@ -10,6 +12,7 @@ import dev.tessera.loadtest.chaos.Fault;
 import dev.tessera.loadtest.chaos.Injection;
 import dev.tessera.loadtest.check.Findings;
 import dev.tessera.loadtest.driver.PhaseRunner;
+import dev.tessera.rpc.netty.Addresses;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -17,14 +20,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Injects one fault at a time into a healthy local cluster, and heals it. Methods block. */
 final class FaultInjector {
@@ -33,6 +37,7 @@ final class FaultInjector {
   private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(20);
 
   private final ManagedCluster cluster;
+  private final @Nullable Path helper;
   private final Session session;
   private final RandomGenerator random;
   private final CompletableFuture<?> interrupted;
@@ -40,11 +45,13 @@ final class FaultInjector {
 
   FaultInjector(
       ManagedCluster cluster,
+      @Nullable Path helper,
       Session session,
       RandomGenerator random,
       CompletableFuture<?> interrupted,
       PrintWriter progress) {
     this.cluster = cluster;
+    this.helper = helper;
     this.session = session;
     this.random = random;
     this.interrupted = interrupted;
@@ -119,6 +126,12 @@ final class FaultInjector {
       sleep(duration);
       return;
     }
+    if (fault.needsHelper()) {
+      runHelper("start", fault, nodes.getFirst());
+      sleep(duration);
+      runHelper("stop", fault, nodes.getFirst());
+      return;
+    }
     if (fault.isPause()) {
       try {
         sendSignal("STOP", nodes);
@@ -153,37 +166,54 @@ final class FaultInjector {
   }
 
   private List<NodeRow> chooseNodes(Fault fault, Report status) {
-    Comparator<NodeRow> byLedGroupCount =
-        Comparator.comparingLong(node ->
-            status.groups().stream().filter(group -> node.name().equals(group.leader())).count());
-    List<NodeRow> storageNodes = new ArrayList<>(getNodes(status, "storage"));
-    Collections.shuffle(storageNodes, random);
-    storageNodes.sort(byLedGroupCount);
     return switch (fault) {
-      case KILL_WITNESS, PAUSE_WITNESS -> List.of(drawActiveWitness(status));
+      case KILL_WITNESS, PAUSE_WITNESS, CUT_OFF_WITNESS ->
+          List.of(findBusiestNode(status, "witness", GroupRow::witness));
       case KILL_ALL_WITNESSES, PAUSE_ALL_WITNESSES -> getNodes(status, "witness");
       case KILL_GATEWAY, PAUSE_GATEWAY -> List.of(drawNode(getNodes(status, "gateway")));
-      case KILL_LEADER, PAUSE_LEADER, WIPE_DISK, RESTORE_OLD_DISK ->
-          List.of(storageNodes.getLast());
-      case KILL_FOLLOWER, PAUSE_FOLLOWER -> List.of(storageNodes.getFirst());
+      case KILL_LEADER,
+          PAUSE_LEADER,
+          WIPE_DISK,
+          RESTORE_OLD_DISK,
+          CUT_OFF_LEADER,
+          SLOW_LEADER_DISK ->
+          List.of(findBusiestNode(status, "storage", GroupRow::leader));
+      case KILL_FOLLOWER, PAUSE_FOLLOWER, SLOW_FOLLOWER_DISK ->
+          List.of(findBusiestNode(status, "storage", this::drawFollower));
       case PAUSE_WITNESS_AND_GATEWAY ->
-          List.of(drawActiveWitness(status), drawNode(getNodes(status, "gateway")));
+          List.of(
+              findBusiestNode(status, "witness", GroupRow::witness),
+              drawNode(getNodes(status, "gateway")));
       case KILL_ALL_COORDINATORS, PAUSE_ALL_COORDINATORS -> getNodes(status, "coordinator");
       case KILL_EVERYTHING -> status.nodes();
       case NONE -> List.of();
     };
   }
 
-  private NodeRow drawActiveWitness(Report status) {
-    List<NodeRow> active =
-        getNodes(status, "witness").stream()
-            .filter(node ->
-                status.groups().stream().anyMatch(group -> node.name().equals(group.witness())))
-            .toList();
-    if (active.isEmpty()) {
-      throw new CommandException("No group uses a witness process");
-    }
-    return drawNode(active);
+  /** Returns the node of {@code role} that {@code getName} finds in the busiest possible group. */
+  private static NodeRow findBusiestNode(
+      Report status, String role, Function<GroupRow, @Nullable String> getName) {
+    return status.groups().stream()
+        .sorted(Comparator.comparingInt(GroupRow::requestsPerSecond).reversed())
+        .map(getName)
+        .flatMap(name -> getNodes(status, role).stream().filter(node -> node.name().equals(name)))
+        .findFirst()
+        .orElseThrow(() -> new CommandException("No group uses a node of role=" + role));
+  }
+
+  private @Nullable String drawFollower(GroupRow group) {
+    List<@Nullable String> followers = new ArrayList<>(group.replicas());
+    followers.remove(group.leader());
+    return followers.isEmpty() ? null : followers.get(random.nextInt(followers.size()));
+  }
+
+  private void runHelper(String action, Fault fault, NodeRow node) {
+    runCommand(
+        requireNonNull(helper).toString(),
+        action,
+        fault.isCutOff() ? "cut-off" : "slow-disk",
+        Long.toString(getPid(node)),
+        Integer.toString(Addresses.parse(node.address()).getPort()));
   }
 
   private NodeRow drawNode(List<NodeRow> nodes) {

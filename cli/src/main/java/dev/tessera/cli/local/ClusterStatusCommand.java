@@ -56,7 +56,8 @@ public final class ClusterStatusCommand implements Callable<Integer> {
       boolean sealed,
       @Nullable String leader,
       @Nullable String witness,
-      List<@Nullable String> replicas) {}
+      List<@Nullable String> replicas,
+      int requestsPerSecond) {}
 
   @Spec @Nullable CommandSpec spec;
 
@@ -88,9 +89,7 @@ public final class ClusterStatusCommand implements Callable<Integer> {
               .map(member -> describeNode(member, directory.getProcess(member), states.get(member)))
               .toList(),
           groups.join().entrySet().stream()
-              .map(group ->
-                  describeGroup(
-                      layout, group.getKey(), ClusterProbe.findNewestRecord(group.getValue())))
+              .map(group -> describeGroup(layout, group.getKey(), group.getValue()))
               .toList());
     }
   }
@@ -112,7 +111,9 @@ public final class ClusterStatusCommand implements Callable<Integer> {
         process.getDataDirectory().toString());
   }
 
-  private static GroupRow describeGroup(ClusterLayout layout, int groupId, EpochRecord record) {
+  private static GroupRow describeGroup(
+      ClusterLayout layout, int groupId, List<GroupStatus> statuses) {
+    EpochRecord record = ClusterProbe.findNewestRecord(statuses);
     List<@Nullable String> replicas = new ArrayList<>();
     record.fenceSet().forEach(node -> replicas.add(findName(layout, node)));
     return new GroupRow(
@@ -121,7 +122,10 @@ public final class ClusterStatusCommand implements Callable<Integer> {
         record.sealed(),
         findName(layout, record.leader()),
         findName(layout, record.witness().node()),
-        replicas);
+        replicas,
+        statuses.stream()
+            .mapToInt(status -> status.readsPerSecond() + status.writesPerSecond())
+            .sum());
   }
 
   private static @Nullable String findName(ClusterLayout layout, NodeRef node) {

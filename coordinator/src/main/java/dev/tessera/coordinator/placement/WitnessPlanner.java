@@ -6,8 +6,10 @@ import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.metadata.GroupStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ final class WitnessPlanner {
   private final List<GroupPlacement> groups;
   private final NodePool byCount;
   private final NodePool byLoad;
+
+  /** The witnesses that got a running group without a witness in this round. */
+  private final Set<Integer> recipientIds = new HashSet<>();
 
   WitnessPlanner(ClusterView view, List<GroupPlacement> groups, RandomGenerator random) {
     this.view = view;
@@ -75,7 +80,12 @@ final class WitnessPlanner {
       return current;
     }
     ObservedNode quiet = byCount.findLeastLoaded(witness -> staysQuiet(witness, group));
-    return quiet != null ? quiet : byLoad.findLeastLoaded(_ -> true);
+    ObservedNode selected = quiet != null ? quiet : byLoad.findLeastLoaded(_ -> true);
+    // A running group has a stand-in and can wait. With one such group for each witness and round,
+    // the first of several returning witnesses does not get them all.
+    return selected == null || currentId == 0 || recipientIds.add(selected.getId())
+        ? selected
+        : null;
   }
 
   private @Nullable ObservedNode findTargetByLoad(ObservedNode source, GroupPlacement group) {

@@ -268,6 +268,29 @@ class PlacementPlannerTest {
   }
 
   @Test
+  void givesTheFirstOfSeveralReturningWitnessesOneShardPerRound() {
+    formCluster(24, 3);
+    cluster
+        .getMap()
+        .groups()
+        .forEach(
+            group -> cluster.storage.witnessIds.put(group.id(), group.replicas().getFirst().id()));
+    cluster.runUntilSteady();
+    int firstId = cluster.addNode(Role.WITNESS, "");
+    cluster.runStep();
+    cluster.runStep();
+    assertThat(cluster.getMap().groups())
+        .filteredOn(group -> group.preferredWitness() == firstId)
+        .hasSize(2);
+
+    IntStream.range(0, 3).forEach(_ -> cluster.addNode(Role.WITNESS, ""));
+    cluster.runUntilSteady();
+    assertThat(cluster.getAvailableNodes(Role.WITNESS))
+        .extracting(NodeStatus::groupCount)
+        .containsExactly(6, 6, 6, 6);
+  }
+
+  @Test
   void reassignsShardsOfDeadWitnessAndForgetsIt() {
     formCluster(3, 3);
     int witnessId = cluster.addNode(Role.WITNESS, "");

@@ -2,7 +2,10 @@ package dev.tessera.loadtest.chaos;
 
 import java.util.Locale;
 
-/** A fault that {@code chaos} can inject. A leader is the storage node that leads most groups. */
+/**
+ * A fault that {@code chaos} can inject. Witness, leader and follower are those of the busiest
+ * group.
+ */
 public enum Fault {
   /** No node fails: a baseline, or the cost of range moves alone. */
   NONE,
@@ -23,7 +26,12 @@ public enum Fault {
   /** A leader is killed and returns with an empty data directory. */
   WIPE_DISK,
   /** A leader is killed and returns with an earlier copy of its data directory. */
-  RESTORE_OLD_DISK;
+  RESTORE_OLD_DISK,
+  /** All packets to and from the node are dropped. */
+  CUT_OFF_WITNESS,
+  CUT_OFF_LEADER,
+  SLOW_LEADER_DISK,
+  SLOW_FOLLOWER_DISK;
 
   /** Returns the name used in flags and reports, such as {@code kill-witness}. */
   public String getLabel() {
@@ -32,6 +40,15 @@ public enum Fault {
 
   public boolean isPause() {
     return name().startsWith("PAUSE_");
+  }
+
+  public boolean isCutOff() {
+    return name().startsWith("CUT_OFF_");
+  }
+
+  /** Returns whether signals cannot cause this fault, so that an external program must. */
+  public boolean needsHelper() {
+    return isCutOff() || name().startsWith("SLOW_");
   }
 
   public boolean replacesDisk() {
@@ -48,6 +65,6 @@ public enum Fault {
 
   /** Returns whether a node wakes that may believe an old epoch to be current. */
   boolean wakesOutdatedNode() {
-    return isPause() && this != PAUSE_ALL_COORDINATORS;
+    return (isPause() || isCutOff()) && this != PAUSE_ALL_COORDINATORS;
   }
 }

@@ -86,13 +86,15 @@ final class EpochSupervisor {
     return changeEpoch("an audit found a stale validation");
   }
 
-  /** Leaves the leader's own node, or a substitute, for a better witness. */
+  /** Keeps the standby witnesses current, and changes to a better witness once it is ready. */
   CompletableFuture<?> improveWitness() {
     int epoch = term.getState().record().epoch();
     return witnesses
-        .hasBetterWitness(getWitness())
-        .thenCompose(found ->
-            found && !isChanging() && term.getState().record().epoch() == epoch
+        .prepareStandbys()
+        .thenCompose(_ ->
+            witnesses.hasBetterWitness(getWitness())
+                    && !isChanging()
+                    && term.getState().record().epoch() == epoch
                 ? changeEpoch("a better witness is available")
                 : completedFuture(Empty.INSTANCE));
   }

@@ -1,11 +1,15 @@
 package dev.tessera.metadata.leader;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.witness.WitnessIdentity;
 import dev.tessera.protocol.witness.WitnessRpc;
+import dev.tessera.protocol.witness.WitnessRpc.PrepareRequest;
+import dev.tessera.protocol.witness.WitnessRpc.StandbyState;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
@@ -13,13 +17,19 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Chooses the witness of the next epoch: the coordinator's preference, then the current one, then
- * any other that answers, and finally the leader's own node. It backs off from suspected witnesses.
+ * Chooses the witness of the next epoch, and keeps standby tables on the likely choices: the
+ * coordinator's preference, one other witness process, and the leader's own node. A working witness
+ * is left only for one whose table is ready. The selector backs off from suspected witnesses.
+ *
+ * <p>Candidates are addresses, because the map may still name the previous process at an address.
  */
 final class WitnessSelector {
   private static final int MAX_PROBE_COUNT = 3;
@@ -31,6 +41,9 @@ final class WitnessSelector {
 
   private final LeaderTerm term;
   private final Map<NodeRef, Suspicion> suspicions = new HashMap<>();
+
+  /** The last answer of each address that keeps a standby table. */
+  private final Map<String, StandbyState> standbys = new HashMap<>();
 
   WitnessSelector(LeaderTerm term) {
     this.term = term;
@@ -47,42 +60,109 @@ final class WitnessSelector {
             ? MIN_BACKOFF_MILLIS
             : Math.min(2 * previous.backoffMillis(), MAX_BACKOFF_MILLIS);
     suspicions.put(witness, new Suspicion(nowMillis + backoffMillis, backoffMillis));
+    standbys.remove(witness.address());
   }
 
+  /**
+   * Returns the first that answers of: a better witness, the current one, a ready standby, any
+   * other witness process unless the leader's own node has a table, and that node.
+   */
   CompletableFuture<WitnessIdentity> selectWitness(NodeRef current) {
-    return probeInOrder(rankCandidates(current))
+    List<String> ranked = rankWitnesses();
+    Set<String> candidates = new LinkedHashSet<>();
+    findBetterWitness(current, ranked).ifPresent(candidates::add);
+    if (ranked.contains(current.address()) && !isSuspected(current)) {
+      candidates.add(current.address());
+    }
+    ranked.stream().filter(this::isReady).forEach(candidates::add);
+    if (!isReady(getOwnAddress())
+        && (!current.equals(term.getNode().self()) || isSuspected(current))) {
+      candidates.addAll(ranked);
+    }
+    return probeInOrder(candidates.stream().limit(MAX_PROBE_COUNT).toList())
         .exceptionallyCompose(
-            _ -> identifyWitness(term.getNode().self(), WritePipeline.WITNESS_TIMEOUT_MILLIS));
+            _ -> identifyWitness(getOwnAddress(), WritePipeline.WITNESS_TIMEOUT_MILLIS));
   }
 
-  /** Returns whether a witness that ranks above {@code current} answers. */
-  CompletableFuture<Boolean> hasBetterWitness(NodeRef current) {
-    List<NodeRef> better =
-        rankCandidates(current).stream()
-            .takeWhile(candidate -> !candidate.address().equals(current.address()))
-            .toList();
-    return probeInOrder(better).handle((_, failure) -> failure == null);
+  boolean hasBetterWitness(NodeRef current) {
+    return findBetterWitness(current, rankWitnesses()).isPresent();
   }
 
-  /** Probes the first few candidates at once, and returns the first in order that answers. */
-  private CompletableFuture<WitnessIdentity> probeInOrder(List<NodeRef> candidates) {
-    CompletableFuture<WitnessIdentity> selected =
-        failedFuture(new RpcException(RpcException.Code.UNAVAILABLE, "No witness is known"));
-    for (NodeRef candidate : candidates.subList(0, Math.min(candidates.size(), MAX_PROBE_COUNT))) {
-      CompletableFuture<WitnessIdentity> probe = identifyWitness(candidate, PROBE_TIMEOUT_MILLIS);
+  /** Asks the likely next witnesses to follow the change log. Completes when all have answered. */
+  CompletableFuture<?> prepareStandbys() {
+    EpochRecord record = term.getState().record();
+    if (record.sealed()) {
+      return completedFuture(Empty.INSTANCE);
+    }
+    String current = record.witness().node().address();
+    String preferred = getPreferredAddress();
+    List<String> ranked = rankWitnesses();
+    Set<String> targets = new LinkedHashSet<>(List.of(getOwnAddress()));
+    if (ranked.contains(preferred)) {
+      targets.add(preferred);
+    }
+    ranked.stream()
+        .filter(address -> !address.equals(current) && !address.equals(preferred))
+        .min(Comparator.comparing(address -> !standbys.containsKey(address)))
+        .ifPresent(targets::add);
+    targets.remove(current);
+    standbys.keySet().retainAll(targets);
+    PrepareRequest request =
+        new PrepareRequest(term.getGroupId(), record, term.getState().version());
+    return CompletableFuture.allOf(
+        targets.stream()
+            .map(address -> prepareStandby(address, request))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<?> prepareStandby(String address, PrepareRequest request) {
+    return term.call(address, WitnessRpc.PREPARE, request, WritePipeline.WITNESS_TIMEOUT_MILLIS)
+        .handle((response, failure) ->
+            failure != null
+                    || response.state() == StandbyState.REFUSED
+                    || isSuspected(response.node())
+                ? standbys.remove(address)
+                : standbys.put(address, response.state()));
+  }
+
+  /** Returns a ready standby that is preferred, or any if {@code current} is only a stand-in. */
+  private Optional<String> findBetterWitness(NodeRef current, List<String> ranked) {
+    String preferred = getPreferredAddress();
+    boolean standsIn = !ranked.contains(current.address());
+    return ranked.stream()
+        .filter(address ->
+            isReady(address)
+                && !address.equals(current.address())
+                && (standsIn || address.equals(preferred)))
+        .findFirst();
+  }
+
+  /** Probes the candidates at once, and returns the first in order that answers. */
+  private CompletableFuture<WitnessIdentity> probeInOrder(List<String> candidates) {
+    CompletableFuture<WitnessIdentity> selected = failedFuture(createNoWitnessException());
+    for (String candidate : candidates) {
+      CompletableFuture<WitnessIdentity> probe =
+          identifyWitness(candidate, PROBE_TIMEOUT_MILLIS)
+              .thenCompose(identity ->
+                  isSuspected(identity.node())
+                      ? failedFuture(createNoWitnessException())
+                      : completedFuture(identity));
       selected = selected.exceptionallyCompose(_ -> probe);
     }
     return selected;
   }
 
-  private CompletableFuture<WitnessIdentity> identifyWitness(
-      NodeRef candidate, long timeoutMillis) {
-    return term.call(candidate.address(), WitnessRpc.IDENTIFY, Empty.INSTANCE, timeoutMillis);
+  private static RpcException createNoWitnessException() {
+    return new RpcException(RpcException.Code.UNAVAILABLE, "No witness process is usable");
   }
 
-  private List<NodeRef> rankCandidates(NodeRef current) {
-    GroupPlacement placement = term.getNode().findPlacement(term.getGroupId());
-    int preferredId = placement == null ? 0 : placement.preferredWitness();
+  private CompletableFuture<WitnessIdentity> identifyWitness(String address, long timeoutMillis) {
+    return term.call(address, WitnessRpc.IDENTIFY, Empty.INSTANCE, timeoutMillis);
+  }
+
+  /** Returns the usable witness processes: the preferred one, the live ones, and the rest. */
+  private List<String> rankWitnesses() {
+    int preferredId = getPreferredId();
     List<NodeInfo> witnesses =
         new ArrayList<>(
             term.getNode().clusterMap().get().nodes().stream()
@@ -91,20 +171,39 @@ final class WitnessSelector {
                         && !node.draining()
                         && !isSuspected(node.ref()))
                 .toList());
-    // Shuffled, so that repeated probes reach every witness, and failed-over groups spread out.
+    // Shuffled, so that repeated requests reach every witness, and the standbys spread out.
     Collections.shuffle(witnesses, term.getNode().random());
     witnesses.sort(
         Comparator.comparing((NodeInfo node) -> node.ref().id() != preferredId)
-            .thenComparing(node -> !node.ref().address().equals(current.address()))
             .thenComparing(node -> !node.live()));
-    return witnesses.stream().map(NodeInfo::ref).toList();
+
+    return witnesses.stream().map(node -> node.ref().address()).distinct().toList();
   }
 
-  /** Compares addresses, because the map may still name the previous process at an address. */
+  private String getPreferredAddress() {
+    int preferredId = getPreferredId();
+    return term.getNode().clusterMap().get().nodes().stream()
+        .filter(node -> node.ref().id() == preferredId)
+        .map(node -> node.ref().address())
+        .findAny()
+        .orElse("");
+  }
+
+  private int getPreferredId() {
+    GroupPlacement placement = term.getNode().findPlacement(term.getGroupId());
+    return placement == null ? 0 : placement.preferredWitness();
+  }
+
+  private boolean isReady(String address) {
+    return standbys.get(address) == StandbyState.READY;
+  }
+
+  private String getOwnAddress() {
+    return term.getNode().self().address();
+  }
+
   private boolean isSuspected(NodeRef witness) {
-    return suspicions.entrySet().stream()
-        .anyMatch(entry ->
-            entry.getKey().address().equals(witness.address())
-                && entry.getValue().endMillis() > term.getMillis());
+    Suspicion suspicion = suspicions.get(witness);
+    return suspicion != null && suspicion.endMillis() > term.getMillis();
   }
 }

@@ -76,11 +76,11 @@ public record ChangeLog(long startIndex, long endIndex, long weight) {
     return new ChangeLog(newStartIndex, endIndex + 1, newWeight);
   }
 
-  /** Returns the newest records before {@code beforeIndex}. */
-  public ChangeLogPage readPage(KeyValueView view, long beforeIndex) {
+  /** Returns the newest records from {@code fromIndex} to before {@code beforeIndex}. */
+  public ChangeLogPage readPage(KeyValueView view, long fromIndex, long beforeIndex) {
     long pageEnd = Math.min(beforeIndex, endIndex);
     long recordCount = 1 + PAGE_WEIGHT * (endIndex - startIndex) / Math.max(1, weight);
-    long pageStart = Math.max(startIndex, pageEnd - recordCount);
+    long pageStart = Math.max(Math.max(startIndex, fromIndex), pageEnd - recordCount);
     List<ChangeRecord> records = new ArrayList<>();
     if (pageStart < pageEnd) {
       RowKeys.getNumberedRows(RowKeys.CHANGE_LOG, pageStart, pageEnd)

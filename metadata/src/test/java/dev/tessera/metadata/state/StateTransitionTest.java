@@ -156,9 +156,9 @@ class StateTransitionTest {
   private List<ChangeRecord> readChangeLog() {
     List<ChangeRecord> records = new ArrayList<>();
     ChangeLog log = group.getState().changeLog();
-    for (MetadataRpc.ChangeLogPage page = log.readPage(group.store, Long.MAX_VALUE);
+    for (MetadataRpc.ChangeLogPage page = log.readPage(group.store, 0, Long.MAX_VALUE);
         !page.records().isEmpty();
-        page = log.readPage(group.store, page.startIndex())) {
+        page = log.readPage(group.store, 0, page.startIndex())) {
       records.addAll(0, page.records());
     }
     return records;

@@ -91,11 +91,12 @@ public final class MetadataRpc {
   public record FenceRequest(int nodeId, int groupId, int epoch) {}
 
   /**
-   * Asks for the records before {@code endIndex}, once the replica has applied {@code minVersion}.
+   * Asks for the newest records from {@code startIndex} to before {@code endIndex}, once the
+   * replica has applied {@code minVersion}.
    *
    * @param endIndex {@link Long#MAX_VALUE} for the newest records
    */
-  public record ChangeLogRequest(int groupId, long minVersion, long endIndex) {}
+  public record ChangeLogRequest(int groupId, long minVersion, long startIndex, long endIndex) {}
 
   /** Consecutive records from {@code startIndex}, oldest first. Empty at the end of the log. */
   public record ChangeLogPage(long startIndex, List<ChangeRecord> records) {}

@@ -2,6 +2,7 @@ package dev.tessera.protocol.witness;
 
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcMethod;
 
 /** The procedures of a witness. */
@@ -15,7 +16,29 @@ public final class WitnessRpc {
   public static final RpcMethod<ValidateRequest, ValidateResponse> VALIDATE =
       RpcMethod.of(23, "validate", ValidateRequest.class, ValidateResponse.class);
 
+  public static final RpcMethod<PrepareRequest, PrepareResponse> PREPARE =
+      RpcMethod.of(24, "prepare", PrepareRequest.class, PrepareResponse.class);
+
   private WitnessRpc() {}
+
+  /**
+   * Asks a witness that does not hold the shard to keep a standby table of the group.
+   *
+   * @param version an applied version, up to which the table should follow the change log
+   */
+  public record PrepareRequest(int groupId, EpochRecord record, long version) {}
+
+  /** The witness that answered, and the state of its standby table. */
+  public record PrepareResponse(NodeRef node, StandbyState state) {}
+
+  /** How soon a witness could serve a shard. */
+  public enum StandbyState {
+    /** The witness takes no further table at the moment. */
+    REFUSED,
+    LOADING,
+    /** A grant would replay only the records since the last request. */
+    READY
+  }
 
   /**
    * Gives a group's shard to the witness that {@code record} names, after its {@code Open}

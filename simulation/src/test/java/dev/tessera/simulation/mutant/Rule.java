@@ -58,15 +58,14 @@ enum Rule {
 
   FLOOR(replaceValue("MarkerTable", "Math.max(floor, keyMarker)", "keyMarker")),
   REPLAY_CONTIGUITY(
-      replaceValue("ChangeLogReplay", "record.version() < table.getFloor()", "false"),
+      replaceValue("ChangeLogReplay", "record.version() < table.getFloor()", "false")),
+  STANDBY_CATCHES_UP(
       replaceValue(
-          "ChangeLogReplay",
-          "record.version() == table.getFloor()",
-          "record.version() <= table.getFloor()")),
+          "ChangeLogReplay", "table.getFloor() <= previous.through()", "previous.through() > 0")),
   REPLAY_FROM_CURRENT_REPLICA(
-      new Patch("ChangeLogReplay", "openVersion, endIndex", "$OFF ? 0 : $0"),
+      new Patch("ChangeLogReplay", "startVersion, previous.throughIndex()", "$OFF ? 0 : $0"),
       replaceValue(
-          "ChangeLogReplay",
+          "StandbyTable",
           "record.getReplicasLeaderFirst()",
           "record.getReplicasLeaderFirst().reversed()")),
   TABLE_KEPT_ONLY_FROM_PRECEDING_EPOCH(

@@ -1,0 +1,107 @@
+package dev.tessera.witness;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.protocol.Versions;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.MetadataRpc.ConfirmRequest;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.witness.ChangeLogReplay.Coverage;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A marker table that follows a group's change log while another witness holds the shard, so that a
+ * grant replays only the last records. It answers nothing until it is promoted.
+ */
+final class StandbyTable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StandbyTable.class);
+
+  /** Shorter than the time after which an unused connection closes. */
+  private static final long CONNECT_PERIOD_MILLIS = 10_000;
+
+  private static final long CONNECT_TIMEOUT_MILLIS = 1_000;
+
+  private final RpcClient rpc;
+  private final int groupId;
+  private final MarkerTable table;
+  private Coverage coverage = Coverage.NONE;
+  private CompletableFuture<Coverage> replay = completedFuture(Coverage.NONE);
+  private boolean ready;
+  private long lastRequestMillis;
+  private long nextConnectMillis = Long.MIN_VALUE;
+
+  StandbyTable(RpcClient rpc, int groupId, int slotCount) {
+    this.rpc = rpc;
+    this.groupId = groupId;
+    this.table = new MarkerTable(slotCount, Long.MAX_VALUE);
+  }
+
+  /** Returns whether the last replay that ended has succeeded. */
+  boolean isReady() {
+    return ready;
+  }
+
+  long getLastRequestMillis() {
+    return lastRequestMillis;
+  }
+
+  /** Replays the records up to the applied {@code version}, unless a replay is running. */
+  void followLog(EpochRecord record, long version, long nowMillis) {
+    lastRequestMillis = nowMillis;
+    if (nowMillis >= nextConnectMillis) {
+      nextConnectMillis = nowMillis + CONNECT_PERIOD_MILLIS;
+      record.fenceSet().forEach(this::openConnection);
+    }
+    if (replay.isDone() && version > coverage.through()) {
+      replay = startReplay(record, version);
+      Futures.onComplete(
+          replay,
+          extended -> {
+            coverage = extended;
+            ready = true;
+          },
+          _ -> ready = false);
+    }
+  }
+
+  /**
+   * Returns the table for the epoch of {@code record}. Its floor starts at the epoch's {@code
+   * Open}, and has stopped falling when {@code onReplayed} runs.
+   */
+  MarkerTable promote(EpochRecord record, Runnable onReplayed) {
+    boolean wasReady = ready;
+    replay.cancel(false);
+    startReplay(record, Versions.getOpenVersion(record.epoch()))
+        .whenComplete((_, failure) -> {
+          onReplayed.run();
+          LOGGER.info(
+              "Replay of groupId={} ended with standby={} floor={} failure={}",
+              groupId,
+              wasReady,
+              table.getFloor(),
+              failure == null ? "none" : failure.getMessage());
+        });
+    return table;
+  }
+
+  private CompletableFuture<Coverage> startReplay(EpochRecord record, long version) {
+    table.setFloor(version);
+    return new ChangeLogReplay(rpc, groupId, record.getReplicasLeaderFirst(), table, coverage)
+        .start();
+  }
+
+  /** Takes the handshake out of the first confirmation round. */
+  private void openConnection(NodeRef node) {
+    rpc.call(
+        node.address(),
+        MetadataRpc.CONFIRM,
+        new ConfirmRequest(node.id(), List.of()),
+        CONNECT_TIMEOUT_MILLIS);
+  }
+}
