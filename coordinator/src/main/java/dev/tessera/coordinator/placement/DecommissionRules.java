@@ -38,8 +38,9 @@ public final class DecommissionRules {
   private static Optional<String> findStorageObjection(
       ClusterView view, ObservedNode node, List<ObservedNode> others) {
     List<ObservedNode> blobHosts = others.stream().filter(ObservedNode::acceptsVolumes).toList();
-    if (NodePool.countTrios(blobHosts) == 0
-        || NodePool.countTrios(others.stream().filter(ObservedNode::acceptsGroups).toList()) == 0) {
+    if (NodePool.countReplicaSets(blobHosts) == 0
+        || NodePool.countReplicaSets(others.stream().filter(ObservedNode::acceptsGroups).toList())
+            == 0) {
       return Optional.of(
           "the other live storage nodes with free space span fewer than 3 zones; add one in zone="
               + node.info().zone()

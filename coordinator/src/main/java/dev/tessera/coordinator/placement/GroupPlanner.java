@@ -47,10 +47,11 @@ final class GroupPlanner {
   }
 
   /** Returns the placement of every group, changed or not. */
-  List<GroupPlacement> planGroups(int groupsPerTrio) {
+  List<GroupPlacement> planGroups(int groupsPerReplicaSet) {
     List.copyOf(groups.values()).forEach(this::replaceLeavingReplica);
     if (view.isComplete()) {
-      createGroups(Math.min(MAX_GROUP_COUNT, groupsPerTrio * NodePool.countTrios(hosts)));
+      createGroups(
+          Math.min(MAX_GROUP_COUNT, groupsPerReplicaSet * NodePool.countReplicaSets(hosts)));
       pool.listOverloaded().forEach(this::moveReplicaFrom);
       List.copyOf(groups.values()).forEach(this::balanceLeader);
     }
@@ -60,7 +61,7 @@ final class GroupPlanner {
   private void createGroups(int targetCount) {
     boolean initial = groups.isEmpty();
     while (groups.size() < targetCount) {
-      List<NodeRef> replicas = new ArrayList<>(NodePool.toRefs(pool.takeTrio()));
+      List<NodeRef> replicas = new ArrayList<>(NodePool.toRefs(pool.takeReplicaSet()));
       replicas.sort(Comparator.comparingInt(this::getLeaderCount));
       leaderCounts.merge(replicas.getFirst().id(), 1, Integer::sum);
       int id = groups.isEmpty() ? 1 : groups.lastKey() + 1;

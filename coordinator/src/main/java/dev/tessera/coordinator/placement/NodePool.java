@@ -61,19 +61,19 @@ final class NodePool {
   }
 
   /** Returns how many disjoint sets of three nodes in distinct zones {@code nodes} can form. */
-  static int countTrios(List<ObservedNode> nodes) {
+  static int countReplicaSets(List<ObservedNode> nodes) {
     Collection<Long> zoneSizes =
         nodes.stream()
             .collect(Collectors.groupingBy(node -> node.info().zone(), Collectors.counting()))
             .values();
-    int trioCount = nodes.size() / ClusterView.REPLICA_COUNT;
+    int setCount = nodes.size() / ClusterView.REPLICA_COUNT;
     while (true) {
-      long limit = trioCount;
+      long limit = setCount;
       long usableCount = zoneSizes.stream().mapToLong(size -> Math.min(size, limit)).sum();
       if (usableCount >= limit * ClusterView.REPLICA_COUNT) {
-        return trioCount;
+        return setCount;
       }
-      trioCount--;
+      setCount--;
     }
   }
 
@@ -99,7 +99,12 @@ final class NodePool {
 
   /** Returns the load of a node of this pool. */
   double getLoad(ObservedNode node) {
-    return requireNonNull(entries.get(node.getId())).load;
+    return getEntry(node).load;
+  }
+
+  /** Returns the utilization of a node of this pool. */
+  double getUtilization(ObservedNode node) {
+    return getEntry(node).getUtilization();
   }
 
   /** Changes the load of a node; does nothing for a node outside the pool. */
@@ -132,11 +137,16 @@ final class NodePool {
         return null;
       }
       if (filter.test(to.node)) {
-        boolean improves = (to.load + MOVE_MARGIN * weight) / to.capacity <= from.getUtilization();
-        return improves ? to.node : null;
+        return improvesBalance(source, to.node, weight) ? to.node : null;
       }
     }
     return null;
+  }
+
+  /** Returns whether moving {@code weight} between two nodes of this pool leaves a margin. */
+  boolean improvesBalance(ObservedNode source, ObservedNode destination, double weight) {
+    Entry to = getEntry(destination);
+    return (to.load + MOVE_MARGIN * weight) / to.capacity <= getUtilization(source);
   }
 
   /** Returns the nodes that are well above the least loaded one, the most loaded first. */
@@ -149,13 +159,17 @@ final class NodePool {
   }
 
   /** Takes the three least loaded nodes in distinct zones. The pool must have three zones. */
-  List<ObservedNode> takeTrio() {
-    List<ObservedNode> trio = new ArrayList<>();
-    while (trio.size() < ClusterView.REPLICA_COUNT) {
-      trio.add(requireNonNull(findLeastLoaded(node -> isInOtherZone(node, trio))));
+  List<ObservedNode> takeReplicaSet() {
+    List<ObservedNode> replicas = new ArrayList<>();
+    while (replicas.size() < ClusterView.REPLICA_COUNT) {
+      replicas.add(requireNonNull(findLeastLoaded(node -> isInOtherZone(node, replicas))));
     }
-    trio.forEach(node -> addLoad(node.getId(), 1));
-    return trio;
+    replicas.forEach(node -> addLoad(node.getId(), 1));
+    return replicas;
+  }
+
+  private Entry getEntry(ObservedNode node) {
+    return requireNonNull(entries.get(node.getId()));
   }
 
   private void putEntry(ObservedNode node, double load, double capacity) {

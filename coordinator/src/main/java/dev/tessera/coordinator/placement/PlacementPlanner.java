@@ -38,10 +38,10 @@ public final class PlacementPlanner {
 
   /** Returns the changes to nodes, groups and volumes; none if the cluster is in a steady state. */
   public static List<StateChange> planChanges(
-      ClusterView view, int groupsPerTrio, RandomGenerator random) {
+      ClusterView view, int groupsPerReplicaSet, RandomGenerator random) {
     List<StateChange> changes = planNodes(view);
     Set<GroupPlacement> currentGroups = Set.copyOf(view.getMap().groups());
-    List<GroupPlacement> groups = new GroupPlanner(view, random).planGroups(groupsPerTrio);
+    List<GroupPlacement> groups = new GroupPlanner(view, random).planGroups(groupsPerReplicaSet);
     for (GroupPlacement group : new WitnessPlanner(view, groups, random).planWitnesses()) {
       if (!currentGroups.contains(group)) {
         changes.add(new PutGroup(group));

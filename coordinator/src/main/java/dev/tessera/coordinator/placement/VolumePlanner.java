@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
  */
 final class VolumePlanner {
   /** Writable volumes for every three nodes. More of them give finer balancing. */
-  static final int WRITABLE_VOLUMES_PER_TRIO = 12;
+  static final int WRITABLE_VOLUMES_PER_REPLICA_SET = 12;
 
   /** A volume of this size takes no more blobs until it has shrunk by half. */
   static final long MAX_VOLUME_BYTES = 500_000_000_000L;
@@ -39,6 +39,13 @@ final class VolumePlanner {
    */
   private static final double MIN_MOVE_FRACTION = 0.5;
 
+  /**
+   * A smaller difference between two nodes, as a fraction of their capacity, is the noise of
+   * writes. It causes a move only if that also evens out the volume counts, which writes do not
+   * change.
+   */
+  private static final double MIN_UTILIZATION_GAP = 0.01;
+
   /** Bounds the size of one Raft entry. */
   private static final int MAX_NEW_VOLUMES = 2_000;
 
@@ -49,6 +56,7 @@ final class VolumePlanner {
   private final RandomGenerator random;
   private final List<ObservedNode> hosts;
   private final NodePool pool;
+  private final NodePool volumeCounts;
   private final Map<Integer, Integer> copyCounts = new HashMap<>();
   private final Map<Integer, Long> incomingBytes = new HashMap<>();
   private final Map<Integer, Volume> changed = new TreeMap<>();
@@ -59,8 +67,10 @@ final class VolumePlanner {
     this.random = random;
     this.hosts = view.getNodes(ObservedNode::acceptsVolumes);
     Map<Integer, Double> loads = new HashMap<>();
+    Map<Integer, Double> counts = new HashMap<>();
     for (VolumeView volume : view.getVolumes()) {
       volume.getTarget().forEach(node -> loads.merge(node.getId(), getWeight(volume), Double::sum));
+      volume.getTarget().forEach(node -> counts.merge(node.getId(), 1.0, Double::sum));
       if (volume.hasOutgoing() && !volume.isTargetComplete()) {
         countCopy(volume, volume.getMembers());
       }
@@ -69,6 +79,7 @@ final class VolumePlanner {
     List<ObservedNode> nodes =
         view.getNodes(node -> node.isAvailable() && node.report().blobs() != null);
     this.pool = new NodePool(nodes, loads, ObservedNode::getCapacityBytes, random);
+    this.volumeCounts = new NodePool(nodes, counts, ObservedNode::getCapacityBytes, random);
   }
 
   /** Returns the volumes that are new or changed. */
@@ -206,17 +217,24 @@ final class VolumePlanner {
         pool.findMoveTarget(
             source,
             getWeight(volume),
-            node -> canReceive(node, volume, target, MAX_BALANCING_COPIES_PER_NODE));
+            node ->
+                isSignificantMove(source, node)
+                    && canReceive(node, volume, target, MAX_BALANCING_COPIES_PER_NODE));
     if (incoming != null) {
       target.add(incoming);
       setTarget(volume, target);
     }
   }
 
+  private boolean isSignificantMove(ObservedNode source, ObservedNode destination) {
+    return pool.getUtilization(source) - pool.getUtilization(destination) >= MIN_UTILIZATION_GAP
+        || volumeCounts.improvesBalance(source, destination, 1);
+  }
+
   /** Returns whether any volume was created. */
   private boolean createVolumes() {
     Map<Integer, Double> writableCounts = new HashMap<>();
-    int missingCount = WRITABLE_VOLUMES_PER_TRIO * NodePool.countTrios(hosts);
+    int missingCount = WRITABLE_VOLUMES_PER_REPLICA_SET * NodePool.countReplicaSets(hosts);
     if (copyingData) {
       missingCount /= 4;
     }
@@ -230,7 +248,7 @@ final class VolumePlanner {
     List<Volume> existing = view.getMap().volumes();
     int lastId = existing.isEmpty() ? 0 : existing.getLast().id();
     for (int index = 1; index <= Math.min(missingCount, MAX_NEW_VOLUMES); index++) {
-      putVolume(new Volume(lastId + index, 1, NodePool.toRefs(byCount.takeTrio()), true));
+      putVolume(new Volume(lastId + index, 1, NodePool.toRefs(byCount.takeReplicaSet()), true));
     }
     return missingCount > 0;
   }
@@ -267,12 +285,17 @@ final class VolumePlanner {
       members = NodePool.copyWithout(members, node);
     }
     members.addAll(target);
-    state.getTarget().forEach(node -> pool.addLoad(node.getId(), -getWeight(state)));
-    target.forEach(node -> pool.addLoad(node.getId(), getWeight(state)));
+    state.getTarget().forEach(node -> addReplicas(node, state, -1));
+    target.forEach(node -> addReplicas(node, state, 1));
     countCopy(state, members);
     Volume volume = state.getVolume();
     putVolume(
         new Volume(volume.id(), volume.membershipVersion() + 1, NodePool.toRefs(members), false));
+  }
+
+  private void addReplicas(ObservedNode node, VolumeView volume, int replicaCount) {
+    pool.addLoad(node.getId(), replicaCount * getWeight(volume));
+    volumeCounts.addLoad(node.getId(), replicaCount);
   }
 
   private boolean hasCopyCapacity(List<ObservedNode> members, int maxCopies) {

@@ -35,7 +35,7 @@ class PlacementPlannerTest {
     cluster.addNode(Role.STORAGE, "zone2");
     cluster.runStep();
     assertThat(cluster.getMap().groups()).extracting(GroupPlacement::id).containsExactly(1, 2, 3);
-    assertThat(cluster.getMap().volumes()).hasSize(VolumePlanner.WRITABLE_VOLUMES_PER_TRIO);
+    assertThat(cluster.getMap().volumes()).hasSize(VolumePlanner.WRITABLE_VOLUMES_PER_REPLICA_SET);
   }
 
   @Test
@@ -205,6 +205,32 @@ class PlacementPlannerTest {
     cluster.runUntilSteady();
     assertThat(cluster.getAvailableNodes(Role.STORAGE))
         .allSatisfy(node -> assertThat(node.volumeCount()).isBetween(8, 10));
+  }
+
+  @Test
+  void movesNoVolumeForTheNoiseOfWrites() {
+    cluster.addStorageNodes(96, 3);
+    cluster.runUntilSteady();
+    int volumeCount = cluster.getMap().volumes().size();
+    for (int step = 0; step < 200; step++) {
+      for (int write = 0; write < 16; write++) {
+        cluster.storage.volumeBytes.merge(
+            cluster.random.nextInt(1, volumeCount + 1), 20_000_000L, Long::sum);
+      }
+      assertThat(cluster.runStep()).isEmpty();
+    }
+  }
+
+  @Test
+  void movesVolumesWhenUtilizationsDifferAndCountsDoNot() {
+    formCluster(6, 3);
+    cluster.getMap().volumes().stream()
+        .filter(volume -> volume.replicas().stream().anyMatch(node -> node.id() == 1))
+        .forEach(volume -> cluster.storage.volumeBytes.put(volume.id(), 400 * GIGABYTE));
+    cluster.runUntilSteady();
+    assertThat(cluster.getAvailableNodes(Role.STORAGE))
+        .allSatisfy(
+            node -> assertThat(node.liveBytes()).isBetween(2_000 * GIGABYTE, 2_900 * GIGABYTE));
   }
 
   @Test
