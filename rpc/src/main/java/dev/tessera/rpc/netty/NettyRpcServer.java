@@ -15,6 +15,7 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +36,15 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
   private final ThrottledLog log = new ThrottledLog(NettyRpcServer.class);
   private final InetSocketAddress localAddress;
 
+  /** Netty's epoll transport accepts one connection per pass, which is slow on a busy loop. */
+  private final EventLoopGroup acceptor = EventLoops.createGroup("rpc-accept", 1);
+
   /** Listens on {@code address} ({@code host:port}; port 0 selects a free one). Blocks. */
   public NettyRpcServer(EventLoopGroup group, String address, ClusterCredentials credentials)
       throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(group)
+            .group(acceptor, group)
             .channel(EventLoops.getServerChannelType())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
@@ -61,6 +65,7 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
             .bind(Addresses.resolve(address))
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
+      close();
       throw new IOException(
           "Cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
     }
@@ -90,5 +95,6 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
   @Override
   public void close() {
     channels.close().awaitUninterruptibly();
+    acceptor.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }

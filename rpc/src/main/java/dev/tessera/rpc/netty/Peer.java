@@ -75,6 +75,13 @@ final class Peer implements ClientConnection.Listener {
 
   @Override
   public void onAuthenticated(ClientConnection authenticated) {
+    if (authenticated == replacement) {
+      // A server that resumes answers both connections, in either order.
+      scheduler.schedule(PING_TIMEOUT_MILLIS, () -> adoptReplacement(authenticated));
+    }
+  }
+
+  private void adoptReplacement(ClientConnection authenticated) {
     if (authenticated != replacement) {
       return;
     }

@@ -14,7 +14,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -73,6 +76,7 @@ class TransportTest {
 
   @AfterEach
   void stop() {
+    server.close();
     serverGroup.shutdownGracefully(0, 0, SECONDS);
     clientGroup.shutdownGracefully(0, 0, SECONDS);
   }
@@ -94,6 +98,27 @@ class TransportTest {
 
   static void blockUntil(CountDownLatch latch) {
     await().until(() -> latch.getCount() == 0);
+  }
+
+  @Test
+  void acceptsConnectionsWhileTheServerLoopIsBusy() throws IOException {
+    CountDownLatch finished = new CountDownLatch(1);
+    SingleThreadEventLoop loop = (SingleThreadEventLoop) serverGroup.next();
+    loop.execute(() -> blockUntil(finished));
+    List<Socket> sockets = new ArrayList<>();
+    InetSocketAddress address = Addresses.resolve(server.getAddress());
+    try {
+      while (sockets.size() < 50) {
+        sockets.add(new Socket(address.getAddress(), address.getPort()));
+      }
+      // Each accepted connection queues its registration on the loop.
+      await().until(() -> loop.pendingTasks() >= sockets.size());
+    } finally {
+      finished.countDown();
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 
   @Test
