@@ -26,6 +26,12 @@ public final class GroupDirectory {
   private static final long POLL_TIMEOUT_MILLIS = 500;
   private static final long MIN_REFRESH_PERIOD_MILLIS = 10;
 
+  /** With more nodes than this, each period polls the next few of them. */
+  private static final int MIN_POLLS_PER_PERIOD = 6;
+
+  /** Keeps each clock's step between two polls far below the limit of {@link GroupClocks}. */
+  private static final int MAX_PERIODS_PER_CYCLE = 4;
+
   private final Scheduler scheduler;
   private final RpcClient rpc;
   private final Supplier<ClusterMap> clusterMap;
@@ -34,6 +40,7 @@ public final class GroupDirectory {
   private final Set<Integer> groupsToRefresh = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean refreshScheduled = new AtomicBoolean();
   private volatile RoutingTable table = RoutingTable.EMPTY;
+  private int nextPollIndex;
 
   /** Stands for every group in {@link #requestRefresh}. */
   static final int ALL_GROUPS = 0;
@@ -56,7 +63,7 @@ public final class GroupDirectory {
         POLL_PERIOD_MILLIS,
         () -> {
           clocks.observeClocks(List.of());
-          pollGroups(Set.of(ALL_GROUPS));
+          pollNextNodes();
         });
   }
 
@@ -86,7 +93,7 @@ public final class GroupDirectory {
   private void refreshGroups() {
     Set<Integer> groupIds = new HashSet<>(groupsToRefresh);
     groupsToRefresh.removeAll(groupIds);
-    pollGroups(groupIds);
+    listAddresses(groupIds).forEach(this::pollNode);
     scheduler.schedule(
         MIN_REFRESH_PERIOD_MILLIS,
         () -> {
@@ -95,7 +102,19 @@ public final class GroupDirectory {
         });
   }
 
-  private void pollGroups(Set<Integer> groupIds) {
+  private void pollNextNodes() {
+    List<String> addresses = listAddresses(Set.of(ALL_GROUPS));
+    int pollCount =
+        Math.max(
+            Math.min(addresses.size(), MIN_POLLS_PER_PERIOD),
+            Math.ceilDiv(addresses.size(), MAX_PERIODS_PER_CYCLE));
+    for (int count = 0; count < pollCount; count++) {
+      nextPollIndex %= addresses.size();
+      pollNode(addresses.get(nextPollIndex++));
+    }
+  }
+
+  private List<String> listAddresses(Set<Integer> groupIds) {
     Set<String> addresses = new LinkedHashSet<>();
     for (GroupPlacement group : clusterMap.get().groups()) {
       if (groupIds.contains(ALL_GROUPS) || groupIds.contains(group.id())) {
@@ -103,7 +122,7 @@ public final class GroupDirectory {
         table.getRecord(group.id()).fenceSet().forEach(replica -> addresses.add(replica.address()));
       }
     }
-    addresses.forEach(this::pollNode);
+    return List.copyOf(addresses);
   }
 
   private void pollNode(String address) {
