@@ -10,6 +10,7 @@ import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,10 +43,13 @@ final class NodeHealth {
   private final Scheduler scheduler;
   private final RpcClient client;
   private final VolumeDirectory directory;
+  private final ZoneHealth zones;
   private final Map<Integer, Suspect> suspects = new HashMap<>();
   private long changeCount;
 
-  NodeHealth(Scheduler scheduler, RpcClient client, VolumeDirectory directory) {
+  NodeHealth(
+      Scheduler scheduler, RpcClient client, VolumeDirectory directory, RandomGenerator random) {
+    this.zones = new ZoneHealth(scheduler, client, directory, random);
     this.scheduler = scheduler;
     this.client = client;
     this.directory = directory;
@@ -53,7 +57,9 @@ final class NodeHealth {
 
   State getState(NodeRef node) {
     Suspect suspect = suspects.isEmpty() ? null : suspects.get(node.id());
-    return suspect == null ? State.HEALTHY : suspect.state;
+    State state = suspect == null ? State.HEALTHY : suspect.state;
+    // Not DOWN: a sample is no proof, so such a node is still tried if no two others are healthy.
+    return state == State.HEALTHY && zones.isAvoided(node) ? State.SLOW : state;
   }
 
   /** Returns whether {@code node} is left out of writes, and so may lack recent blobs. */
@@ -64,7 +70,7 @@ final class NodeHealth {
 
   /** Returns a number that rises whenever a node's state changes. */
   long getChangeCount() {
-    return changeCount;
+    return changeCount + zones.getChangeCount();
   }
 
   /** Records that a write found {@code node} in {@code state}, and starts probing it. */
@@ -80,6 +86,9 @@ final class NodeHealth {
                   relapse ? 2 * suspect.backoffMillis : 0, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
       suspect.backoffDeadlineMillis = scheduler.getMillis() + suspect.backoffMillis;
       suspect.scheduleProbe();
+      if (state != State.FULL) {
+        zones.checkZone(node);
+      }
     }
     suspect.setState(state);
   }

@@ -21,6 +21,7 @@ final class VolumeDirectory {
   private final Map<Integer, Volume> volumes = new HashMap<>();
   private final Set<Integer> deadNodeIds = new HashSet<>();
   private final Map<Integer, NodeRef> replicas = new HashMap<>();
+  private final Map<Integer, String> zones = new HashMap<>();
   private ClusterMap map = ClusterMap.EMPTY;
 
   VolumeDirectory(
@@ -39,6 +40,8 @@ final class VolumeDirectory {
         volumes.put(volume.id(), volume);
         volume.replicas().forEach(replica -> replicas.put(replica.id(), replica));
       }
+      zones.clear();
+      map.nodes().forEach(node -> zones.put(node.ref().id(), node.zone()));
       deadNodeIds.clear();
       map.nodes().stream()
           .filter(node -> !node.live())
@@ -63,6 +66,17 @@ final class VolumeDirectory {
   @Nullable NodeRef findReplica(int nodeId) {
     getMap();
     return replicas.get(nodeId);
+  }
+
+  /** Returns the zone of {@code node}, or an empty string if the map does not have the node. */
+  String getZone(NodeRef node) {
+    return zones.getOrDefault(node.id(), "");
+  }
+
+  /** Returns the nodes in {@code zone} that are a replica of some volume. */
+  List<NodeRef> listReplicasInZone(String zone) {
+    getMap();
+    return replicas.values().stream().filter(node -> getZone(node).equals(zone)).toList();
   }
 
   /** Returns whether the coordinator has missed the node's heartbeats. This is only a hint. */

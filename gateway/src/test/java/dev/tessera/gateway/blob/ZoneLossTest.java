@@ -1,0 +1,163 @@
+package dev.tessera.gateway.blob;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.gateway.VirtualScheduler;
+import dev.tessera.protocol.blob.BlobCache;
+import dev.tessera.protocol.blob.BlobMethods.ReadBlobs;
+import dev.tessera.protocol.blob.BlobMethods.ReadResult;
+import dev.tessera.protocol.blob.BlobMethods.WriteResult;
+import dev.tessera.protocol.blob.BlobMethods.WriteStatus;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcMethod;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One event loop writes 100 blobs/s to 768 mock nodes in three zones, in virtual time. */
+class ZoneLossTest implements RpcClient {
+  private static final int ZONE_SIZE = 256;
+  private static final int VOLUME_COUNT = 3_072;
+
+  private final VirtualScheduler scheduler = new VirtualScheduler();
+  private final MeterRegistry metrics = new SimpleMeterRegistry();
+  private final ClusterMap map = createMap();
+  private final BlobClient client =
+      new ReplicatedBlobClient(
+          scheduler,
+          this,
+          new SplittableRandom(1),
+          () -> map,
+          () -> completedFuture(Empty.INSTANCE),
+          new BlobCache(0),
+          metrics);
+
+  /** Zone 0 has the IDs from 1 to {@link #ZONE_SIZE}. */
+  private IntPredicate isDown = _ -> false;
+
+  private boolean dropsPackets;
+  private int failedCallCount;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsLostZoneWithoutTryingEachNode(boolean partition) {
+    dropsPackets = partition;
+    writeBlobs(1);
+    isDown = id -> id <= ZONE_SIZE;
+    assertThat(writeBlobs(5)).isLessThan(partition ? 1_600 : 200);
+
+    failedCallCount = 0;
+    assertThat(writeBlobs(10)).isLessThan(50);
+    assertThat(failedCallCount).isLessThan(2 * ZONE_SIZE);
+
+    isDown = _ -> false;
+    writeBlobs(5);
+    assertThat(countNewTwoCopyWrites()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesThreeCopiesWhenOneMachineIsLost(boolean partition) {
+    dropsPackets = partition;
+    isDown = id -> id <= 24;
+    assertThat(writeBlobs(200)).isLessThan(1_600);
+    assertThat(failedCallCount).isPositive();
+    assertThat(getTwoCopyCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesThreeCopiesThroughTheSurvivorsOfAZone(boolean partition) {
+    dropsPackets = partition;
+    isDown = id -> id <= ZONE_SIZE * 9 / 10;
+    assertThat(writeBlobs(20)).isLessThan(2_500);
+    assertThat(countNewTwoCopyWrites()).isZero();
+  }
+
+  private double countNewTwoCopyWrites() {
+    double previousCount = getTwoCopyCount();
+    writeBlobs(5);
+    return getTwoCopyCount() - previousCount;
+  }
+
+  private double getTwoCopyCount() {
+    return metrics.counter("tessera.blob.two.copy.writes").count();
+  }
+
+  /** Returns the longest latency in virtual milliseconds. Every write must succeed. */
+  private long writeBlobs(int seconds) {
+    List<CompletableFuture<Long>> latencies = new ArrayList<>();
+    for (int index = 0; index < 100 * seconds; index++) {
+      long startMillis = scheduler.getMillis();
+      latencies.add(
+          client
+              .write(Unpooled.wrappedBuffer(new byte[16]))
+              .thenApply(_ -> scheduler.getMillis() - startMillis));
+      scheduler.advanceClock(10);
+    }
+    while (!latencies.stream().allMatch(CompletableFuture::isDone)) {
+      scheduler.advanceClock(10);
+    }
+    return latencies.stream().mapToLong(CompletableFuture::join).max().orElseThrow();
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    if (isDown.test(Integer.parseInt(address))) {
+      failedCallCount++;
+      RpcException failure =
+          new RpcException(
+              dropsPackets ? RpcException.Code.TIMEOUT : RpcException.Code.DISCONNECTED,
+              "Injected failure");
+      scheduler.schedule(
+          dropsPackets ? timeoutMillis : 2, () -> result.completeExceptionally(failure));
+    } else {
+      @SuppressWarnings("unchecked")
+      R response =
+          (R)
+              (request instanceof ReadBlobs
+                  ? new ReadResult(List.of(), Unpooled.EMPTY_BUFFER)
+                  : new WriteResult(WriteStatus.STORED, 0));
+      scheduler.schedule(2, () -> result.complete(response));
+    }
+    return result;
+  }
+
+  private static ClusterMap createMap() {
+    List<NodeInfo> nodes = new ArrayList<>();
+    for (int id = 1; id <= 3 * ZONE_SIZE; id++) {
+      NodeRef ref = new NodeRef(id, Integer.toString(id));
+      nodes.add(
+          new NodeInfo(
+              ref, "", NodeInfo.Role.STORAGE, "zone" + (id - 1) / ZONE_SIZE, "", true, false));
+    }
+    Random random = new Random(1);
+    List<Volume> volumes = new ArrayList<>();
+    for (int id = 1; id <= VOLUME_COUNT; id++) {
+      List<NodeRef> replicas =
+          IntStream.range(0, 3)
+              .mapToObj(zone -> nodes.get(zone * ZONE_SIZE + random.nextInt(ZONE_SIZE)).ref())
+              .toList();
+      volumes.add(new Volume(id, 1, replicas, true));
+    }
+    return new ClusterMap(1, nodes, List.of(), volumes);
+  }
+}
