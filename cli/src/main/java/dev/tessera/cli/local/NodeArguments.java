@@ -71,6 +71,7 @@ final class NodeArguments {
   List<String> buildArguments(ClusterDirectory directory, ClusterLayout layout, Member member) {
     Path jar = Path.of(System.getProperty("java.class.path")).toAbsolutePath();
     List<String> arguments = new ArrayList<>(List.of("@" + jar.resolveSibling("jvm.options")));
+    arguments.add("-Djava.library.path=" + System.getProperty("java.library.path"));
     arguments.addAll(buildJvmFlags(layout, member.role()));
     arguments.addAll(selectFlags(jvmFlags, member.role()));
     arguments.addAll(List.of("-jar", jar.toString(), ClusterLayout.formatRole(member.role())));

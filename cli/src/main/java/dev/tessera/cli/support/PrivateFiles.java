@@ -1,6 +1,6 @@
 package dev.tessera.cli.support;
 
-import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessera.raft.disk.DurableFiles;
 import java.io.IOException;
@@ -22,11 +22,9 @@ public final class PrivateFiles {
 
   /** Creates or replaces {@code file} atomically and durably, with mode 600. */
   public static void replaceFile(Path file, String content) throws IOException {
-    Path directory = requireNonNull(file.toAbsolutePath().getParent());
-    // A temporary file is created with mode 600.
-    Path temporaryFile = Files.createTempFile(directory, ".tessera", ".tmp");
-    Files.writeString(temporaryFile, content);
-    DurableFiles.syncPath(temporaryFile);
-    DurableFiles.renamePath(temporaryFile, file.toAbsolutePath());
+    DurableFiles.replaceFile(
+        file,
+        content.getBytes(UTF_8),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 }

@@ -27,7 +27,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,7 +49,7 @@ import java.util.stream.IntStream;
 /** Storage nodes and blob clients in one process. The test takes the coordinator's role. */
 final class BlobCluster implements AutoCloseable {
   static final long NEVER_MILLIS = Duration.ofDays(1).toMillis();
-  private static final ClusterCredentials CREDENTIALS = generateCredentials();
+  private static final ClusterCredentials CREDENTIALS = ClusterCredentials.generate();
 
   final BlobSettings settings;
   final List<FaultyNode> nodes = new ArrayList<>();
@@ -65,14 +64,6 @@ final class BlobCluster implements AutoCloseable {
 
     for (int id = 1; id <= nodeCount; id++) {
       nodes.add(new FaultyNode(this, id, directory.resolve("node-" + id)));
-    }
-  }
-
-  private static ClusterCredentials generateCredentials() {
-    try {
-      return ClusterCredentials.generate();
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
     }
   }
 

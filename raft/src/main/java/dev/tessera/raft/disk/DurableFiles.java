@@ -1,8 +1,7 @@
 package dev.tessera.raft.disk;
 
-import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
@@ -12,7 +11,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 
@@ -35,10 +36,15 @@ public final class DurableFiles {
     }
   }
 
-  /** Creates or replaces {@code file} atomically. */
-  public static void replaceFile(Path file, byte[] content) throws IOException {
+  /**
+   * Creates or replaces {@code file} atomically. The temporary file has a fixed name, so the next
+   * call removes one that a crash has left.
+   */
+  public static void replaceFile(Path file, byte[] content, FileAttribute<?>... attributes)
+      throws IOException {
     Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
-    try (FileChannel channel = FileChannel.open(temporary, CREATE, TRUNCATE_EXISTING, WRITE)) {
+    Files.deleteIfExists(temporary);
+    try (FileChannel channel = FileChannel.open(temporary, Set.of(CREATE_NEW, WRITE), attributes)) {
       writeFully(channel, ByteBuffer.wrap(content), 0);
       channel.force(false);
     }

@@ -16,7 +16,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.spec.ECGenParameterSpec;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.SSLException;
+import javax.security.auth.x500.X500Principal;
 
 /**
  * The private key and self-signed certificate that all nodes of one cluster share, as one PEM file.
@@ -66,50 +69,20 @@ public final class ClusterCredentials {
     }
   }
 
-  /** Generates credentials with {@code keytool}, the JDK's only way to issue a certificate. */
-  public static ClusterCredentials generate() throws IOException {
-    Path directory = Files.createTempDirectory("tessera-credentials");
-    Path storeFile = directory.resolve("store.p12");
-    // The directory's mode 700 protects the temporary store; keytool insists on a password.
-    String password = "unused";
+  /** Generates a new key and certificate, in memory. */
+  public static ClusterCredentials generate() {
     try {
-      Process keytool =
-          new ProcessBuilder(
-                  Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
-                  "-J-XX:TieredStopAtLevel=1",
-                  "-genkeypair",
-                  "-alias",
-                  "cluster",
-                  "-keyalg",
-                  "EC",
-                  "-groupname",
-                  "secp256r1",
-                  "-dname",
-                  "CN=tessera-cluster",
-                  "-startdate",
-                  "-1y",
-                  "-validity",
-                  "36500",
-                  "-storepass",
-                  password,
-                  "-keystore",
-                  storeFile.toString())
-              .redirectErrorStream(true)
-              .start();
-      String output = new String(keytool.getInputStream().readAllBytes(), UTF_8);
-      if (keytool.onExit().join().exitValue() != 0) {
-        throw new IOException("keytool failed: " + output);
-      }
-      KeyStore store = KeyStore.getInstance(storeFile.toFile(), password.toCharArray());
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(new ECGenParameterSpec("secp256r1"));
+      KeyPair keys = generator.generateKeyPair();
+      byte[] certificate =
+          SelfSignedCertificate.encodeCertificate(keys, new X500Principal("CN=tessera-cluster"));
       return new ClusterCredentials(
-          formatPem("PRIVATE KEY", store.getKey("cluster", password.toCharArray()).getEncoded())
-              + formatPem("CERTIFICATE", store.getCertificate("cluster").getEncoded()),
+          formatPem("PRIVATE KEY", keys.getPrivate().getEncoded())
+              + formatPem("CERTIFICATE", certificate),
           false);
     } catch (GeneralSecurityException exception) {
-      throw new IOException("Cannot read the key that keytool generated", exception);
-    } finally {
-      Files.deleteIfExists(storeFile);
-      Files.delete(directory);
+      throw new IllegalStateException("Every JDK provides ECDSA on secp256r1", exception);
     }
   }
 
