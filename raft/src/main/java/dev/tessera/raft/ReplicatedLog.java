@@ -50,7 +50,8 @@ public interface ReplicatedLog<R> {
   CompletableFuture<Empty> removeReplica(NodeRef node);
 
   /**
-   * On the leader: starts to hand leadership to {@code node}, unless it lags or has a slow disk.
+   * On the leader: starts to hand leadership to {@code node}, unless it has a slow disk, is being
+   * rebuilt, or needs more than a moment to apply the log.
    */
   void transferLeadership(NodeRef node);
 }

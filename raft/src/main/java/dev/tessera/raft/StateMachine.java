@@ -19,7 +19,11 @@ public interface StateMachine<R> {
    */
   R apply(long index, long term, byte[] entry);
 
-  /** This replica leads in {@code term}, and has applied every entry of earlier terms. */
+  /**
+   * This replica leads in {@code term}, and has applied every entry of earlier terms. After a
+   * failed leadership transfer, this is called again with the same term, and earlier proposals of
+   * that term may still be applied afterward.
+   */
   void onLeaderStart(long term);
 
   void onLeaderStop();

@@ -28,6 +28,8 @@ import java.util.List;
  * @param generation the report about the two nodes
  * @param replica the report about the two replicas
  * @param diskCondition the state of the sender's disk
+ * @param appliedIndex a lower bound on the last index that the sender has applied
+ * @param abstaining whether the sender is being rebuilt, and so cannot be elected
  */
 record Envelope(
     String groupName,
@@ -36,7 +38,9 @@ record Envelope(
     DiskReport generation,
     DiskReport replica,
     DiskHealth.Condition diskCondition,
-    Payload payload) {
+    Payload payload,
+    long appliedIndex,
+    boolean abstaining) {
   /** One connection carries all of a group's requests to a peer, which keeps them in order. */
   static final RpcMethod<Envelope, Envelope> CALL =
       RpcMethod.of(1, "raft.call", Envelope.class, Envelope.class);

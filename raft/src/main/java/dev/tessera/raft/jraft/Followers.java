@@ -17,7 +17,12 @@ final class Followers {
    *
    * @param matchIndex the end of the log prefix that it has confirmed
    */
-  record Follower(long matchIndex, DiskHealth.Condition disk, long responseNanos) {
+  record Follower(
+      long matchIndex,
+      long appliedIndex,
+      boolean abstaining,
+      DiskHealth.Condition disk,
+      long responseNanos) {
     boolean hasRespondedWithin(long nanos) {
       return System.nanoTime() - responseNanos < nanos;
     }
@@ -35,7 +40,14 @@ final class Followers {
     } else if (response.hasLastLogIndex()) {
       matchIndex = Math.min(matchIndex, response.getLastLogIndex());
     }
-    followers.put(nodeId, new Follower(matchIndex, envelope.diskCondition(), System.nanoTime()));
+    followers.put(
+        nodeId,
+        new Follower(
+            matchIndex,
+            envelope.appliedIndex(),
+            envelope.abstaining(),
+            envelope.diskCondition(),
+            System.nanoTime()));
   }
 
   @Nullable Follower get(NodeRef node) {

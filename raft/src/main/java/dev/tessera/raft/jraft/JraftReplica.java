@@ -21,13 +21,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +32,6 @@ import org.slf4j.LoggerFactory;
 final class JraftReplica<R> implements RaftReplica<R> {
   private static final Logger LOG = LoggerFactory.getLogger(JraftReplica.class);
   private static final long CONTROL_PERIOD_MILLIS = 150;
-  private static final long TRANSFER_TARGET_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final HostResources host;
   private final NodeRef self;
@@ -51,15 +46,13 @@ final class JraftReplica<R> implements RaftReplica<R> {
   private final ReplicaOptions options;
   private final InboundTransport inbound;
   private final Membership membership;
+  private final LeadershipTransfer transfer;
   private final SnapshotTrigger snapshotTrigger;
   private final Scrubber scrubber;
   private final ScheduledExecutorService control;
   private final ScheduledExecutorService diskExecutor;
 
-  /** Futures that callers hold. JRaft drops some callbacks when it stops. */
-  private final Map<Long, CompletableFuture<?>> pendingResults = new ConcurrentHashMap<>();
-
-  private final AtomicLong nextResultId = new AtomicLong();
+  private final PendingResults pendingResults;
 
   private volatile boolean closed;
   private boolean startedAsLearner;
@@ -86,15 +79,17 @@ final class JraftReplica<R> implements RaftReplica<R> {
     driver =
         new StateMachineDriver<>(
             groupName, self, stateMachine, store, disk, failure, diskExecutor, host.meters());
-    RollbackGuard guard = new RollbackGuard(groupName, host, disk, failure);
+    RollbackGuard guard = new RollbackGuard(node, host, disk, failure);
     options =
         new ReplicaOptions(
             disk,
             failure,
             logStorage,
             driver,
-            new OutboundTransport(host, disk, logStorage, failure, guard, followers));
+            new OutboundTransport(node, host, disk, logStorage, failure, guard, followers));
     inbound = new InboundTransport(node, disk, logStorage, guard);
+    transfer = new LeadershipTransfer(node, followers, control);
+    pendingResults = new PendingResults(groupName, this::isRunning);
     membership = new Membership(node, followers, control);
     snapshotTrigger = new SnapshotTrigger(node, log, driver, followers, host.settings());
     scrubber = new Scrubber(groupName, disk, log, store, failure);
@@ -154,7 +149,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
 
   private void stopNode() {
     host.meters().counter("tessera.raft.replica.failures").increment();
-    failPendingResults();
+    pendingResults.failAll();
     if (node.getNodeState() != State.STATE_UNINITIALIZED) {
       node.onError(
           new RaftException(
@@ -187,26 +182,24 @@ final class JraftReplica<R> implements RaftReplica<R> {
     NodeRef target =
         slowDiskDetector.findReplacement(
             getVoters(), self, disk.getDurableIndex(), System.nanoTime());
-    if (target != null && startTransfer(target)) {
-      host.diskHealth().markSlow();
-      host.meters().counter("tessera.raft.slow.disk.transfers").increment();
-      LOG.warn(
-          "The local disk is slow; group={} moves its leader to {}", node.getGroupId(), target);
+    if (target != null) {
+      transfer.requestTransfer(
+          target,
+          () -> {
+            host.diskHealth().markSlow();
+            host.meters().counter("tessera.raft.slow.disk.transfers").increment();
+            LOG.warn(
+                "The local disk is slow; group={} moves its leader to {}",
+                node.getGroupId(),
+                target);
+          });
     }
   }
 
-  /** Writes stop during a transfer, so it starts only toward a replica that can take over. */
-  private boolean startTransfer(NodeRef target) {
-    Followers.Follower follower = followers.get(target);
-    return follower != null
-        && !follower.disk().slow()
-        && follower.hasRespondedWithin(TRANSFER_TARGET_SILENCE_NANOS)
-        && follower.matchIndex() + ReplicaOptions.MAX_PENDING_PROPOSALS >= log.getLastIndex()
-        && node.transferLeadershipTo(PeerIds.toPeerId(target)).isOk();
-  }
-
   CompletableFuture<Envelope> handleRequest(Envelope envelope) {
-    return isRunning() ? inbound.handleRequest(envelope) : failedFuture(describeStop());
+    return isRunning()
+        ? inbound.handleRequest(envelope)
+        : failedFuture(pendingResults.describeStop());
   }
 
   @Override
@@ -222,7 +215,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
           new RpcException(RpcException.Code.UNAVAILABLE, "Not the leader of term=" + term));
     }
     Proposal<R> proposal = new Proposal<>();
-    return trackResult(() -> {
+    return pendingResults.trackResult(() -> {
       node.apply(new Task(ByteBuffer.wrap(entry), proposal, term));
       return proposal.result;
     });
@@ -230,7 +223,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
 
   @Override
   public CompletableFuture<Empty> awaitReadIndex() {
-    return trackResult(() -> {
+    return pendingResults.trackResult(() -> {
       CompletableFuture<Empty> result = new CompletableFuture<>();
       node.readIndex(
           new byte[0],
@@ -261,17 +254,17 @@ final class JraftReplica<R> implements RaftReplica<R> {
 
   @Override
   public CompletableFuture<Empty> addVoter(NodeRef replica) {
-    return trackResult(() -> membership.addVoter(replica));
+    return pendingResults.trackResult(() -> membership.addVoter(replica));
   }
 
   @Override
   public CompletableFuture<Empty> removeReplica(NodeRef replica) {
-    return trackResult(() -> membership.removeReplica(replica));
+    return pendingResults.trackResult(() -> membership.removeReplica(replica));
   }
 
   @Override
   public void transferLeadership(NodeRef target) {
-    control.execute(() -> startTransfer(target));
+    control.execute(() -> transfer.requestTransfer(target, () -> {}));
   }
 
   @Override
@@ -313,7 +306,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
       throw new IllegalStateException(
           "Interrupted while closing group=" + node.getGroupId(), interrupted);
     } finally {
-      failPendingResults();
+      pendingResults.failAll();
     }
   }
 
@@ -327,42 +320,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
     }
   }
 
-  private <T> CompletableFuture<T> trackResult(Supplier<CompletableFuture<T>> operation) {
-    if (!isRunning()) {
-      return failedFuture(describeStop());
-    }
-    if (pendingResults.size() >= ReplicaOptions.MAX_PENDING_PROPOSALS) {
-      return failedFuture(
-          new RpcException(
-              RpcException.Code.OVERLOADED,
-              "Too many pending Raft operations: " + pendingResults.size()));
-    }
-    CompletableFuture<T> result;
-    try {
-      result = operation.get();
-    } catch (IllegalStateException nodeStopping) {
-      return failedFuture(describeStop());
-    }
-    long resultId = nextResultId.getAndIncrement();
-    pendingResults.put(resultId, result);
-    result.whenComplete((_, _) -> pendingResults.remove(resultId));
-    if (!isRunning()) {
-      result.completeExceptionally(describeStop());
-    }
-    return result;
-  }
-
-  private void failPendingResults() {
-    pendingResults.values().forEach(result -> result.completeExceptionally(describeStop()));
-  }
-
   private boolean isRunning() {
     return !closed && !failure.hasFailed();
-  }
-
-  private RpcException describeStop() {
-    return new RpcException(
-        RpcException.Code.UNAVAILABLE,
-        "The replica of group=" + node.getGroupId() + " has stopped");
   }
 }

@@ -28,6 +28,7 @@ final class OutboundTransport {
   private static final long FIRST_FOUNDER_PRIORITY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final long startNanos = System.nanoTime();
+  private final ReplicaNode node;
   private final HostResources host;
   private final SegmentLogStorage logStorage;
   private final ReplicaDisk disk;
@@ -36,6 +37,7 @@ final class OutboundTransport {
   private final Followers followers;
 
   OutboundTransport(
+      ReplicaNode node,
       HostResources host,
       ReplicaDisk disk,
       SegmentLogStorage logStorage,
@@ -43,6 +45,7 @@ final class OutboundTransport {
       RollbackGuard guard,
       Followers followers) {
     this.logStorage = logStorage;
+    this.node = node;
     this.host = host;
     this.disk = disk;
     this.failure = failure;
@@ -52,7 +55,7 @@ final class OutboundTransport {
 
   void sendRequest(String address, Message request, InvokeCallback callback, long timeoutMillis)
       throws RemotingException {
-    if (failure.hasFailed() || (request instanceof RequestVoteRequest && !canCampaign())) {
+    if (failure.hasFailed() || (request instanceof RequestVoteRequest vote && !canCampaign(vote))) {
       throw new RemotingException("The replica has failed or must not campaign yet");
     }
     // Encode now: JRaft recycles the request's buffer.
@@ -86,13 +89,17 @@ final class OutboundTransport {
                         error)));
   }
 
-  private boolean canCampaign() {
+  /**
+   * A leader cannot serve before it has applied its log, so a replica with a backlog lets another
+   * start the election.
+   */
+  private boolean canCampaign(RequestVoteRequest request) {
     VoteRecord record = disk.getRecord();
     boolean yieldsToFirstFounder =
         record.term() == 0
             && record.founders().indexOf(host.identity().getSelf()) > 0
             && System.nanoTime() - startNanos < FIRST_FOUNDER_PRIORITY_NANOS;
-    return disk.canVote() && !yieldsToFirstFounder;
+    return disk.canVote() && !yieldsToFirstFounder && !(request.getPreVote() && node.isApplying());
   }
 
   /**

@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param maxRetainedLogBytes log growth that triggers one even while a follower is catching up
  * @param snapshotInterval the age at which a snapshot is replaced after any log growth. A snapshot
  *     pins table files, so an old one keeps deleted rows on disk
+ * @param idlePeriod the time without load after which a replica shrinks its files
  * @param minFreeBytes the disk counts as full below this, or below 1% of its size up to 32 GiB
  * @param scrubPeriod the pause between checksum passes over a replica's files
  */
@@ -18,13 +19,20 @@ public record RaftSettings(
     long snapshotLogBytes,
     long maxRetainedLogBytes,
     Duration snapshotInterval,
+    Duration idlePeriod,
     long minFreeBytes,
     Duration scrubPeriod) {
   public static final Duration DEFAULT_SNAPSHOT_INTERVAL = Duration.ofMinutes(10);
 
   public static RaftSettings of(long memoryBudgetBytes, Duration snapshotInterval) {
     return new RaftSettings(
-        memoryBudgetBytes, 128L << 20, 4L << 30, snapshotInterval, 256L << 20, Duration.ofHours(6));
+        memoryBudgetBytes,
+        128L << 20,
+        4L << 30,
+        snapshotInterval,
+        Duration.ofSeconds(30),
+        256L << 20,
+        Duration.ofHours(6));
   }
 
   int getSegmentBytes() {

@@ -5,8 +5,31 @@ import com.alipay.sofa.jraft.entity.PeerId;
 
 /** A JRaft node whose lock an event loop can try without waiting. */
 final class ReplicaNode extends NodeImpl {
+  private volatile long sampledAppliedIndex;
+
   ReplicaNode(String groupName, PeerId self) {
     super(groupName, self);
+  }
+
+  /** Returns the last applied index, or the previous result if that would need a wait. */
+  long sampleAppliedIndex() {
+    if (readLock.tryLock()) {
+      try {
+        if (getNodeState().isActive()) {
+          sampledAppliedIndex = getLastAppliedLogIndex();
+        }
+      } finally {
+        readLock.unlock();
+      }
+    }
+    return sampledAppliedIndex;
+  }
+
+  /**
+   * Returns whether the apply thread is working through committed entries. Takes the node's lock.
+   */
+  boolean isApplying() {
+    return getLastAppliedLogIndex() < getLastCommittedIndex();
   }
 
   /** Runs {@code task} with the node's lock, if the lock is free. Returns whether it ran. */

@@ -15,6 +15,7 @@ import java.io.IOException;
  * has lost durable state.
  */
 final class RollbackGuard {
+  private final ReplicaNode node;
   private final String groupName;
   private final NodeRef self;
   private final NodeIdentity identity;
@@ -22,8 +23,9 @@ final class RollbackGuard {
   private final DiskHealth diskHealth;
   private final ReplicaFailure failure;
 
-  RollbackGuard(String groupName, HostResources host, ReplicaDisk disk, ReplicaFailure failure) {
-    this.groupName = groupName;
+  RollbackGuard(ReplicaNode node, HostResources host, ReplicaDisk disk, ReplicaFailure failure) {
+    this.node = node;
+    groupName = node.getGroupId();
     this.disk = disk;
     this.failure = failure;
     identity = host.identity();
@@ -40,7 +42,9 @@ final class RollbackGuard {
         new DiskReport(
             disk.getProgress(), identity.getLedger().getObservation(receiverId, groupName)),
         diskHealth.getCondition(),
-        Envelope.Payload.of(message));
+        Envelope.Payload.of(message),
+        node.sampleAppliedIndex(),
+        !disk.canVote());
   }
 
   /** Returns whether both disks are as new as the other side remembers. Does not block. */

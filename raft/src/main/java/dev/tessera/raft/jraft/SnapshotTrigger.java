@@ -10,6 +10,14 @@ import java.util.concurrent.TimeUnit;
 final class SnapshotTrigger {
   private static final long FULL_DISK_SNAPSHOT_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A log that grows by less than this in one idle period is idle. */
+  private static final long MAX_IDLE_GROWTH_BYTES = 256 << 10;
+
+  /**
+   * One flushes the deletions, and a later one releases the tables that compaction has replaced.
+   */
+  private static final int SNAPSHOTS_AFTER_LOAD = 3;
+
   private final NodeImpl node;
   private final SegmentLog log;
   private final StateMachineDriver<?> driver;
@@ -17,6 +25,9 @@ final class SnapshotTrigger {
   private final RaftSettings settings;
   private volatile boolean saving;
   private long lastSnapshotNanos = System.nanoTime();
+  private long periodStartNanos;
+  private long periodStartIndex;
+  private int remainingIdleSnapshots;
 
   SnapshotTrigger(
       NodeImpl node,
@@ -29,17 +40,59 @@ final class SnapshotTrigger {
     this.driver = driver;
     this.followers = followers;
     this.settings = settings;
+    startPeriod();
   }
 
   void takeSnapshotIfDue(boolean diskFull) {
+    if (saving) {
+      return;
+    }
     long snapshotIndex = driver.getSnapshotIndex();
-    if (!saving
-        && isDue(snapshotIndex, diskFull)
-        && node.getLastAppliedLogIndex() > snapshotIndex) {
+    // Without new entries, JRaft takes no snapshot and drops the log below the current one.
+    if (isIdleSnapshotDue(diskFull)
+        || (isDue(snapshotIndex, diskFull) && node.getLastAppliedLogIndex() > snapshotIndex)) {
       saving = true;
       lastSnapshotNanos = System.nanoTime();
       node.snapshot(_ -> saving = false);
     }
+  }
+
+  /** Returns true at the end of an idle period, while snapshots can return space to the disk. */
+  private boolean isIdleSnapshotDue(boolean diskFull) {
+    boolean busy = log.countBytesAfter(periodStartIndex) > MAX_IDLE_GROWTH_BYTES;
+    // On a full disk, the spare segments are what lets deletions commit.
+    if (busy || diskFull) {
+      log.setIdle(false);
+      remainingIdleSnapshots = busy ? SNAPSHOTS_AFTER_LOAD : remainingIdleSnapshots;
+      startPeriod();
+      return false;
+    }
+    if (System.nanoTime() - periodStartNanos < settings.idlePeriod().toNanos()) {
+      return false;
+    }
+    long idleSinceIndex = periodStartIndex;
+    startPeriod();
+    if (remainingIdleSnapshots == 0 && log.countFileBytes() <= SegmentLog.MAX_IDLE_FILE_BYTES) {
+      return false;
+    }
+    if (driver.getLeaderTerm() != 0 && isLogNeeded(idleSinceIndex)) {
+      return false;
+    }
+    remainingIdleSnapshots = Math.max(0, remainingIdleSnapshots - 1);
+    log.setIdle(true);
+    return true;
+  }
+
+  /** A voter that is down will catch up sooner from the log than from a copy of the whole group. */
+  private boolean isLogNeeded(long index) {
+    return followers.isAnyBehind(index)
+        || driver.getVoters().stream()
+            .anyMatch(voter -> !voter.equals(driver.getLeader()) && followers.get(voter) == null);
+  }
+
+  private void startPeriod() {
+    periodStartNanos = System.nanoTime();
+    periodStartIndex = log.getLastIndex();
   }
 
   private boolean isDue(long snapshotIndex, boolean diskFull) {

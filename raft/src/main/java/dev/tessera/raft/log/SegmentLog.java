@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * rewrite one. Each step leaves at least one file, and a sequence that the log once held.
  */
 public final class SegmentLog implements AutoCloseable {
+  /** Truncations of an idle log reduce its files to at most this size. */
+  public static final long MAX_IDLE_FILE_BYTES = 4 << 20;
+
   /** The limit on released segments that are kept for recycling. */
   private static final int MAX_SPARE_SEGMENTS = 12;
 
@@ -33,6 +36,7 @@ public final class SegmentLog implements AutoCloseable {
   private long firstRetainedIndex;
   private int startedSegmentCount;
   private volatile long lastIndex;
+  private volatile boolean idle;
 
   private SegmentLog(Path directory, int segmentBytes) {
     this.directory = directory;
@@ -107,14 +111,39 @@ public final class SegmentLog implements AutoCloseable {
     lastIndex = getLastSegment().getEndIndex() - 1;
   }
 
+  /** Returns the total size of the segment files, spare ones included. */
+  public long countFileBytes() {
+    return segments.values().stream().mapToLong(segment -> segment.file.toFile().length()).sum();
+  }
+
+  /**
+   * Tells {@link #truncatePrefix} whether so little is appended that recycling is not worth its
+   * space.
+   */
+  public void setIdle(boolean idle) {
+    this.idle = idle;
+  }
+
   /** Releases the records below {@code firstIndexKept}. They stay readable until recycled. */
   public void truncatePrefix(long firstIndexKept) throws IOException {
     firstRetainedIndex = firstIndexKept;
     // Keep as many spare segments as the log has needed since the last call.
     int spareCount = Math.min(startedSegmentCount + 1, MAX_SPARE_SEGMENTS);
+    if (idle) {
+      spareCount = 0;
+      endLargeSegment();
+    }
     startedSegmentCount = 0;
     while (countSpareSegments() > spareCount) {
       deleteSegment(getFirstSegment());
+    }
+  }
+
+  /** Continues in a new file, so that a truncation can delete the last one. */
+  private void endLargeSegment() throws IOException {
+    Segment last = getLastSegment();
+    if (last.firstIndex <= lastIndex && Files.size(last.file) > MAX_IDLE_FILE_BYTES / 2) {
+      startSegment(lastIndex + 1, null);
     }
   }
 

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tessera.raft.disk.FileDamage;
+import dev.tessera.raft.log.SegmentLog;
 import dev.tessera.rpc.Empty;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,6 +68,28 @@ class DiskPressureTest {
     follower.minFreeBytes = 0;
     group.restartNode(follower);
     waitUntil(() -> !group.awaitLeader().replica.isDiskFull());
+  }
+
+  @Test
+  void idleReplicasShrinkTheirLogsAndStillRestart() throws IOException {
+    for (TestNode node : group.nodes) {
+      node.idlePeriod = Duration.ofMillis(300);
+      group.restartNode(node);
+    }
+    group.writeKeys(3, 6 << 20);
+
+    for (TestNode node : group.nodes) {
+      File logDirectory = node.getReplicaDirectory().resolve("log").toFile();
+      waitUntil(() ->
+          Stream.of(logDirectory.listFiles()).mapToLong(File::length).sum()
+              <= SegmentLog.MAX_IDLE_FILE_BYTES);
+    }
+    group.close();
+    for (TestNode node : group.nodes) {
+      group.restartNode(node);
+    }
+    group.writeKeys(10, 16);
+    group.nodes.forEach(group::assertComplete);
   }
 
   @Test

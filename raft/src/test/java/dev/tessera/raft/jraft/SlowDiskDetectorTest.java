@@ -55,7 +55,15 @@ class SlowDiskDetectorTest {
   private void acknowledgeIndex(NodeRef node, long index, boolean diskSlow) {
     followers.recordResponse(
         new Envelope(
-            "test", node, SELF.id(), null, null, new DiskHealth.Condition(diskSlow, false), null),
+            "test",
+            node,
+            SELF.id(),
+            null,
+            null,
+            new DiskHealth.Condition(diskSlow, false),
+            null,
+            index,
+            false),
         AppendEntriesRequest.newBuilder().setPrevLogIndex(index).buildPartial(),
         AppendEntriesResponse.newBuilder().setSuccess(true).buildPartial());
   }

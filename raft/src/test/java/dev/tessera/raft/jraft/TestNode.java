@@ -21,7 +21,6 @@ import io.micrometer.core.instrument.noop.NoopTimer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -33,11 +32,12 @@ import java.util.random.RandomGenerator;
 /** A restartable node with one replica, on a loopback address of its own. */
 final class TestNode {
   static final String GROUP = "test";
-  private static final ClusterCredentials CREDENTIALS = generateCredentials();
+  private static final ClusterCredentials CREDENTIALS = ClusterCredentials.generate();
 
   final Path directory;
   long minFreeBytes;
   Duration scrubPeriod = Duration.ofHours(1);
+  Duration idlePeriod = Duration.ofHours(1);
 
   /** While it is incomplete, the replica's log thread stalls after each write. */
   volatile CompletableFuture<Empty> diskStall = completedFuture(Empty.INSTANCE);
@@ -65,14 +65,6 @@ final class TestNode {
             .formatted(random.nextInt(1, 255), random.nextInt(256), random.nextInt(1, 255));
   }
 
-  private static ClusterCredentials generateCredentials() {
-    try {
-      return ClusterCredentials.generate();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-  }
-
   void startHost() throws IOException {
     loops = EventLoops.createGroup("test-node", 1);
     scheduler = new NettyScheduler(loops.next());
@@ -88,6 +80,7 @@ final class TestNode {
             256 << 10,
             64 << 20,
             RaftSettings.DEFAULT_SNAPSHOT_INTERVAL,
+            idlePeriod,
             minFreeBytes,
             scrubPeriod);
     host = new JraftHost(identity, server, scheduler, client, settings, new StallingRegistry());
@@ -122,7 +115,9 @@ final class TestNode {
             report,
             report,
             new DiskHealth.Condition(false, false),
-            Envelope.Payload.of(request));
+            Envelope.Payload.of(request),
+            0,
+            false);
     Envelope response =
         completedFuture(envelope)
             .thenComposeAsync(
