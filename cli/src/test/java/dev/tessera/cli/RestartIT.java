@@ -5,10 +5,15 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
 import dev.tessera.cli.support.Json;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -125,6 +130,54 @@ class RestartIT {
                 .filter(entry -> !entry.getValue().equals(pids.get(entry.getKey())))
                 .map(Map.Entry::getKey))
         .containsExactlyInAnyOrder("witness-1", "coordinator-1", "coordinator-2");
+  }
+
+  @Test
+  void reportsARestartedStorageNodeReadyOnlyAfterItsReplicasHaveCaughtUp() {
+    NodeRow restarted = cluster.getNode("storage-1");
+    List<NodeRow> peers = List.of(cluster.getNode("storage-2"), cluster.getNode("storage-3"));
+    LocalCluster.stopNodes("KILL", List.of(restarted));
+    peers.forEach(peer -> LocalCluster.sendSignal("STOP", peer));
+    CompletableFuture<String> start;
+    try {
+      start = CompletableFuture.supplyAsync(cluster::startMissingNodes);
+      // The polls are frequent, so that they also cover each step of the start-up.
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .during(Duration.ofSeconds(10))
+          .pollInterval(Duration.ofMillis(2))
+          .until(() -> {
+            int status = fetchReadiness(restarted);
+            assertThat(status).isNotEqualTo(HttpURLConnection.HTTP_OK);
+            return status == HttpURLConnection.HTTP_UNAVAILABLE;
+          });
+    } finally {
+      peers.forEach(peer -> LocalCluster.sendSignal("CONT", peer));
+    }
+    start.join();
+    assertThat(fetchReadiness(restarted)).isEqualTo(HttpURLConnection.HTTP_OK);
+  }
+
+  /** Returns the HTTP status of the node's readiness check, or 0 if the node does not listen. */
+  static int fetchReadiness(NodeRow node) {
+    try {
+      return ((HttpURLConnection)
+              URI.create(node.metricsUrl()).resolve("/health/ready").toURL().openConnection())
+          .getResponseCode();
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
+  @Test
+  void loadsNoNativeLibraryFromATemporaryFileThatACrashWouldLeave() throws IOException {
+    for (NodeRow node : cluster.getStatus().nodes()) {
+      assertThat(Files.readAllLines(Path.of("/proc/" + node.pid() + "/maps")))
+          .as(node.name())
+          .filteredOn(mapping -> mapping.contains("librocksdb") || mapping.contains("libnetty"))
+          .isNotEmpty()
+          .allMatch(mapping -> mapping.contains("/lib/native/"));
+    }
   }
 
   @Test
