@@ -16,7 +16,7 @@ static pthread_mutex_t disk_mutex = PTHREAD_MUTEX_INITIALIZER;
 
 static int is_disk_slow(void) {
   char path[PATH_MAX];
-  snprintf(path, sizeof path, "%s/%d", getenv("TESSERA_FAULT_DIRECTORY"), getpid());
+  snprintf(path, sizeof path, "%s/%d", getenv("CHAOS_FAULT_DIRECTORY"), getpid());
   return access(path, F_OK) == 0;
 }
 
