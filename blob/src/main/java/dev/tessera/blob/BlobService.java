@@ -160,6 +160,8 @@ public final class BlobService implements AutoCloseable {
   }
 
   private void startMaintenance() {
+    workers.startPeriodic(
+        "index", 0, MAINTENANCE_INTERVAL_MILLIS, store.getIndex()::indexQueuedCommits);
     Compactor compactor = new Compactor(store, peers::getMillis, settings.graceMillis(), metrics);
     workers.startPeriodic(
         "compact",

@@ -3,7 +3,7 @@ package dev.tessera.blob.store;
 import dev.tessera.protocol.blob.BlobRef;
 
 /** The name of up to {@link BlobRef#SLOTS_PER_BATCH} blobs that share an index row. */
-public record BatchKey(int volumeId, int generation, long batchId) {
+public record BatchKey(int volumeId, int generation, long batchId) implements Comparable<BatchKey> {
   static final int ENCODED_LENGTH = 2 * Integer.BYTES + Long.BYTES;
 
   public static BatchKey of(BlobRef blob) {
@@ -12,6 +12,13 @@ public record BatchKey(int volumeId, int generation, long batchId) {
 
   public BlobRef getBlob(int slot, int length) {
     return BlobRef.of(volumeId, generation, batchId, slot, length);
+  }
+
+  @Override
+  public int compareTo(BatchKey other) {
+    int order = Integer.compare(volumeId, other.volumeId);
+    order = order != 0 ? order : Integer.compare(generation, other.generation);
+    return order != 0 ? order : Long.compare(batchId, other.batchId);
   }
 
   /** Returns the first key after this one. */

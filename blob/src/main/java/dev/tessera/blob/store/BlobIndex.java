@@ -9,12 +9,16 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
@@ -27,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  * thread-safe: updates take a lock, reads do not. A location is indexed only after its record is
  * durable, and a segment's indexed length is written with it, so recovery replays what a crash took
  * from the index.
+ *
+ * <p>For the same reason a commit need not wait for the database. Commits are queued and indexed in
+ * bulk, at the latest before a lookup or an update that could depend on them. Only the counters of
+ * segments and volumes lag.
  */
 public final class BlobIndex implements AutoCloseable {
   /** Single values in the index. The numbers are part of the disk format. */
@@ -50,8 +58,19 @@ public final class BlobIndex implements AutoCloseable {
    */
   record NewRecord(BlobRef blob, BlobLocation location, @Nullable BlobLocation replaced) {}
 
-  /** Bounds how long a bulk update can delay a commit. */
-  private static final int MAX_ROWS_PER_UPDATE = 32;
+  /** The durable records that extended a segment from {@code startOffset} to {@code endOffset}. */
+  record Commit(
+      int segmentId, int startOffset, int endOffset, boolean sealed, List<NewRecord> records) {}
+
+  static final int FORMAT_VERSION = 2;
+
+  /** Bounds how long a bulk update can delay a lookup that needs the queued commits. */
+  private static final int MAX_ROWS_PER_UPDATE = 512;
+
+  /** Bounds the queue, and what recovery has to read again. */
+  private static final long MAX_QUEUED_BYTES = 1L << 30;
+
+  private static final int MAX_QUEUED_RECORDS = 1 << 17;
 
   private static final Codec<SegmentState> SEGMENT_CODEC = Codec.of(SegmentState.class);
   private static final Codec<VolumeState> VOLUME_CODEC = Codec.of(VolumeState.class);
@@ -62,7 +81,11 @@ public final class BlobIndex implements AutoCloseable {
   private final Map<Property, Integer> properties = new ConcurrentHashMap<>();
   private final AtomicLong diskBytes = new AtomicLong();
 
-  /** Fair, so that a bulk update yields to a commit between its parts. */
+  private final Queue<Commit> queuedCommits = new ConcurrentLinkedQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicInteger queuedRecordCount = new AtomicInteger();
+
+  /** Fair, so that a bulk update yields to a lookup between its parts. */
   private final ReentrantLock lock = new ReentrantLock(true);
 
   BlobIndex(Path directory) {
@@ -72,13 +95,13 @@ public final class BlobIndex implements AutoCloseable {
       properties.put(property, value == null ? 0 : ByteBuffer.wrap(value).getInt());
     }
     int formatVersion = getProperty(Property.FORMAT_VERSION);
-    if (formatVersion > SegmentFormat.VERSION) {
+    if (formatVersion > FORMAT_VERSION) {
       database.close();
       throw new IllegalStateException(
           "Blob index directory=%s has formatVersion=%d, but this release reads up to %d"
-              .formatted(directory, formatVersion, SegmentFormat.VERSION));
+              .formatted(directory, formatVersion, FORMAT_VERSION));
     }
-    setProperty(Property.FORMAT_VERSION, SegmentFormat.VERSION);
+    setProperty(Property.FORMAT_VERSION, FORMAT_VERSION);
     loadTable(IndexKeys.SEGMENT, SEGMENT_CODEC, this::publishSegment);
     loadTable(IndexKeys.VOLUME, VOLUME_CODEC, volume -> volumes.put(volume.id(), volume));
   }
@@ -124,7 +147,7 @@ public final class BlobIndex implements AutoCloseable {
 
   /** Returns the total length of the segments. */
   public long getDiskBytes() {
-    return diskBytes.get();
+    return diskBytes.get() + queuedBytes.get();
   }
 
   /** Returns the total length of the stored blobs. */
@@ -132,20 +155,34 @@ public final class BlobIndex implements AutoCloseable {
     return volumes.values().stream().mapToLong(VolumeState::liveBytes).sum();
   }
 
-  BatchRow readRow(BatchKey key) {
+  /** Returns the row without the queued commits. */
+  BatchRow readStoredRow(BatchKey key) {
     return BatchRow.decode(database.get(IndexKeys.encodeBatch(IndexKeys.BATCH, key)));
   }
 
+  /** Returns the row of {@code blob}, in which at least its slot is current. */
+  BatchRow readRow(BlobRef blob) {
+    BatchRow row = readStoredRow(BatchKey.of(blob));
+    if (row.getLocation(blob.getSlot()) != null) {
+      // A commit that replaces a location is indexed before it completes.
+      return row;
+    }
+    indexQueuedCommits();
+    return readStoredRow(BatchKey.of(blob));
+  }
+
   public @Nullable BlobLocation findLocation(BlobRef blob) {
-    return readRow(BatchKey.of(blob)).getLocation(blob.getSlot());
+    return readRow(blob).getLocation(blob.getSlot());
   }
 
   public BatchSummary readSummary(BatchKey key) {
-    return readRow(key).summarize(key);
+    indexQueuedCommits();
+    return readStoredRow(key).summarize(key);
   }
 
   /** Returns up to {@code limit} batches of the volume of {@code start}, from that key on. */
   public List<BatchSummary> listBatches(BatchKey start, int limit) {
+    indexQueuedCommits();
     List<BatchSummary> batches = new ArrayList<>();
     database.scan(
         IndexKeys.encodeBatch(IndexKeys.BATCH, start),
@@ -159,9 +196,13 @@ public final class BlobIndex implements AutoCloseable {
 
   /** Returns the blobs whose records are in a segment, in the order of their offsets. */
   public List<LocatedBlob> listSegmentBlobs(int segmentId) {
+    indexQueuedCommits();
+    Set<BatchKey> keys = new TreeSet<>();
+    scanSegmentContent(
+        segmentId, (key, value) -> keys.addAll(IndexKeys.decodeSegmentContent(key, value)));
     List<LocatedBlob> blobs = new ArrayList<>();
-    for (BatchKey key : listBatchKeys(IndexKeys.encodeId(IndexKeys.SEGMENT_CONTENT, segmentId))) {
-      BatchRow row = readRow(key);
+    for (BatchKey key : keys) {
+      BatchRow row = readStoredRow(key);
       for (int slot = 0; slot < BlobRef.SLOTS_PER_BATCH; slot++) {
         BlobLocation location = row.getLocation(slot);
         if (location != null && location.segmentId() == segmentId) {
@@ -173,43 +214,48 @@ public final class BlobIndex implements AutoCloseable {
     return blobs;
   }
 
-  private List<BatchKey> listBatchKeys(byte[] prefix) {
-    List<BatchKey> keys = new ArrayList<>();
-    database.scan(prefix, prefix.length, (key, _) -> keys.add(IndexKeys.decodeBatch(key)));
-    return keys;
+  private void scanSegmentContent(int segmentId, BiConsumer<byte[], byte[]> visitor) {
+    database.scan(
+        IndexKeys.encodeId(IndexKeys.SEGMENT_CONTENT, segmentId),
+        IndexKeys.ID_KEY_LENGTH,
+        (key, value) -> {
+          visitor.accept(key, value);
+          return true;
+        });
   }
 
-  /**
-   * Indexes the records that extended a segment to {@code length}. A record is garbage from the
-   * start if its blob has been deleted, stored or moved in the meantime.
-   */
-  void addRecords(int segmentId, int length, boolean sealed, List<NewRecord> records) {
+  /** Queues a commit. The commits of one segment must arrive in order. */
+  void addCommit(Commit commit) {
+    countQueuedCommit(commit, 1);
+    queuedCommits.add(commit);
+    if (queuedBytes.get() > MAX_QUEUED_BYTES
+        || queuedRecordCount.get() > MAX_QUEUED_RECORDS
+        || commit.records().stream().anyMatch(record -> record.replaced() != null)) {
+      indexQueuedCommits();
+    }
+  }
+
+  /** Indexes the commits that have been added so far. Call it periodically. */
+  public void indexQueuedCommits() {
+    List<Commit> commits = new ArrayList<>();
     applyUpdate(update -> {
-      int liveBytes = update.getSegment(segmentId).liveBytes();
-      update.segments.put(segmentId, new SegmentState(segmentId, length, liveBytes, sealed));
-      for (NewRecord record : records) {
-        BatchKey key = BatchKey.of(record.blob());
-        BatchRow row = update.editRow(key);
-        int slot = record.blob().getSlot();
-        BlobLocation current = row.getLocation(slot);
-        if (Objects.equals(current, record.replaced())
-            && (current != null || !row.isDeleted(slot))) {
-          update.setLocation(key, row, slot, record.location());
-        }
+      for (Commit commit = queuedCommits.poll(); commit != null; commit = queuedCommits.poll()) {
+        commits.add(commit);
       }
-      for (BatchKey key : update.rows.keySet()) {
-        update.otherChanges.add(
-            new Change(IndexKeys.encodeSegmentContent(segmentId, key), IndexUpdate.EMPTY_VALUE));
-      }
+      update.addCommits(commits);
     });
+    commits.forEach(commit -> countQueuedCommit(commit, -1));
+  }
+
+  private void countQueuedCommit(Commit commit, int sign) {
+    queuedBytes.addAndGet((long) sign * (commit.endOffset() - commit.startOffset()));
+    queuedRecordCount.addAndGet(sign * commit.records().size());
   }
 
   /** Forgets a sealed segment that has no live records and whose file is gone. */
   void removeSegment(int segmentId) {
     List<Change> changes = new ArrayList<>();
-    for (BatchKey key : listBatchKeys(IndexKeys.encodeId(IndexKeys.SEGMENT_CONTENT, segmentId))) {
-      changes.add(new Change(IndexKeys.encodeSegmentContent(segmentId, key), null));
-    }
+    scanSegmentContent(segmentId, (key, _) -> changes.add(new Change(key, null)));
     changes.add(new Change(IndexKeys.encodeId(IndexKeys.SEGMENT, segmentId), null));
     database.write(changes);
     diskBytes.addAndGet(-getSegment(segmentId).length());
@@ -239,7 +285,7 @@ public final class BlobIndex implements AutoCloseable {
 
   /** Like {@link #deleteSlots}, for single blobs. */
   public void deleteBlobs(List<BlobRef> blobs, Predicate<BatchKey> isRetained) {
-    Map<BatchKey, Long> slotsByBatch = new LinkedHashMap<>();
+    Map<BatchKey, Long> slotsByBatch = new HashMap<>();
     blobs.forEach(blob ->
         slotsByBatch.merge(BatchKey.of(blob), 1L << blob.getSlot(), (slots, slot) -> slots | slot));
     deleteSlots(slotsByBatch, isRetained);
@@ -247,7 +293,9 @@ public final class BlobIndex implements AutoCloseable {
 
   /** Turns the deleted blobs that are no longer retained into garbage. */
   public void reclaimDeferred(Predicate<BatchKey> isRetained) {
-    List<BatchKey> keys = listBatchKeys(new byte[] {IndexKeys.DEFERRED});
+    List<BatchKey> keys = new ArrayList<>();
+    database.scan(
+        new byte[] {IndexKeys.DEFERRED}, 1, (key, _) -> keys.add(IndexKeys.decodeBatch(key)));
     keys.removeIf(isRetained);
     updateRows(
         keys,
@@ -285,6 +333,7 @@ public final class BlobIndex implements AutoCloseable {
 
   /** Records a volume's membership, if its version is higher than the known one. */
   public void fenceVolume(int volumeId, int membershipVersion, boolean removed) {
+    indexQueuedCommits();
     applyUpdate(update -> {
       VolumeState volume = getVolume(volumeId);
       if (membershipVersion > volume.membershipVersion()) {
@@ -303,11 +352,16 @@ public final class BlobIndex implements AutoCloseable {
 
   @Override
   public void close() {
+    indexQueuedCommits();
     database.close();
   }
 
   private void updateRows(Collection<BatchKey> keys, BiConsumer<IndexUpdate, BatchKey> action) {
-    Iterator<BatchKey> iterator = keys.iterator();
+    if (keys.isEmpty()) {
+      return;
+    }
+    indexQueuedCommits();
+    Iterator<BatchKey> iterator = keys.stream().sorted().iterator();
     while (iterator.hasNext()) {
       applyUpdate(update -> {
         for (int count = 0; count < MAX_ROWS_PER_UPDATE && iterator.hasNext(); count++) {

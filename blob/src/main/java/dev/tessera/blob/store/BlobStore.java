@@ -83,7 +83,10 @@ public final class BlobStore implements AutoCloseable {
           SegmentFormat.parseRecords(segmentId, indexedLength, tail).stream()
               .map(record -> new NewRecord(record.blob(), record.location(), null))
               .toList();
-      index.addRecords(segmentId, indexedLength + tail.capacity(), true, records);
+      index.addCommit(
+          new BlobIndex.Commit(
+              segmentId, indexedLength, indexedLength + tail.capacity(), true, records));
+      index.indexQueuedCommits();
       LOG.info("Recovered segmentId={}: recordCount={}", segmentId, records.size());
     }
   }
@@ -114,7 +117,7 @@ public final class BlobStore implements AutoCloseable {
     BlobRef blob = range.blob();
     BlobLocation failedLocation = null;
     while (true) {
-      BatchRow row = index.readRow(BatchKey.of(blob));
+      BatchRow row = index.readRow(blob);
       BlobLocation location = row.getLocation(blob.getSlot());
       if (location == null || location.length() != blob.length()) {
         return row.isDeleted(blob.getSlot()) ? ReadStatus.DELETED : ReadStatus.ABSENT;
@@ -171,9 +174,10 @@ public final class BlobStore implements AutoCloseable {
     return corruptBlobs;
   }
 
-  /** Makes sure that nothing more is appended to a segment. */
+  /** Makes sure that nothing more is appended to a segment, and that all of it is indexed. */
   void sealSegment(int segmentId) {
     List.of(smallLog, largeLog, copyLog).forEach(log -> log.sealSegment(segmentId));
+    index.indexQueuedCommits();
   }
 
   /** Closes the store. No other method may be running. */

@@ -57,6 +57,7 @@ public final class Compactor {
    * to call again at once; a segment that is compacted only because it is idle can wait.
    */
   public boolean compactSegments() throws IOException, InterruptedException {
+    index.indexQueuedCommits();
     store.getSpace().refreshUsableBytes();
     double maxLiveFraction = computeMaxLiveFraction();
     boolean deletedAny = false;

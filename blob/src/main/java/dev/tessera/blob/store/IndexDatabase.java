@@ -31,6 +31,11 @@ final class IndexDatabase implements AutoCloseable {
   private static final long BLOCK_CACHE_BYTES = 64 << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
 
+  private static final double MEMTABLE_BLOOM_FRACTION = 0.02;
+
+  /** Spreads the writeback of a table file, so that a commit does not queue behind all of it. */
+  private static final long BYTES_PER_SYNC = 1 << 20;
+
   private final LRUCache blockCache;
   private final BloomFilter filter;
   private final Options options;
@@ -47,6 +52,11 @@ final class IndexDatabase implements AutoCloseable {
             .setCreateIfMissing(true)
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
             .setMaxWriteBufferNumber(4)
+            .setAllowConcurrentMemtableWrite(false)
+            .setMemtableWholeKeyFiltering(true)
+            .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_FRACTION)
+            .setBytesPerSync(BYTES_PER_SYNC)
+            .setAllowFAllocate(false)
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2)

@@ -1,13 +1,19 @@
 package dev.tessera.blob.store;
 
 import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The keys of the index: a byte that names the table, then big-endian numbers. */
 final class IndexKeys {
   /** Batch key to {@link BatchRow}. */
   static final byte BATCH = 'B';
 
-  /** Segment ID and batch key, for each batch that has had a record in the segment. */
+  /**
+   * Segment ID and indexed length, to the keys of the batches that have had a record in the bytes
+   * that one update indexed. Format 1 had a row for each batch: segment ID and batch key, no value.
+   */
   static final byte SEGMENT_CONTENT = 'C';
 
   /** Batch key, for each row with a deleted blob whose space is not reclaimed yet. */
@@ -32,25 +38,43 @@ final class IndexKeys {
   }
 
   static byte[] encodeBatch(byte table, BatchKey key) {
-    return appendBatch(new byte[] {table}, key);
+    return writeBatch(key, ByteBuffer.allocate(1 + BatchKey.ENCODED_LENGTH).put(table)).array();
   }
 
-  static byte[] encodeSegmentContent(int segmentId, BatchKey key) {
-    return appendBatch(encodeId(SEGMENT_CONTENT, segmentId), key);
+  static byte[] encodeSegmentContent(int segmentId, int length) {
+    return ByteBuffer.allocate(ID_KEY_LENGTH + Integer.BYTES)
+        .put(encodeId(SEGMENT_CONTENT, segmentId))
+        .putInt(length)
+        .array();
+  }
+
+  static byte[] encodeBatchList(Collection<BatchKey> keys) {
+    ByteBuffer output = ByteBuffer.allocate(keys.size() * BatchKey.ENCODED_LENGTH);
+    keys.forEach(key -> writeBatch(key, output));
+    return output.array();
+  }
+
+  /** Returns the batches that a row of {@link #SEGMENT_CONTENT} names. */
+  static List<BatchKey> decodeSegmentContent(byte[] key, byte[] value) {
+    if (value.length == 0) {
+      return List.of(decodeBatch(key));
+    }
+    ByteBuffer input = ByteBuffer.wrap(value);
+    return Stream.generate(() -> readBatch(input))
+        .limit(value.length / BatchKey.ENCODED_LENGTH)
+        .toList();
   }
 
   /** Returns the batch key with which {@code key} ends. */
   static BatchKey decodeBatch(byte[] key) {
-    ByteBuffer input = ByteBuffer.wrap(key).position(key.length - BatchKey.ENCODED_LENGTH);
+    return readBatch(ByteBuffer.wrap(key).position(key.length - BatchKey.ENCODED_LENGTH));
+  }
+
+  private static BatchKey readBatch(ByteBuffer input) {
     return new BatchKey(input.getInt(), input.getInt(), input.getLong());
   }
 
-  private static byte[] appendBatch(byte[] prefix, BatchKey key) {
-    return ByteBuffer.allocate(prefix.length + BatchKey.ENCODED_LENGTH)
-        .put(prefix)
-        .putInt(key.volumeId())
-        .putInt(key.generation())
-        .putLong(key.batchId())
-        .array();
+  private static ByteBuffer writeBatch(BatchKey key, ByteBuffer output) {
+    return output.putInt(key.volumeId()).putInt(key.generation()).putLong(key.batchId());
   }
 }

@@ -1,17 +1,24 @@
 package dev.tessera.blob.store;
 
+import dev.tessera.blob.store.BlobIndex.Commit;
+import dev.tessera.blob.store.BlobIndex.NewRecord;
 import dev.tessera.blob.store.IndexDatabase.Change;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Changes to the index that are written together, with the counters that follow from them. */
 final class IndexUpdate {
   static final byte[] EMPTY_VALUE = new byte[0];
 
-  final Map<BatchKey, BatchRow> rows = new HashMap<>();
+  final Map<BatchKey, BatchRow> rows = new LinkedHashMap<>();
   final Map<Integer, SegmentState> segments = new HashMap<>();
   final Map<Integer, VolumeState> volumes = new HashMap<>();
   final List<Change> otherChanges = new ArrayList<>();
@@ -23,11 +30,44 @@ final class IndexUpdate {
 
   /** Returns the row, which will be written with whatever changes are made to it. */
   BatchRow editRow(BatchKey key) {
-    return rows.computeIfAbsent(key, index::readRow);
+    return rows.computeIfAbsent(key, index::readStoredRow);
   }
 
   SegmentState getSegment(int id) {
     return segments.computeIfAbsent(id, index::getSegment);
+  }
+
+  /**
+   * Indexes {@code commits}. A record is garbage from the start if its blob has been deleted,
+   * stored or moved in the meantime.
+   */
+  void addCommits(List<Commit> commits) {
+    List<NewRecord> records = new ArrayList<>();
+    for (Commit commit : commits) {
+      int id = commit.segmentId();
+      segments.put(
+          id,
+          new SegmentState(id, commit.endOffset(), getSegment(id).liveBytes(), commit.sealed()));
+      records.addAll(commit.records());
+    }
+    // In key order, consecutive lookups and insertions share their paths through the database.
+    records.sort(Comparator.comparing(record -> BatchKey.of(record.blob())));
+    Map<Integer, Set<BatchKey>> keysBySegment = new HashMap<>();
+    for (NewRecord record : records) {
+      BatchKey key = BatchKey.of(record.blob());
+      BatchRow row = editRow(key);
+      int slot = record.blob().getSlot();
+      BlobLocation current = row.getLocation(slot);
+      if (Objects.equals(current, record.replaced()) && (current != null || !row.isDeleted(slot))) {
+        setLocation(key, row, slot, record.location());
+        keysBySegment.computeIfAbsent(record.location().segmentId(), _ -> new HashSet<>()).add(key);
+      }
+    }
+    keysBySegment.forEach((id, keys) ->
+        otherChanges.add(
+            new Change(
+                IndexKeys.encodeSegmentContent(id, getSegment(id).length()),
+                IndexKeys.encodeBatchList(keys))));
   }
 
   void setLocation(BatchKey key, BatchRow row, int slot, @Nullable BlobLocation location) {

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Appends records to one segment after another, on its own thread. All appends that arrive during a
- * commit share the next one: one write, one fdatasync and one index update.
+ * commit share the next one: one write and one fdatasync.
  *
  * <p>After a failed fdatasync the state of the file is unknown, and a retry could falsely succeed.
  * The log then acknowledges nothing more, and its thread ends with the exception, which halts a
@@ -54,6 +54,7 @@ public final class SegmentLog implements AutoCloseable {
   /** A commit costs far more CPU than a small record, so a busy log commits less often. */
   private static final int BUSY_COMMIT_RECORDS = 12;
 
+  private static final int VERY_BUSY_COMMIT_RECORDS = 48;
   private static final long BUSY_INTERVAL_NANOS = 2_000_000;
 
   /**
@@ -83,6 +84,7 @@ public final class SegmentLog implements AutoCloseable {
   private volatile int segmentId;
   private int segmentLength;
   private int fileLength;
+
   private long nextCommitNanos = System.nanoTime();
 
   SegmentLog(
@@ -202,8 +204,9 @@ public final class SegmentLog implements AutoCloseable {
     }
     List<NewRecord> records = fillBuffer(group);
     int length = buffer.position();
-    if (records.size() >= BUSY_COMMIT_RECORDS && length < MAX_APPEND_BYTES / 4) {
-      nextCommitNanos = System.nanoTime() + BUSY_INTERVAL_NANOS;
+    if (records.size() >= BUSY_COMMIT_RECORDS && length < MAX_APPEND_BYTES / 2) {
+      int intervalCount = records.size() >= VERY_BUSY_COMMIT_RECORDS ? 2 : 1;
+      nextCommitNanos = System.nanoTime() + intervalCount * BUSY_INTERVAL_NANOS;
     }
     if (length <= SHORT_COMMIT_BYTES && segmentLength + length > fileLength) {
       SegmentFormat.writeZeros(ZEROS_AHEAD_BYTES, buffer);
@@ -221,8 +224,9 @@ public final class SegmentLog implements AutoCloseable {
       return false;
     }
     files.syncBlocks(segment);
+    index.addCommit(
+        new BlobIndex.Commit(segmentId, segmentLength, segmentLength + length, false, records));
     segmentLength += length;
-    index.addRecords(segmentId, segmentLength, false, records);
     commitCounter.increment();
     byteCounter.increment(buffer.limit());
     if (segmentLength >= segmentBytes) {
@@ -258,7 +262,8 @@ public final class SegmentLog implements AutoCloseable {
     if (segment != null) {
       segment.truncate(segmentLength).close();
       segment = null;
-      index.addRecords(segmentId, segmentLength, true, List.of());
+      index.addCommit(
+          new BlobIndex.Commit(segmentId, segmentLength, segmentLength, true, List.of()));
     }
   }
 

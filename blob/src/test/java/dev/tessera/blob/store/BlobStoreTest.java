@@ -214,9 +214,50 @@ class BlobStoreTest {
   }
 
   @Test
+  void everyLookupSeesQueuedCommits() {
+    BlobIndex index = store.getIndex();
+    assertThat(index.findLocation(writeBlobs(1, 100).getFirst())).isNotNull();
+    BatchKey key = BatchKey.of(writeBlobs(1, 100).getFirst());
+    assertThat(index.readSummary(key).lengths()).hasSize(2);
+    writeBlobs(1, 100);
+    assertThat(index.listBatches(key, 1).getFirst().lengths()).hasSize(3);
+    writeBlobs(1, 100);
+    assertThat(index.listSegmentBlobs(1)).hasSize(4);
+    List<BlobRef> retained = writeBlobs(1, 100);
+    index.deleteBlobs(retained, _ -> true);
+    assertStatus(retained, ReadStatus.FOUND);
+  }
+
+  @Test
+  void compactsSegmentThatFormatOneIndexed() throws Exception {
+    List<BlobRef> blobs = writeBlobs(30, 10_000);
+    store.close();
+    byte[] prefix = IndexKeys.encodeId(IndexKeys.SEGMENT_CONTENT, 1);
+    try (IndexDatabase database = new IndexDatabase(directory.resolve("index"))) {
+      List<IndexDatabase.Change> changes = new ArrayList<>();
+      database.scan(
+          prefix, prefix.length, (key, _) -> changes.add(new IndexDatabase.Change(key, null)));
+      byte[] batchKey = IndexKeys.encodeBatchList(List.of(BatchKey.of(blobs.getFirst())));
+      changes.add(
+          new IndexDatabase.Change(
+              ByteBuffer.allocate(prefix.length + batchKey.length)
+                  .put(prefix)
+                  .put(batchKey)
+                  .array(),
+              new byte[0]));
+      database.write(changes);
+    }
+    openStore();
+    store.getIndex().deleteBlobs(blobs.subList(2, 30), _ -> false);
+    compactSegments();
+    assertThat(files.getPath(1)).doesNotExist();
+    assertStatus(blobs.subList(0, 2), ReadStatus.FOUND);
+  }
+
+  @Test
   void ignoresTornTail() throws IOException {
     List<BlobRef> acknowledged = writeBlobs(3, 5_000);
-    int acknowledgedLength = store.getIndex().getSegment(1).length();
+    int acknowledgedLength = (int) store.getIndex().getDiskBytes();
     List<BlobRef> torn = writeBlobs(3, 5_000);
     byte[] segment = Files.readAllBytes(files.getPath(1));
     for (int offset = acknowledgedLength; offset < acknowledgedLength + 15_000; offset += 512) {
@@ -366,8 +407,9 @@ class BlobStoreTest {
   void refusesNewerFormat() throws IOException {
     Path other = directory.resolve("other");
     try (BlobIndex index = new BlobIndex(other)) {
-      index.setProperty(BlobIndex.Property.FORMAT_VERSION, 2);
+      index.setProperty(BlobIndex.Property.FORMAT_VERSION, BlobIndex.FORMAT_VERSION + 1);
     }
-    assertThatThrownBy(() -> new BlobIndex(other)).hasMessageContaining("formatVersion=2");
+    assertThatThrownBy(() -> new BlobIndex(other))
+        .hasMessageContaining("formatVersion=" + (BlobIndex.FORMAT_VERSION + 1));
   }
 }
