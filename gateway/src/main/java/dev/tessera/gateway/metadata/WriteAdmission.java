@@ -5,31 +5,50 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sheds the writes of a hot prefix that exceed the cluster's capacity, on one event loop. It limits
  * each prefix's writes in flight, from admission to verdict, so it covers the blob and metadata
- * stages alike. The limit falls while even the quickest write of a window is slow, which means a
- * standing queue and not a burst. A prefix with a low request rate is never shed, however slow its
- * uploads are.
+ * stages alike. The limit falls while even the quickest write is slow for several windows, which
+ * means a standing queue and not a burst or a pause. A prefix with a low request rate is never
+ * shed, however slow its uploads are.
  */
 final class WriteAdmission {
   static final long WINDOW_MILLIS = 100;
   static final long TARGET_LATENCY_MILLIS = 40;
   static final int HOT_WRITES_PER_WINDOW = 50;
-  static final int MIN_LIMIT = 32;
+
+  /** Fewer writes in flight make smaller batches, which lowers the capacity itself. */
+  static final int MIN_LIMIT = 160;
+
   static final int MAX_LIMIT = 1_024;
-  private static final int PREFIX_SLOT_COUNT = 1 << 12;
+  private static final int MIN_SLOW_WINDOW_COUNT = 3;
+
+  private static final class PrefixLoad {
+    private int inFlightCount;
+    private int offeredCount;
+    private int previousOfferedCount;
+
+    /** Returns whether anything remains to be remembered. */
+    boolean startWindow() {
+      previousOfferedCount = offeredCount;
+      offeredCount = 0;
+      return inFlightCount > 0 || previousOfferedCount > HOT_WRITES_PER_WINDOW;
+    }
+  }
 
   private final Scheduler scheduler;
   private final Counter shedWrites;
-  private final int[] inFlightCounts = new int[PREFIX_SLOT_COUNT];
-  private int[] offeredCounts = new int[PREFIX_SLOT_COUNT];
-  private int[] previousOfferedCounts = new int[PREFIX_SLOT_COUNT];
+
+  /** The prefixes that are hot, or have a write in flight or in this window. */
+  private final Map<Integer, PrefixLoad> loadsByHash = new HashMap<>();
+
   private int limit = MAX_LIMIT;
   private int peakInFlightCount;
+  private int slowWindowCount;
   private long minLatencyMillis = Long.MAX_VALUE;
   private long windowStartMillis;
 
@@ -45,38 +64,32 @@ final class WriteAdmission {
     if (startMillis - windowStartMillis >= WINDOW_MILLIS) {
       startWindow(startMillis);
     }
-    int slot = KeyHashes.hashParent(key) & (PREFIX_SLOT_COUNT - 1);
-    boolean hot =
-        Math.max(++offeredCounts[slot], previousOfferedCounts[slot]) > HOT_WRITES_PER_WINDOW;
-    peakInFlightCount = Math.max(peakInFlightCount, inFlightCounts[slot]);
-    if (hot && inFlightCounts[slot] >= limit) {
+    PrefixLoad load = loadsByHash.computeIfAbsent(KeyHashes.hashParent(key), _ -> new PrefixLoad());
+    boolean hot = Math.max(++load.offeredCount, load.previousOfferedCount) > HOT_WRITES_PER_WINDOW;
+    peakInFlightCount = Math.max(peakInFlightCount, load.inFlightCount);
+    if (hot && load.inFlightCount >= limit) {
       shedWrites.increment();
       return null;
     }
-    inFlightCounts[slot]++;
+    load.inFlightCount++;
     return () -> {
-      inFlightCounts[slot]--;
+      load.inFlightCount--;
       minLatencyMillis = Math.min(minLatencyMillis, scheduler.getMillis() - startMillis);
     };
   }
 
   private void startWindow(long nowMillis) {
-    // A window in which nothing finished is a failover, which should delay writes and not shed
-    // them.
-    boolean congested =
-        minLatencyMillis > TARGET_LATENCY_MILLIS && minLatencyMillis != Long.MAX_VALUE;
-    boolean wasIdle = nowMillis - windowStartMillis >= 2 * WINDOW_MILLIS;
-    limit =
-        wasIdle
-            ? MAX_LIMIT
-            : Math.clamp(
-                congested ? Math.min(limit, peakInFlightCount) * 3 / 4 : limit + limit / 8,
-                MIN_LIMIT,
-                MAX_LIMIT);
-    int[] recycled = previousOfferedCounts;
-    previousOfferedCounts = offeredCounts;
-    offeredCounts = recycled;
-    Arrays.fill(offeredCounts, 0);
+    // A window in which nothing finished is a failover, which should delay writes, not shed them.
+    boolean slow = minLatencyMillis > TARGET_LATENCY_MILLIS && minLatencyMillis != Long.MAX_VALUE;
+    slowWindowCount = slow ? slowWindowCount + 1 : 0;
+    if (nowMillis - windowStartMillis >= 2 * WINDOW_MILLIS) {
+      limit = MAX_LIMIT;
+    } else if (slowWindowCount >= MIN_SLOW_WINDOW_COUNT) {
+      limit = Math.max(MIN_LIMIT, Math.min(limit, peakInFlightCount) * 3 / 4);
+    } else if (!slow) {
+      limit = Math.min(MAX_LIMIT, limit + limit / 8);
+    }
+    loadsByHash.values().removeIf(load -> !load.startWindow());
     peakInFlightCount = 0;
     minLatencyMillis = Long.MAX_VALUE;
     windowStartMillis = nowMillis;

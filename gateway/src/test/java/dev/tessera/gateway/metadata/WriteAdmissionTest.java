@@ -49,6 +49,23 @@ class WriteAdmissionTest {
   }
 
   @Test
+  void admitsEveryOtherPrefixWhileOneIsShed() {
+    offerWrites(2_000, 3 * CAPACITY_PER_MILLI, CAPACITY_PER_MILLI);
+    assertThat(admission.admitWrite(HOT)).isNull();
+    for (int number = 0; number < 50_000; number++) {
+      assertThat(admission.admitWrite(ObjectKey.of(1, "album-" + number + "/IMG_1.jpg")))
+          .isNotNull();
+    }
+  }
+
+  @Test
+  void absorbsAShortPauseBelowCapacity() {
+    offerWrites(1_000, 3, 2 * CAPACITY_PER_MILLI);
+    assertThat(offerWrites(250, 3, 0) + offerWrites(1_000, 3, 2 * CAPACITY_PER_MILLI))
+        .isEqualTo(3 * 1_250);
+  }
+
+  @Test
   void acceptsEverythingAgainAfterAnOverload() {
     offerWrites(2_000, 3 * CAPACITY_PER_MILLI, CAPACITY_PER_MILLI);
     offerWrites(200, 3, CAPACITY_PER_MILLI);
