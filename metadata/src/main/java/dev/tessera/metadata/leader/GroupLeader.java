@@ -11,6 +11,7 @@ import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -89,7 +90,10 @@ public final class GroupLeader {
   }
 
   public CompletableFuture<WriteResult> write(WriteRequest request) {
+    long startMillis = term.getMillis();
     CompletableFuture<WriteResult> result = queue.addRequest(request);
+    Futures.onComplete(
+        result, _ -> load.recordWriteLatency(term.getMillis() - startMillis), _ -> {});
     if (pipeline != null) {
       pipeline.requestBatch();
     }

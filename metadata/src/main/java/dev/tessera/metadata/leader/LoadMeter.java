@@ -13,9 +13,15 @@ import java.util.random.RandomGenerator;
 final class LoadMeter {
   private static final int SAMPLE_SIZE = 128;
 
-  /** The load of one window. {@code writtenKeys} is a uniform sample in key order. */
-  record Window(int writesPerSecond, int readsPerSecond, List<ObjectKey> writtenKeys) {
-    static final Window IDLE = new Window(0, 0, List.of());
+  /**
+   * The load of one window.
+   *
+   * @param writeMillis the mean time from a write request's arrival to its verdict
+   * @param writtenKeys a uniform sample in key order
+   */
+  record Window(
+      int writesPerSecond, int readsPerSecond, long writeMillis, List<ObjectKey> writtenKeys) {
+    static final Window IDLE = new Window(0, 0, 0, List.of());
   }
 
   private final RandomGenerator random;
@@ -23,6 +29,8 @@ final class LoadMeter {
   private long windowStartMillis;
   private long writeCount;
   private long readCount;
+  private long requestCount;
+  private long totalRequestMillis;
   private volatile Window lastWindow = Window.IDLE;
 
   LoadMeter(RandomGenerator random, long nowMillis) {
@@ -48,6 +56,11 @@ final class LoadMeter {
     }
   }
 
+  void recordWriteLatency(long millis) {
+    requestCount++;
+    totalRequestMillis += millis;
+  }
+
   void recordReads(int count) {
     readCount += count;
   }
@@ -58,7 +71,10 @@ final class LoadMeter {
         new Window(
             (int) (1000 * writeCount / durationMillis),
             (int) (1000 * readCount / durationMillis),
+            totalRequestMillis / Math.max(1, requestCount),
             sample.stream().sorted().toList());
+    requestCount = 0;
+    totalRequestMillis = 0;
     windowStartMillis = nowMillis;
     writeCount = 0;
     readCount = 0;

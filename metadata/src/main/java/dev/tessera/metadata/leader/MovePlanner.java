@@ -12,8 +12,13 @@ import java.util.Optional;
 
 /** Decides which range a group should give away, and to whom. It has no state and does no I/O. */
 final class MovePlanner {
-  /** About half of what one group's apply thread sustains. A second busy group costs two cores. */
-  static final int BUSY_WRITES_PER_SECOND = 35_000;
+  /** About half of what one group sustains on fast nodes. A second busy group costs two cores. */
+  static final int BUSY_WRITES_PER_SECOND = 50_000;
+
+  /** On slower nodes a group is busy at a lower rate, which shows as queueing in its leader. */
+  static final int MIN_SATURATED_WRITES_PER_SECOND = 5_000;
+
+  static final long SATURATED_WRITE_MILLIS = 30;
 
   /** Sizes are balanced only when they differ by this much. */
   static final long MIN_SIZE_GAP_BYTES = 1L << 30;
@@ -30,7 +35,7 @@ final class MovePlanner {
    * none.
    */
   static List<KeyRange> findLoadSplits(EpochRecord record, List<LoadMeter.Window> windows) {
-    if (windows.stream().anyMatch(window -> window.writesPerSecond() < BUSY_WRITES_PER_SECOND)) {
+    if (!windows.stream().allMatch(MovePlanner::isBusy)) {
       return List.of();
     }
     List<ObjectKey> oldestSample = windows.getFirst().writtenKeys();
@@ -50,12 +55,18 @@ final class MovePlanner {
         .toList();
   }
 
-  /** Returns the least loaded group, if it would still carry less than the source does now. */
-  static Optional<GroupStatus> findLoadDestination(int writesPerSecond, List<GroupStatus> peers) {
+  /**
+   * Returns a group that would still carry less than the source does now: the least loaded of those
+   * that share the fewest nodes with it.
+   */
+  static Optional<GroupStatus> findLoadDestination(
+      EpochRecord source, int writesPerSecond, List<GroupStatus> peers) {
     return peers.stream()
         .filter(
             peer -> !peer.moving() && peer.writesPerSecond() < writesPerSecond * MIN_MOVED_SHARE)
-        .min(Comparator.comparingInt(GroupStatus::writesPerSecond));
+        .min(
+            Comparator.<GroupStatus>comparingLong(peer -> countSharedNodes(source, peer.record()))
+                .thenComparingInt(GroupStatus::writesPerSecond));
   }
 
   /** Returns the smallest group, if it is much smaller than the source and not busy. */
@@ -88,6 +99,19 @@ final class MovePlanner {
                 && peer.record().ranges().stream()
                     .anyMatch(owned -> owned.range().end().equals(range.start())))
         .findAny();
+  }
+
+  private static boolean isBusy(LoadMeter.Window window) {
+    return window.writesPerSecond()
+        >= (window.writeMillis() >= SATURATED_WRITE_MILLIS
+            ? MIN_SATURATED_WRITES_PER_SECOND
+            : BUSY_WRITES_PER_SECOND);
+  }
+
+  private static long countSharedNodes(EpochRecord first, EpochRecord second) {
+    return first.fenceSet().stream().filter(second.fenceSet()::contains).count()
+        + (first.leader().equals(second.leader()) ? 1 : 0)
+        + (first.witness().node().equals(second.witness().node()) ? 1 : 0);
   }
 
   private static boolean hasUsefulShare(KeyRange range, LoadMeter.Window window) {

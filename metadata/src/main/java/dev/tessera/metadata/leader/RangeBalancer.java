@@ -87,7 +87,10 @@ final class RangeBalancer {
         .thenCompose(range ->
             describePeers()
                 .thenCompose(peers ->
-                    moveRange(range, MovePlanner.findLoadDestination(writesPerSecond, peers))));
+                    moveRange(
+                        range,
+                        MovePlanner.findLoadDestination(
+                            term.getState().record(), writesPerSecond, peers))));
   }
 
   private CompletableFuture<Empty> splitBySize(EpochRecord record) {

@@ -15,7 +15,9 @@ import java.util.concurrent.CompletableFuture;
 /** The write requests that wait for a batch. They stay queued during an epoch change. */
 final class WriteQueue {
   private static final int MAX_QUEUED_BYTES = 32 << 20;
-  private static final int MAX_BATCH_BYTES = 512 << 10;
+
+  /** About 900 small objects. A read of a key with a pending write waits for up to two batches. */
+  private static final int MAX_BATCH_BYTES = 256 << 10;
 
   record PendingWrite(WriteRequest request, CompletableFuture<WriteResult> result) {}
 

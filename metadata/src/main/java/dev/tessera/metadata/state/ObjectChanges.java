@@ -10,14 +10,18 @@ import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.raft.KeyValueView;
 import dev.tessera.raft.WriteSet;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The objects that a batch names, read in one lookup, as its earlier mutations have left them. */
 final class ObjectChanges {
-  private final Map<ObjectKey, Slot> slots = new LinkedHashMap<>();
+  private final Map<ObjectKey, Slot> slots = new HashMap<>();
+
+  /** In row order, consecutive lookups and insertions share their paths through the store. */
+  private final List<Slot> sortedSlots;
 
   /** One key's object. */
   static final class Slot {
@@ -46,20 +50,17 @@ final class ObjectChanges {
   }
 
   ObjectChanges(KeyValueView view, List<WriteRequest> requests) {
-    List<byte[]> rows = new ArrayList<>();
     for (WriteRequest request : requests) {
       for (Mutation mutation : request.mutations()) {
-        slots.computeIfAbsent(
-            mutation.key(),
-            key -> {
-              rows.add(RowKeys.getObjectRow(key));
-              return new Slot(rows.getLast());
-            });
+        slots.computeIfAbsent(mutation.key(), key -> new Slot(RowKeys.getObjectRow(key)));
       }
     }
-    List<byte @Nullable []> values = view.getAll(rows);
+    sortedSlots = new ArrayList<>(slots.values());
+    sortedSlots.sort((first, second) -> Arrays.compareUnsigned(first.row, second.row));
+    List<byte @Nullable []> values =
+        view.getAll(sortedSlots.stream().map(slot -> slot.row).toList());
     int index = 0;
-    for (Slot slot : slots.values()) {
+    for (Slot slot : sortedSlots) {
       byte[] value = values.get(index++);
       slot.object = value == null ? null : ObjectRecord.CODEC.decode(value);
     }
@@ -75,7 +76,7 @@ final class ObjectChanges {
   }
 
   void saveTo(WriteSet changes) {
-    for (Slot slot : slots.values()) {
+    for (Slot slot : sortedSlots) {
       if (slot.lastWriter != null && slot.object != null) {
         changes.put(slot.row, ObjectRecord.CODEC.encode(slot.object));
       } else if (slot.lastWriter != null) {

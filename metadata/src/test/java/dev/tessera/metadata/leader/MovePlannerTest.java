@@ -10,10 +10,12 @@ import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.raft.InMemoryKeyValueStore;
 import dev.tessera.raft.WriteSet;
+import dev.tessera.rpc.NodeRef;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -52,8 +54,32 @@ class MovePlannerTest {
     GroupStatus busy = createStatus(2, UPPER, 0, BUSY / 2);
     GroupStatus idle = createStatus(3, UPPER, 0, 10);
 
-    assertThat(MovePlanner.findLoadDestination(BUSY, List.of(busy, idle))).contains(idle);
-    assertThat(MovePlanner.findLoadDestination(BUSY, List.of(busy))).isEmpty();
+    assertThat(MovePlanner.findLoadDestination(EpochRecord.INITIAL, BUSY, List.of(busy, idle)))
+        .contains(idle);
+    assertThat(MovePlanner.findLoadDestination(EpochRecord.INITIAL, BUSY, List.of(busy))).isEmpty();
+  }
+
+  @Test
+  void splitsASaturatedGroupAtALowerRate() {
+    List<ObjectKey> keys = createWindows(0, (_, index) -> index).getFirst().writtenKeys();
+    int rate = MovePlanner.MIN_SATURATED_WRITES_PER_SECOND;
+    long millis = MovePlanner.SATURATED_WRITE_MILLIS;
+    Function<LoadMeter.Window, List<KeyRange>> findSplits =
+        window -> MovePlanner.findLoadSplits(createRecord(KeyRange.ALL), List.of(window));
+    assertThat(findSplits.apply(new LoadMeter.Window(rate, 0, millis, keys))).hasSize(2);
+    assertThat(findSplits.apply(new LoadMeter.Window(rate - 1, 0, millis, keys))).isEmpty();
+    assertThat(findSplits.apply(new LoadMeter.Window(rate, 0, millis - 1, keys))).isEmpty();
+  }
+
+  @Test
+  void prefersADestinationOnOtherNodes() {
+    List<NodeRef> nodes =
+        IntStream.rangeClosed(1, 6).mapToObj(id -> new NodeRef(id, "node-" + id)).toList();
+    EpochRecord source = createRecord(KeyRange.ALL, nodes.subList(0, 3));
+    GroupStatus overlapping = createStatus(2, createRecord(UPPER, nodes.subList(1, 4)), 0, 0);
+    GroupStatus disjoint = createStatus(3, createRecord(UPPER, nodes.subList(3, 6)), 0, 10);
+    assertThat(MovePlanner.findLoadDestination(source, BUSY, List.of(overlapping, disjoint)))
+        .contains(disjoint);
   }
 
   @Test
@@ -104,6 +130,7 @@ class MovePlannerTest {
             new LoadMeter.Window(
                 writesPerSecond,
                 0,
+                0,
                 IntStream.range(0, 128)
                     .mapToObj(index -> createKey(keyNumber.apply(window, index)))
                     .sorted()
@@ -116,6 +143,10 @@ class MovePlannerTest {
   }
 
   private static EpochRecord createRecord(KeyRange range) {
+    return createRecord(range, List.of());
+  }
+
+  private static EpochRecord createRecord(KeyRange range, List<NodeRef> replicas) {
     EpochRecord initial = EpochRecord.INITIAL;
     return new EpochRecord(
         1,
@@ -124,22 +155,17 @@ class MovePlannerTest {
         initial.leader(),
         List.of(new OwnedRange(range, 0)),
         initial.witness(),
-        List.of());
+        replicas);
   }
 
   private static GroupStatus createStatus(
       int groupId, KeyRange range, long sizeBytes, int writesPerSecond) {
+    return createStatus(groupId, createRecord(range), sizeBytes, writesPerSecond);
+  }
+
+  private static GroupStatus createStatus(
+      int groupId, EpochRecord record, long sizeBytes, int writesPerSecond) {
     return new GroupStatus(
-        groupId,
-        createRecord(range),
-        0,
-        0,
-        true,
-        true,
-        List.of(),
-        false,
-        sizeBytes,
-        writesPerSecond,
-        0);
+        groupId, record, 0, 0, true, true, List.of(), false, sizeBytes, writesPerSecond, 0);
   }
 }
