@@ -34,7 +34,7 @@ public final class GroupReplica {
 
   private final int groupId;
   private final NodeContext node;
-  private final GroupStateMachine stateMachine = new GroupStateMachine(new Events());
+  private final GroupStateMachine stateMachine;
   private final VersionWaiters versionWaiters = new VersionWaiters();
   private final AtomicInteger fencedEpoch = new AtomicInteger();
   private volatile @Nullable ReplicatedLog<ApplyResult> log;
@@ -49,6 +49,7 @@ public final class GroupReplica {
   GroupReplica(int groupId, NodeContext node) {
     this.groupId = groupId;
     this.node = node;
+    stateMachine = new GroupStateMachine(new Events(), node.rowCache());
   }
 
   public StateMachine<ApplyResult> getStateMachine() {
@@ -113,7 +114,8 @@ public final class GroupReplica {
         .thenApplyAsync(
             _ -> {
               try (KeyValueStore.Snapshot snapshot = stateMachine.getStore().openSnapshot()) {
-                return reader.apply(snapshot, GroupState.readFrom(snapshot));
+                GroupState state = GroupState.readFrom(snapshot);
+                return reader.apply(stateMachine.addRowCache(snapshot, state), state);
               }
             },
             node.readExecutor());

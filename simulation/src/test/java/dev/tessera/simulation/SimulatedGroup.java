@@ -48,7 +48,8 @@ final class SimulatedGroup {
   private final List<Observer> observers = new ArrayList<>();
 
   /** Applies each entry as it commits, so that observers see the state that no replica has yet. */
-  private final GroupStateMachine committedMachine = new GroupStateMachine(new IgnoredEvents());
+  private final GroupStateMachine committedMachine =
+      new GroupStateMachine(new IgnoredEvents(), StorageNode.createRowCache());
 
   private final InMemoryKeyValueStore committedStore = new InMemoryKeyValueStore();
   private final List<NodeRef> founders;

@@ -6,6 +6,7 @@ import dev.tessera.metadata.GroupHost;
 import dev.tessera.metadata.MetadataService;
 import dev.tessera.metadata.leader.NodeContext;
 import dev.tessera.metadata.state.ApplyResult;
+import dev.tessera.metadata.state.ObjectRowCache;
 import dev.tessera.protocol.blob.BlobMethods;
 import dev.tessera.raft.RaftHost;
 import dev.tessera.raft.RaftReplica;
@@ -13,6 +14,7 @@ import dev.tessera.raft.StateMachine;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.Scheduler;
+import java.lang.foreign.Arena;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
@@ -21,6 +23,9 @@ import java.util.TreeMap;
 
 /** A storage node: metadata replicas, the fallback witness, and a recorder of blob deletions. */
 final class StorageNode extends WitnessNode implements RaftHost {
+  /** Small enough to evict. */
+  private static final int ROW_CACHE_BYTES = 8 << 10;
+
   private final int nodeId;
 
   /** The durable state of each replica, by name. It is usually behind the applied state. */
@@ -29,6 +34,10 @@ final class StorageNode extends WitnessNode implements RaftHost {
   StorageNode(Cluster cluster, String address) {
     super(cluster, address);
     nodeId = cluster.allocateNodeId();
+  }
+
+  static ObjectRowCache createRowCache() {
+    return new ObjectRowCache(ROW_CACHE_BYTES, Arena.ofAuto());
   }
 
   @Override
@@ -50,6 +59,7 @@ final class StorageNode extends WitnessNode implements RaftHost {
                 scheduler,
                 createClient(scheduler),
                 task -> simulator.drawElement(readThreads).execute(task),
+                createRowCache(),
                 this::getMap,
                 wallClock,
                 simulator.splitRandom(),

@@ -72,6 +72,8 @@ public final class BlobIndex implements AutoCloseable {
 
   private static final int MAX_QUEUED_RECORDS = 1 << 17;
 
+  private static final long MAX_ROW_CACHE_BYTES = 128 << 20;
+
   private static final Codec<SegmentState> SEGMENT_CODEC = Codec.of(SegmentState.class);
   private static final Codec<VolumeState> VOLUME_CODEC = Codec.of(VolumeState.class);
 
@@ -89,7 +91,9 @@ public final class BlobIndex implements AutoCloseable {
   private final ReentrantLock lock = new ReentrantLock(true);
 
   BlobIndex(Path directory) {
-    database = new IndexDatabase(directory);
+    database =
+        new IndexDatabase(
+            directory, Math.min(MAX_ROW_CACHE_BYTES, Runtime.getRuntime().maxMemory() / 16));
     for (Property property : Property.values()) {
       byte[] value = database.get(IndexKeys.encodeId(IndexKeys.PROPERTY, property.number));
       properties.put(property, value == null ? 0 : ByteBuffer.wrap(value).getInt());

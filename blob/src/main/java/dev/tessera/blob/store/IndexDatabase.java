@@ -1,8 +1,11 @@
 package dev.tessera.blob.store;
 
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.RingCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -36,13 +39,21 @@ final class IndexDatabase implements AutoCloseable {
   /** Spreads the writeback of a table file, so that a commit does not queue behind all of it. */
   private static final long BYTES_PER_SYNC = 1 << 20;
 
+  private static final int ROW_CACHE_BYTES_PER_SLOT = 128;
+
+  private final Arena arena = Arena.ofShared();
+
+  /** The batch rows that were written last. A removed row has no bytes. */
+  private final RingCache batchRows;
+
   private final LRUCache blockCache;
   private final BloomFilter filter;
   private final Options options;
   private final WriteOptions writeOptions;
   private final RocksDB database;
 
-  IndexDatabase(Path directory) {
+  IndexDatabase(Path directory, long rowCacheBytes) {
+    batchRows = new RingCache(rowCacheBytes, ROW_CACHE_BYTES_PER_SLOT, arena);
     RocksDB.loadLibrary();
     blockCache = new LRUCache(BLOCK_CACHE_BYTES);
     filter = new BloomFilter(BLOOM_BITS_PER_KEY);
@@ -70,6 +81,10 @@ final class IndexDatabase implements AutoCloseable {
   }
 
   byte @Nullable [] get(byte[] key) {
+    byte[] cached = batchRows.read(key, IndexDatabase::copyBytes);
+    if (cached != null) {
+      return cached.length == 0 ? null : cached;
+    }
     try {
       return database.get(key);
     } catch (RocksDBException failure) {
@@ -80,6 +95,7 @@ final class IndexDatabase implements AutoCloseable {
   /** A new value for a key; null deletes it. */
   record Change(byte[] key, byte @Nullable [] value) {}
 
+  /** Writes of one batch row must not overlap. */
   void write(List<Change> changes) {
     try (WriteBatch batch = new WriteBatch()) {
       for (Change change : changes) {
@@ -93,6 +109,19 @@ final class IndexDatabase implements AutoCloseable {
     } catch (RocksDBException failure) {
       throw wrapFailure(failure);
     }
+    for (Change change : changes) {
+      if (change.key()[0] == IndexKeys.BATCH) {
+        batchRows.put(
+            change.key(),
+            ByteBuffer.wrap(change.value() == null ? IndexUpdate.EMPTY_VALUE : change.value()));
+      }
+    }
+  }
+
+  private static byte[] copyBytes(ByteBuffer source) {
+    byte[] bytes = new byte[source.remaining()];
+    source.get(bytes);
+    return bytes;
   }
 
   void sync() {
@@ -130,6 +159,8 @@ final class IndexDatabase implements AutoCloseable {
     options.close();
     filter.close();
     blockCache.close();
+    batchRows.awaitAllocations();
+    arena.close();
   }
 
   private static UncheckedIOException wrapFailure(RocksDBException failure) {

@@ -233,7 +233,7 @@ class BlobStoreTest {
     List<BlobRef> blobs = writeBlobs(30, 10_000);
     store.close();
     byte[] prefix = IndexKeys.encodeId(IndexKeys.SEGMENT_CONTENT, 1);
-    try (IndexDatabase database = new IndexDatabase(directory.resolve("index"))) {
+    try (IndexDatabase database = new IndexDatabase(directory.resolve("index"), 1 << 20)) {
       List<IndexDatabase.Change> changes = new ArrayList<>();
       database.scan(
           prefix, prefix.length, (key, _) -> changes.add(new IndexDatabase.Change(key, null)));

@@ -11,6 +11,7 @@ import dev.tessera.coordinator.RecordFile;
 import dev.tessera.metadata.GroupHost;
 import dev.tessera.metadata.MetadataService;
 import dev.tessera.metadata.leader.NodeContext;
+import dev.tessera.metadata.state.ObjectRowCache;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.CoordinatorClient;
 import dev.tessera.protocol.cluster.NodeInfo;
@@ -19,6 +20,7 @@ import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.raft.jraft.RaftSettings;
 import dev.tessera.rpc.NodeRef;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -85,9 +87,12 @@ public final class StorageNode extends NodeCommand {
   @Override
   void startRole(Node node) throws IOException {
     long serviceCacheBytes = capacity.cacheBytes / (onlyService == null ? 2 : 1);
+    // The row cache's index, a twelfth of its size, is on the heap.
+    long rowCacheBytes = Math.min(serviceCacheBytes / 3, Runtime.getRuntime().maxMemory() / 2);
     Node.Disk disk =
         node.openDisk(
-            requireNonNull(dataDirectory), RaftSettings.of(serviceCacheBytes, snapshotInterval));
+            requireNonNull(dataDirectory),
+            RaftSettings.of(serviceCacheBytes - rowCacheBytes, snapshotInterval));
     RpcLoop controlLoop = node.startLoop("control");
     CoordinatorClient coordinator = node.createCoordinatorClient(controlLoop, disk.self());
     coordinator.persistTo(
@@ -101,7 +106,7 @@ public final class StorageNode extends NodeCommand {
     if (onlyService == Service.BLOBS) {
       node.getLifecycle().setReadiness(coordinator::isFormed);
     } else {
-      startMetadata(node, disk, coordinator);
+      startMetadata(node, disk, coordinator, rowCacheBytes);
     }
     coordinator.start();
   }
@@ -122,7 +127,8 @@ public final class StorageNode extends NodeCommand {
     coordinator.reportBlobs(blobs::getReport);
   }
 
-  private void startMetadata(Node node, Node.Disk disk, CoordinatorClient coordinator) {
+  private void startMetadata(
+      Node node, Node.Disk disk, CoordinatorClient coordinator, long rowCacheBytes) {
     RpcLoop loop = node.startLoop("metadata");
     node.startWitness(node.shareServerLoop(), disk.self());
     MetadataService metadata =
@@ -132,6 +138,7 @@ public final class StorageNode extends NodeCommand {
                 loop.scheduler(),
                 loop.client(),
                 createReadPool(),
+                new ObjectRowCache(rowCacheBytes, Arena.global()),
                 coordinator::getMap,
                 InstantSource.system(),
                 loop.random(),

@@ -1,5 +1,6 @@
 package dev.tessera.metadata.leader;
 
+import dev.tessera.metadata.state.ObjectRowCache;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.rpc.NodeRef;
@@ -26,6 +27,7 @@ public record NodeContext(
     Scheduler scheduler,
     RpcClient rpc,
     Executor readExecutor,
+    ObjectRowCache rowCache,
     Supplier<ClusterMap> clusterMap,
     InstantSource wallClock,
     RandomGenerator random,

@@ -1,6 +1,7 @@
 package dev.tessera.metadata.state;
 
 import dev.tessera.raft.KeyValueStore;
+import dev.tessera.raft.KeyValueView;
 import dev.tessera.raft.StateMachine;
 import dev.tessera.raft.WriteSet;
 import dev.tessera.rpc.RpcException;
@@ -23,7 +24,12 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   private volatile @Nullable KeyValueStore store;
   private volatile GroupState state = GroupState.INITIAL;
 
-  public GroupStateMachine(Listener listener) {
+  private final ObjectRowCache rowCache;
+  private volatile ObjectRowCache.Generation cachedRows;
+
+  public GroupStateMachine(Listener listener, ObjectRowCache rowCache) {
+    this.rowCache = rowCache;
+    cachedRows = rowCache.startGeneration(0);
     this.listener = listener;
   }
 
@@ -40,20 +46,29 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     return current;
   }
 
+  /** Returns a faster equivalent of {@code view}, whose state is {@code viewState}. */
+  public KeyValueView addRowCache(KeyValueView view, GroupState viewState) {
+    return cachedRows.wrapView(view, viewState.version());
+  }
+
   @Override
   public void restore(KeyValueStore newStore) {
     store = newStore;
     history.restore(newStore);
-    publishState(GroupState.readFrom(newStore));
+    GroupState restored = GroupState.readFrom(newStore);
+    cachedRows = rowCache.startGeneration(restored.version());
+    publishState(restored);
   }
 
   @Override
   public ApplyResult apply(long index, long term, byte[] entry) {
     KeyValueStore current = getStore();
     WriteSet changes = new WriteSet();
+    GroupCommand command = GroupCommand.CODEC.decode(entry);
     ApplyResult result =
-        new StateTransition(state, current, history, changes)
-            .apply(GroupCommand.CODEC.decode(entry), index, term);
+        new StateTransition(state, addRowCache(current, state), history, changes)
+            .apply(command, index, term);
+    updateRowCache(command, result.state().version(), changes);
     current.write(changes, index);
     publishState(result.state());
     return result;
@@ -67,6 +82,22 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   @Override
   public void onLeaderStop() {
     listener.onLeaderStop();
+  }
+
+  private void updateRowCache(GroupCommand command, long version, WriteSet changes) {
+    if (command instanceof GroupCommand.Batch) {
+      cachedRows.addBatch(version, changes);
+    } else if (changes.getChanges().stream().anyMatch(GroupStateMachine::mayChangeObjects)) {
+      cachedRows = rowCache.startGeneration(version);
+    }
+  }
+
+  private static boolean mayChangeObjects(WriteSet.Change change) {
+    return switch (change) {
+      case WriteSet.Put put -> RowKeys.isObjectRow(put.key());
+      case WriteSet.Delete delete -> RowKeys.isObjectRow(delete.key());
+      case WriteSet.DeleteRange _ -> true;
+    };
   }
 
   private void publishState(GroupState newState) {

@@ -65,6 +65,10 @@ final class RowKeys {
     return row;
   }
 
+  static boolean isObjectRow(byte[] row) {
+    return row[0] == OBJECTS;
+  }
+
   static ObjectKey getObjectKey(byte[] objectRow) {
     return new ObjectKey(Arrays.copyOfRange(objectRow, 1, objectRow.length));
   }

@@ -20,6 +20,7 @@ import dev.tessera.protocol.object.UploadRecord;
 import dev.tessera.protocol.witness.WitnessIdentity;
 import dev.tessera.raft.InMemoryKeyValueStore;
 import dev.tessera.rpc.NodeRef;
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -80,7 +81,7 @@ final class TestGroup implements GroupStateMachine.Listener {
 
   /** Discards everything but the store. */
   void restart() {
-    machine = new GroupStateMachine(this);
+    machine = new GroupStateMachine(this, new ObjectRowCache(64 << 10, Arena.ofAuto()));
     machine.restore(store);
   }
 
