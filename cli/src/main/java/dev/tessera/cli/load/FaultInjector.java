@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -35,6 +36,8 @@ final class FaultInjector {
   private static final Duration BACKLOG_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(20);
+
+  private static final long MILLIS_PER_CLOCK_TICK = 10;
 
   private final ManagedCluster cluster;
   private final @Nullable Path helper;
@@ -71,6 +74,7 @@ final class FaultInjector {
     List<String> names = nodes.stream().map(NodeRow::name).toList();
     Findings.Summary before = session.getFindings().summarize();
     long startMillis = System.currentTimeMillis();
+    long startStealMillis = readStealMillis();
     long healMillis = startMillis;
     long readyMillis = 0;
     progress.println(
@@ -102,7 +106,9 @@ final class FaultInjector {
               startMillis,
               healMillis,
               readyMillis == 0 ? System.currentTimeMillis() : readyMillis,
-              after.countViolations() - before.countViolations()));
+              after.countViolations() - before.countViolations(),
+              (double) (readStealMillis() - startStealMillis)
+                  / Math.max(1, System.currentTimeMillis() - startMillis)));
     }
   }
 
@@ -232,6 +238,16 @@ final class FaultInjector {
         }
         LockSupport.parkNanos(EXIT_POLL_INTERVAL.toNanos());
       }
+    }
+  }
+
+  /** Returns the CPU time that the hypervisor has withheld, from column 8 of /proc/stat. */
+  private static long readStealMillis() {
+    try (Scanner fields = new Scanner(Path.of("/proc/stat"), UTF_8)) {
+      return MILLIS_PER_CLOCK_TICK
+          * Long.parseLong(fields.tokens().skip(8).findFirst().orElseThrow());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

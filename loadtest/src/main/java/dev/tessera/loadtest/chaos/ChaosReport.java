@@ -127,7 +127,7 @@ public record ChaosReport(
   /** Prints the faults and the verdicts as text. */
   public void print(PrintWriter output) {
     output.printf(
-        "%n%-26s %10s %12s %11s %7s %10s %11s  %s%n",
+        "%n%-26s %10s %12s %11s %7s %10s %11s %12s  %s%n",
         "fault",
         "outage ms",
         "before heal",
@@ -135,11 +135,12 @@ public record ChaosReport(
         "failed",
         "violations",
         "late writes",
+        "stolen cores",
         "nodes");
     for (FaultReport fault : faults) {
       output.println(
           format(
-              "%-26s %,10.0f %,12.0f %11.1f %7d %10d %11d  %s",
+              "%-26s %,10.0f %,12.0f %11.1f %7d %10d %11d %12.1f  %s",
               fault.fault().getLabel(),
               fault.outageMillis(),
               fault.outageBeforeHealMillis(),
@@ -147,6 +148,7 @@ public record ChaosReport(
               fault.failedRequests(),
               fault.violations(),
               fault.lateWrites(),
+              fault.stolenCores(),
               String.join(" ", fault.nodes())));
     }
     if (rangeMoves > 0) {

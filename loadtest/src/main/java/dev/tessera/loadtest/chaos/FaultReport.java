@@ -24,7 +24,8 @@ public record FaultReport(
     double outageBeforeHealMillis,
     long failedRequests,
     long violations,
-    long lateWrites) {
+    long lateWrites,
+    double stolenCores) {
 
   /** Each sample belongs to the last fault that started before the sample ended. */
   static FaultReport of(
@@ -53,7 +54,8 @@ public record FaultReport(
                 phase
                     .findings()
                     .countLateWrites(injection.startEpochMillis(), nextStartEpochMillis))
-            .sum());
+            .sum(),
+        injection.stolenCores());
   }
 
   private static double findLongestMillis(Stream<Sample> samples) {

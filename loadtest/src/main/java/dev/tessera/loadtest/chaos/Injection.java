@@ -8,6 +8,7 @@ import java.util.List;
  * @param healEpochMillis when the nodes were resumed, or their restart began
  * @param readyEpochMillis when the cluster had full redundancy again
  * @param violations the checker's violations from the start until latency was normal again
+ * @param stolenCores the mean number of cores that a hypervisor withheld in that time
  */
 public record Injection(
     Fault fault,
@@ -15,4 +16,5 @@ public record Injection(
     long startEpochMillis,
     long healEpochMillis,
     long readyEpochMillis,
-    long violations) {}
+    long violations,
+    double stolenCores) {}

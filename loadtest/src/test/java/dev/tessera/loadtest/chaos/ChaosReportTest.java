@@ -127,6 +127,7 @@ class ChaosReportTest {
         startSeconds * 1000,
         healSeconds * 1000,
         healSeconds * 1000 + 1000,
+        0,
         0);
   }
 }
