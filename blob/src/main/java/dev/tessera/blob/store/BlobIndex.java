@@ -164,24 +164,17 @@ public final class BlobIndex implements AutoCloseable {
     return BatchRow.decode(database.get(IndexKeys.encodeBatch(IndexKeys.BATCH, key)));
   }
 
-  /** Returns the row of {@code blob}, in which at least its slot is current. */
-  BatchRow readRow(BlobRef blob) {
-    BatchRow row = readStoredRow(BatchKey.of(blob));
-    if (row.getLocation(blob.getSlot()) != null) {
-      // A commit that replaces a location is indexed before it completes.
-      return row;
-    }
+  BatchRow readRow(BatchKey key) {
     indexQueuedCommits();
-    return readStoredRow(BatchKey.of(blob));
+    return readStoredRow(key);
   }
 
   public @Nullable BlobLocation findLocation(BlobRef blob) {
-    return readRow(blob).getLocation(blob.getSlot());
+    return readRow(BatchKey.of(blob)).getLocation(blob.getSlot());
   }
 
   public BatchSummary readSummary(BatchKey key) {
-    indexQueuedCommits();
-    return readStoredRow(key).summarize(key);
+    return readRow(key).summarize(key);
   }
 
   /** Returns up to {@code limit} batches of the volume of {@code start}, from that key on. */
@@ -232,9 +225,7 @@ public final class BlobIndex implements AutoCloseable {
   void addCommit(Commit commit) {
     countQueuedCommit(commit, 1);
     queuedCommits.add(commit);
-    if (queuedBytes.get() > MAX_QUEUED_BYTES
-        || queuedRecordCount.get() > MAX_QUEUED_RECORDS
-        || commit.records().stream().anyMatch(record -> record.replaced() != null)) {
+    if (queuedBytes.get() > MAX_QUEUED_BYTES || queuedRecordCount.get() > MAX_QUEUED_RECORDS) {
       indexQueuedCommits();
     }
   }

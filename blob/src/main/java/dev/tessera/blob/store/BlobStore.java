@@ -115,14 +115,20 @@ public final class BlobStore implements AutoCloseable {
   /** Fills {@code output}, which has the encoded length of {@code range}, with verified bytes. */
   public ReadStatus read(BlobRange range, ByteBuffer output) {
     BlobRef blob = range.blob();
-    BlobLocation failedLocation = null;
+    BatchKey key = BatchKey.of(blob);
+    BlobLocation triedLocation = index.readStoredRow(key).getLocation(blob.getSlot());
+    if (triedLocation != null
+        && triedLocation.length() == blob.length()
+        && readRecord(range, triedLocation, output)) {
+      return ReadStatus.FOUND;
+    }
     while (true) {
-      BatchRow row = index.readRow(blob);
+      BatchRow row = index.readRow(key);
       BlobLocation location = row.getLocation(blob.getSlot());
       if (location == null || location.length() != blob.length()) {
         return row.isDeleted(blob.getSlot()) ? ReadStatus.DELETED : ReadStatus.ABSENT;
       }
-      if (location.equals(failedLocation)) {
+      if (location.equals(triedLocation)) {
         reportCorruption(new LocatedBlob(blob, location));
         return ReadStatus.CORRUPT;
       }
@@ -130,7 +136,7 @@ public final class BlobStore implements AutoCloseable {
         return ReadStatus.FOUND;
       }
       // Compaction may have moved the record and deleted its segment since the lookup.
-      failedLocation = location;
+      triedLocation = location;
     }
   }
 

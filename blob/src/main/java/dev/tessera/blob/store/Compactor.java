@@ -140,5 +140,6 @@ public final class Compactor {
   private void copyLiveRecords(int segmentId) throws InterruptedException {
     reader.readSegment(
         segmentId, (records, _) -> records.isEmpty() || store.getCopyLog().append(records).join());
+    index.indexQueuedCommits();
   }
 }

@@ -16,8 +16,8 @@ public class SegmentFiles {
   private static final String SUFFIX = ".segment";
   private static final OpenOption DIRECT = loadDirectOption();
 
-  /** Keeps the disk's queue short, so that small commits do not wait behind large ones. */
-  private static final int MAX_WRITE_BYTES = 1 << 20;
+  /** Keeps the disk's queue short, so that small commits do not wait behind large transfers. */
+  private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
   private final Path directory;
   private final FileStore fileSystem;
@@ -60,7 +60,7 @@ public class SegmentFiles {
     while (start < data.limit()) {
       start +=
           segment.write(
-              data.slice(start, Math.min(MAX_WRITE_BYTES, data.limit() - start)),
+              data.slice(start, Math.min(MAX_TRANSFER_BYTES, data.limit() - start)),
               (long) offset + start);
     }
   }
@@ -83,11 +83,15 @@ public class SegmentFiles {
   static void readFully(FileChannel segment, ByteBuffer output, long offset) throws IOException {
     long position = offset;
     while (output.hasRemaining()) {
-      int count = segment.read(output, position);
+      int count =
+          segment.read(
+              output.slice(output.position(), Math.min(MAX_TRANSFER_BYTES, output.remaining())),
+              position);
       if (count < 0) {
         throw new java.io.EOFException("Segment ends at offset=" + position);
       }
       position += count;
+      output.position(output.position() + count);
     }
   }
 
