@@ -46,7 +46,7 @@ public interface ReplicatedLog<R> {
    */
   CompletableFuture<Empty> addVoter(NodeRef node);
 
-  /** On the leader: removes a voter or learner. Idempotent. */
+  /** On the leader: removes another voter or a learner. Idempotent. */
   CompletableFuture<Empty> removeReplica(NodeRef node);
 
   /**

@@ -29,6 +29,7 @@ final class InboundTransport implements AutoCloseable {
   private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
   private final ReplicaNode node;
+  private final CommitNoticeLimiter commitNotices;
   private final SegmentLogStorage logStorage;
   private final ReplicaDisk disk;
   private final RollbackGuard guard;
@@ -45,6 +46,7 @@ final class InboundTransport implements AutoCloseable {
       ReplicaNode node, ReplicaDisk disk, SegmentLogStorage logStorage, RollbackGuard guard) {
     this.logStorage = logStorage;
     this.node = node;
+    commitNotices = new CommitNoticeLimiter(node);
     this.disk = disk;
     this.guard = guard;
     appendExecutor = Threads.createPool("raft-append-" + node.getGroupId(), 1, MAX_QUEUED_REQUESTS);
@@ -126,7 +128,8 @@ final class InboundTransport implements AutoCloseable {
   /** Returns the response, or null if JRaft will pass it to {@code done}. */
   private @Nullable Message callHandler(Message request, RpcRequestClosure done) {
     return switch (request) {
-      case AppendEntriesRequest append -> node.handleAppendEntriesRequest(append, done);
+      case AppendEntriesRequest append ->
+          node.handleAppendEntriesRequest(commitNotices.limitCommitIndex(append), done);
       case RequestVoteRequest vote ->
           vote.getPreVote() ? node.handlePreVoteRequest(vote) : node.handleRequestVoteRequest(vote);
       case InstallSnapshotRequest install -> node.handleInstallSnapshot(install, done);

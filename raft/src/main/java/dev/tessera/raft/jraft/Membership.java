@@ -93,8 +93,9 @@ final class Membership {
         () -> {
           PeerId peer = PeerIds.toPeerId(replica);
           Closure done = status -> Statuses.completeFuture(result, status);
-          if (node.listPeers().equals(List.of(peer))) {
-            throw new IllegalStateException("Cannot remove the last voter: " + replica);
+          if (peer.equals(node.getServerId())) {
+            // JRaft's ReadIndex would go on counting this replica toward the new majority.
+            throw new IllegalStateException("The leader cannot remove itself: " + replica);
           } else if (node.listPeers().contains(peer)) {
             node.removePeer(peer, done);
           } else {

@@ -13,7 +13,7 @@ final class ReplicaOptions extends NodeOptions {
   /** Fewer than the slots of JRaft's queues, so that none of them blocks an event loop. */
   static final int MAX_PENDING_PROPOSALS = 1024;
 
-  private static final int QUEUE_SLOTS = 4 * MAX_PENDING_PROPOSALS;
+  static final int QUEUE_SLOTS = 4 * MAX_PENDING_PROPOSALS;
   private static final int ELECTION_TIMEOUT_MILLIS = 600;
   private static final int MAX_VOTE_RETRY_JITTER_MILLIS = 200;
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 6;

@@ -1,5 +1,6 @@
 package dev.tessera.raft.jraft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.tessera.raft.jraft.TestGroup.waitUntil;
 import static org.awaitility.Awaitility.await;
 
@@ -51,6 +52,21 @@ class LeadershipTest {
       return lagging.isLeader();
     });
     group.assertComplete(lagging);
+  }
+
+  @Test
+  void replicaWithALongApplyBacklogStillVotes() throws IOException {
+    TestNode current = group.getOthers(leader).getLast();
+    current.stop();
+    // Each proposal needs the lagging replica, and tells it of the previous commit.
+    for (int count = 0; count < ReplicaOptions.QUEUE_SLOTS; count++) {
+      leader.replica.propose(("k" + count).getBytes(UTF_8), leader.state.leaderTerm).join();
+    }
+    group.restartNode(current);
+    group.assertComplete(current);
+    leader.stop();
+
+    waitUntil(current::isLeader);
   }
 
   @Test

@@ -109,6 +109,11 @@ class ReplicationTest {
     group.changeMembership(replica -> replica.addVoter(added.self));
     group.assertComplete(added);
 
+    assertThat(hasSucceeded(leader.replica.removeReplica(leader.self))).isFalse();
+    waitUntil(() -> {
+      group.awaitLeader().replica.transferLeadership(added.self);
+      return added.isLeader();
+    });
     group.changeMembership(replica -> replica.removeReplica(leader.self));
     group.changeMembership(replica -> replica.removeReplica(leader.self));
     leader.replica.destroy();
