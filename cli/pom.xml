@@ -114,6 +114,10 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <!-- One test class, and so one cluster, for every 5 cores; at least one. -->
+          <forkCount>0.2C</forkCount>
+        </configuration>
         <executions>
           <execution>
             <goals>

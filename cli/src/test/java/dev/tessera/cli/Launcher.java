@@ -33,6 +33,7 @@ public final class Launcher {
         new ProcessBuilder(
             Stream.concat(Stream.of(SCRIPT.toString()), arguments.stream()).toList());
     builder.environment().keySet().removeIf(name -> name.startsWith("TESSERA_"));
+    builder.environment().put("TESSERA_FIRST_PORT", String.valueOf(PortRange.getFirstPort()));
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     return builder;
   }

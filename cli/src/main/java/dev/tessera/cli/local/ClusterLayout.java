@@ -79,8 +79,11 @@ public record ClusterLayout(
         .orElse(null);
   }
 
-  /** Returns a layout with at least {@code count} members of {@code role}. */
-  ClusterLayout withMemberCount(Role role, int count) {
+  /**
+   * Returns a layout with at least {@code count} members of {@code role}. The search for the first
+   * member's ports starts at {@code firstPort}, or at a random port if that is 0.
+   */
+  ClusterLayout withMemberCount(Role role, int count, int firstPort) {
     List<Member> extended = new ArrayList<>(members);
     List<String> newNames =
         IntStream.iterate(1, number -> number + 1)
@@ -90,9 +93,9 @@ public record ClusterLayout(
             .skip(getMembers(role).size())
             .toList();
     for (String name : newNames) {
-      int lastPort = extended.isEmpty() ? 0 : extended.getLast().firstPort();
+      int startPort = extended.isEmpty() ? firstPort : extended.getLast().firstPort();
       Set<Integer> ownPorts = extended.stream().map(Member::firstPort).collect(Collectors.toSet());
-      extended.add(new Member(name, role, PortAllocator.findFreeBlock(lastPort, ownPorts)));
+      extended.add(new Member(name, role, PortAllocator.findFreeBlock(startPort, ownPorts)));
     }
     return new ClusterLayout(
         formatVersion, groupCount, extended, removedNames, adminKey, keyInstalled);

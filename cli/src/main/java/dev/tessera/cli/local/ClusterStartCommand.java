@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.tessera.cli.config.Converters;
 import dev.tessera.cli.local.ClusterLayout.Member;
 import dev.tessera.cli.support.CommandException;
-import dev.tessera.cli.support.Json;
 import dev.tessera.coordinator.CoordinatorSettings;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
 import dev.tessera.rpc.netty.ClusterCredentials;
@@ -20,6 +19,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -89,6 +89,15 @@ public final class ClusterStartCommand implements Callable<Integer> {
       description = "How long to wait for the cluster to become ready.")
   Duration timeout = Duration.ZERO;
 
+  @Option(
+      names = "--first-port",
+      paramLabel = "PORT",
+      defaultValue = "${env:TESSERA_FIRST_PORT:-0}",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Where the search for a new cluster's free ports starts, from 12000 to 29999. Default: TESSERA_FIRST_PORT, or a random port.")
+  int firstPort;
+
   @Mixin NodeArguments nodeArguments = new NodeArguments();
 
   private volatile boolean isExiting;
@@ -125,6 +134,9 @@ public final class ClusterStartCommand implements Callable<Integer> {
     if (groupCount != null && groupCount > MAX_GROUP_COUNT) {
       throw new ParameterException(command, "--groups must be at most " + MAX_GROUP_COUNT);
     }
+    if (firstPort != 0 && !PortAllocator.isInRange(firstPort)) {
+      throw new ParameterException(command, "--first-port must be from 12000 to 29999");
+    }
     nodeArguments.validate(command.getCommandSpec());
   }
 
@@ -135,8 +147,6 @@ public final class ClusterStartCommand implements Callable<Integer> {
       requireUnchanged("--coordinators", coordinatorCount, layout.getCoordinatorAddresses().size());
       requireUnchanged("--groups", groupCount, layout.groupCount());
     } else {
-      // Loading Jackson takes about as long as keytool, so the two overlap.
-      Thread.startVirtualThread(() -> Json.MAPPER.writerFor(ClusterLayout.class));
       directory.createCredentials();
       layout =
           ClusterLayout.createEmpty(
@@ -157,7 +167,7 @@ public final class ClusterStartCommand implements Callable<Integer> {
     }
   }
 
-  private static ClusterLayout addMembers(
+  private ClusterLayout addMembers(
       ClusterLayout layout, Role role, @Nullable Integer requestedCount, int defaultCount) {
     int existingCount = layout.getMembers(role).size();
     if (requestedCount != null && requestedCount < existingCount) {
@@ -168,7 +178,8 @@ public final class ClusterStartCommand implements Callable<Integer> {
     return layout.withMemberCount(
         role,
         Objects.requireNonNullElse(
-            requestedCount, existingCount == 0 ? defaultCount : existingCount));
+            requestedCount, existingCount == 0 ? defaultCount : existingCount),
+        firstPort);
   }
 
   private void startNodes(ClusterDirectory directory, ClusterLayout layout, PrintWriter progress)

@@ -21,17 +21,21 @@ final class PortAllocator {
 
   private PortAllocator() {}
 
+  static boolean isInRange(int port) {
+    return port >= FIRST_PORT && port < FIRST_PORT + BLOCK_COUNT * BLOCK_SIZE;
+  }
+
   /**
    * Returns the first port of a free block.
    *
-   * @param previousBlock the block to search after, or 0 to start at a random one
+   * @param startPort a port of the first block to try, or 0 to start at a random one
    * @param ownBlocks the cluster's blocks, which may be unbound now
    */
-  static int findFreeBlock(int previousBlock, Set<Integer> ownBlocks) {
+  static int findFreeBlock(int startPort, Set<Integer> ownBlocks) {
     int startIndex =
-        previousBlock == 0
+        startPort == 0
             ? ThreadLocalRandom.current().nextInt(BLOCK_COUNT)
-            : (previousBlock - FIRST_PORT) / BLOCK_SIZE;
+            : (startPort - FIRST_PORT) / BLOCK_SIZE;
     return IntStream.range(startIndex, startIndex + BLOCK_COUNT)
         .map(index -> FIRST_PORT + Math.floorMod(index, BLOCK_COUNT) * BLOCK_SIZE)
         .filter(block ->

@@ -1,7 +1,7 @@
 package dev.tessera.raft.jraft;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.tessera.raft.jraft.TestGroup.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
 import dev.tessera.rpc.Empty;
