@@ -1,6 +1,7 @@
 package dev.tessera.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -38,6 +39,11 @@ class LayeringTest {
         .dependOnClassesThat()
         .haveNameMatching("dev\\.tessera\\.(?!(" + allowed + ")\\.).*")
         .check(CLASSES);
+  }
+
+  @Test
+  void hasNoCycleBetweenPackages() {
+    slices().matching("dev.tessera.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

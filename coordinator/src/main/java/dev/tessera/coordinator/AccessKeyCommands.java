@@ -28,19 +28,21 @@ final class AccessKeyCommands {
   private AccessKeyCommands() {}
 
   static Edit createKey(ClusterState state, AccessKey key) {
-    check(
+    checkArgument(
         KEY_ID.matcher(key.id()).matches(),
         "A key ID has 3 to 128 letters, digits, '.', '_' or '-'");
-    check(SECRET.matcher(key.secret()).matches(), "A secret has 8 to 128 visible ASCII characters");
-    check(NAME.matcher(key.name()).matches(), "A key name has 1 to 128 printable characters");
+    checkArgument(
+        SECRET.matcher(key.secret()).matches(), "A secret has 8 to 128 visible ASCII characters");
+    checkArgument(
+        NAME.matcher(key.name()).matches(), "A key name has 1 to 128 printable characters");
     AccessKey existing = state.accessKeys().get(key.id());
     if (existing != null) {
-      check(
+      checkArgument(
           existing.secret().equals(key.secret()),
           "keyId=" + key.id() + " exists with another secret");
       return Edit.NONE;
     }
-    check(
+    checkArgument(
         state.accessKeys().size() < MAX_KEY_COUNT,
         "The cluster has its maximum keyCount=" + MAX_KEY_COUNT);
     return putGrants(state, key, key.grants());
@@ -62,7 +64,7 @@ final class AccessKeyCommands {
         grants.removeIf(grant ->
             grant.bucket().equals(command.bucket())
                 && (command.prefix() == null || grant.prefix().equals(command.prefix())));
-    check(found, "keyId=" + key.id() + " has no grant with that bucket and prefix");
+    checkArgument(found, "keyId=" + key.id() + " has no grant with that bucket and prefix");
     return putGrants(state, key, grants);
   }
 
@@ -80,11 +82,12 @@ final class AccessKeyCommands {
   }
 
   private static Edit putGrants(ClusterState state, AccessKey key, List<Grant> grants) {
-    check(
+    checkArgument(
         grants.size() <= MAX_GRANTS_PER_KEY, "A key has at most " + MAX_GRANTS_PER_KEY + " grants");
     for (Grant grant : grants) {
-      check(BUCKET.matcher(grant.bucket()).matches(), "A grant needs a valid bucket name, or '*'");
-      check(
+      checkArgument(
+          BUCKET.matcher(grant.bucket()).matches(), "A grant needs a valid bucket name, or '*'");
+      checkArgument(
           grant.prefix().getBytes(UTF_8).length <= MAX_PREFIX_BYTES,
           "A prefix has at most " + MAX_PREFIX_BYTES + " bytes");
     }
@@ -93,7 +96,7 @@ final class AccessKeyCommands {
             .filter(other -> !other.id().equals(key.id()))
             .mapToLong(other -> countChars(other.grants()))
             .sum();
-    check(
+    checkArgument(
         otherChars + countChars(grants) <= MAX_TOTAL_GRANT_CHARS,
         "The grants of all keys have at most " + MAX_TOTAL_GRANT_CHARS + " characters");
     return Edit.of(
@@ -106,7 +109,7 @@ final class AccessKeyCommands {
         .sum();
   }
 
-  private static void check(boolean condition, String message) {
+  private static void checkArgument(boolean condition, String message) {
     if (!condition) {
       throw Edit.createRefusal(message);
     }

@@ -56,7 +56,7 @@ final class FounderDiscovery {
   /** Completes on the scheduler when the founders are known and saved. */
   CompletableFuture<List<NodeRef>> findFounders() {
     if (founders.isEmpty()) {
-      askPeers();
+      queryPeers();
     } else {
       result.complete(founders);
     }
@@ -70,7 +70,7 @@ final class FounderDiscovery {
     return completedFuture(new Answer(context.getSelf(), addresses, founders));
   }
 
-  private void askPeers() {
+  private void queryPeers() {
     int deciderIdAtStart = deciderId;
     List<Answer> answers = new ArrayList<>();
     CompletableFuture<?>[] calls =
@@ -113,7 +113,7 @@ final class FounderDiscovery {
           addresses,
           answered);
     }
-    context.scheduler().schedule(RETRY_DELAY_MILLIS, this::askPeers);
+    context.scheduler().schedule(RETRY_DELAY_MILLIS, this::queryPeers);
   }
 
   private void adoptFounders(List<NodeRef> nodes) {

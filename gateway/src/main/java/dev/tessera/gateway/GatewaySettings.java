@@ -55,13 +55,6 @@ public record GatewaySettings(
         accessLog);
   }
 
-  public GatewaySettings withConnectionLimits(int maxConnections, long idleTimeoutMillis) {
-    return new GatewaySettings(
-        new ServerSettings(server.listenAddress(), server.tls(), maxConnections, idleTimeoutMillis),
-        operations,
-        accessLog);
-  }
-
   /**
    * Logs one line per request. It is off by default, because a line costs about as much as a read.
    */

@@ -3,6 +3,7 @@ package dev.tessera.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tessera.s3.server.ServerSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,10 @@ class LimitsTest extends GatewayFixture {
 
   @Override
   GatewaySettings configure(GatewaySettings defaults) {
-    return defaults.withConnectionLimits(MAX_CONNECTIONS, 1500);
+    return new GatewaySettings(
+        new ServerSettings(defaults.server().listenAddress(), null, MAX_CONNECTIONS, 1500),
+        defaults.operations(),
+        false);
   }
 
   @Test

@@ -5,15 +5,14 @@ import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.metadata.GroupStatus;
-import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.GroupSurvey;
 import dev.tessera.raft.RaftHost;
 import dev.tessera.raft.RaftReplica;
-import dev.tessera.rpc.Empty;
-import dev.tessera.rpc.NodeRef;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -34,12 +33,16 @@ public final class GroupHost {
   /** Confined to {@link #executor}. */
   private final Map<Integer, RaftReplica<ApplyResult>> openReplicas = new HashMap<>();
 
+  /** Confined to {@link #executor}. */
+  private final Set<String> groupsOnDisk;
+
   /** {@code executor} has one thread, which may block. */
   public GroupHost(MetadataService service, RaftHost raftHost, Executor executor) {
     this.service = service;
     this.node = service.getNode();
     this.raftHost = raftHost;
     this.executor = executor;
+    groupsOnDisk = new HashSet<>(raftHost.listGroups());
     node.scheduler()
         .scheduleRepeating(
             CHECK_PERIOD_MILLIS,
@@ -52,7 +55,6 @@ public final class GroupHost {
   /** Opens the replicas that are on disk or placed here. Callable from any thread. */
   public void updatePlacement(ClusterMap map) {
     executor.execute(() -> {
-      List<String> groupsOnDisk = raftHost.listGroups();
       for (GroupPlacement group : map.groups()) {
         if (!openReplicas.containsKey(group.id())
             && (group.replicas().contains(node.self())
@@ -64,6 +66,7 @@ public final class GroupHost {
   }
 
   private void openReplica(GroupPlacement group) {
+    groupsOnDisk.add(NAME_PREFIX + group.id());
     GroupReplica replica = service.addReplica(group.id());
     RaftReplica<ApplyResult> raftReplica;
     try {
@@ -98,19 +101,12 @@ public final class GroupHost {
     if (placement == null || placement.replicas().contains(node.self())) {
       return;
     }
-    for (NodeRef replica : placement.replicas()) {
-      node.rpc()
-          .call(
-              replica.address(),
-              MetadataRpc.DESCRIBE_GROUPS,
-              Empty.INSTANCE,
-              DESCRIBE_TIMEOUT_MILLIS)
-          .thenAccept(statuses -> {
-            if (statuses.groups().stream().anyMatch(remote -> hasRemovedSelf(remote, local))) {
-              executor.execute(() -> destroyReplica(local.groupId()));
-            }
-          });
-    }
+    GroupSurvey.describeGroups(node.rpc(), placement.replicas().stream(), DESCRIBE_TIMEOUT_MILLIS)
+        .thenAccept(statuses -> {
+          if (statuses.stream().anyMatch(remote -> hasRemovedSelf(remote, local))) {
+            executor.execute(() -> destroyReplica(local.groupId()));
+          }
+        });
   }
 
   private boolean hasRemovedSelf(GroupStatus remote, GroupStatus local) {
@@ -131,6 +127,7 @@ public final class GroupHost {
       LOGGER.info("Destroying the replica of groupId={}, which has moved to other nodes", groupId);
       service.removeReplica(groupId);
       raftReplica.destroy();
+      groupsOnDisk.remove(NAME_PREFIX + groupId);
     }
   }
 }

@@ -78,7 +78,7 @@ public final class MetadataService {
                             .changeLog()
                             .readPage(view, request.startIndex(), request.endIndex())));
     server.register(MetadataRpc.RELAY_WRITE, scheduler, this::relayWrite);
-    server.register(MetadataRpc.RELAY_VALIDATE, scheduler, this::relayValidation);
+    server.register(WitnessRpc.RELAY_VALIDATE, scheduler, this::relayValidation);
     server.register(
         MetadataRpc.WRITE, scheduler, request -> getLeader(request.groupId()).write(request));
     server.register(

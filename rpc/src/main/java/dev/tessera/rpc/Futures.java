@@ -1,5 +1,6 @@
 package dev.tessera.rpc;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -43,6 +44,17 @@ public final class Futures {
         future,
         value -> executor.execute(() -> onSuccess.accept(value)),
         failure -> executor.execute(() -> onFailure.accept(failure)));
+  }
+
+  /** Waits for all {@code futures}, and returns the values of those that succeeded, in order. */
+  public static <T> CompletableFuture<List<T>> collectSuccesses(
+      List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) ->
+            futures.stream()
+                .filter(future -> !future.isCompletedExceptionally())
+                .map(CompletableFuture::join)
+                .toList());
   }
 
   /** Removes the wrapper that dependent futures put around a failure. */

@@ -81,10 +81,10 @@ final class CommitFaults implements SimulatedGroup.Observer {
     }
     if (step == crashStep && simulator.drawBoolean(0.4)) {
       simulator.countPath(step);
-      SimulatedGroup victim =
+      SimulatedGroup target =
           simulator.drawBoolean(0.7) ? group : simulator.drawElement(cluster.getGroups());
       nodes.scheduleEnd(
-          simulator.drawInt(0, 2), () -> nodes.crashNode(victim.getLeader().getNode()));
+          simulator.drawInt(0, 2), () -> nodes.crashNode(target.getLeader().getNode()));
     }
   }
 

@@ -52,7 +52,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
       }
       case WitnessRpc.ValidateResponse _ ->
           simulator.countPathIf(
-              method.id() == MetadataRpc.RELAY_VALIDATE.id(), RarePath.VALIDATION_RELAYED);
+              method.id() == WitnessRpc.RELAY_VALIDATE.id(), RarePath.VALIDATION_RELAYED);
       case WitnessRpc.AdvanceResponse advance ->
           simulator.countPathIf(!advance.confirming(), RarePath.WITNESS_WITHOUT_CONFIRMATIONS);
       case MetadataRpc.ConfirmResponse confirmation ->

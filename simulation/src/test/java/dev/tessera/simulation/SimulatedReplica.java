@@ -204,7 +204,10 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   public void transferLeadership(NodeRef target) {
     applyThread.execute(() -> {
       long term = startedTerm;
-      if (term == 0 || !equals(group.getLeader()) || !isLeaderOf(term)) {
+      if (term == 0
+          || !equals(group.getLeader())
+          || !isLeaderOf(term)
+          || !group.isReachable(target)) {
         return;
       }
       startedTerm = 0;

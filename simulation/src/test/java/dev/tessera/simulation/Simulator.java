@@ -109,12 +109,14 @@ final class Simulator {
     nowMicros = endMicros;
   }
 
-  /** Runs until {@code findObstacle} returns null. A timeout violates {@code invariant}. */
-  void runUntil(Invariant invariant, long timeoutMillis, Supplier<String> findObstacle) {
+  /** Runs until {@code findUnmetCondition} returns null. A timeout violates {@code invariant}. */
+  void runUntil(Invariant invariant, long timeoutMillis, Supplier<String> findUnmetCondition) {
     long endMillis = getMillis() + timeoutMillis;
-    for (String obstacle = findObstacle.get(); obstacle != null; obstacle = findObstacle.get()) {
+    for (String unmetCondition = findUnmetCondition.get();
+        unmetCondition != null;
+        unmetCondition = findUnmetCondition.get()) {
       if (getMillis() >= endMillis) {
-        reportViolation(invariant, "After timeoutMillis=" + timeoutMillis + ", " + obstacle);
+        reportViolation(invariant, "After timeoutMillis=" + timeoutMillis + ", " + unmetCondition);
       }
       runFor(50);
     }

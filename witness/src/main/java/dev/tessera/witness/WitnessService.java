@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.EpochRecord;
-import dev.tessera.protocol.witness.WitnessIdentity;
+import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.protocol.witness.WitnessRpc.AdvanceRequest;
 import dev.tessera.protocol.witness.WitnessRpc.AdvanceResponse;

@@ -9,7 +9,7 @@ import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.ChangeRecord;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
-import dev.tessera.protocol.witness.WitnessIdentity;
+import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;

@@ -9,7 +9,7 @@ import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.ChangeLogPage;
 import dev.tessera.protocol.metadata.MetadataRpc.ChangeLogRequest;
-import dev.tessera.protocol.witness.WitnessIdentity;
+import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;

@@ -3,21 +3,14 @@ package dev.tessera.cli.load;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.cli.config.Units;
-import dev.tessera.cli.support.CommandException;
-import dev.tessera.cli.support.Failures;
 import dev.tessera.cli.support.Json;
-import dev.tessera.loadtest.bench.BenchReport;
 import dev.tessera.loadtest.bench.BenchSettings;
-import dev.tessera.loadtest.bench.IncompleteRunException;
 import dev.tessera.loadtest.bench.ReportPrinter;
-import dev.tessera.loadtest.bench.Scenarios;
 import dev.tessera.loadtest.bench.Session;
 import dev.tessera.loadtest.chaos.ChaosReport;
 import dev.tessera.loadtest.chaos.Fault;
-import dev.tessera.loadtest.chaos.Injection;
 import dev.tessera.loadtest.chaos.TimelinePage;
 import dev.tessera.loadtest.driver.History;
-import dev.tessera.loadtest.driver.TrafficSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -25,12 +18,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -46,7 +36,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "chaos",
     description =
-        "Kill and pause the nodes of a local cluster under checked load, and judge each promise.",
+        "Kill and pause the nodes of a local cluster under checked load, and check each promise.",
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:No promise failed",
@@ -125,7 +115,6 @@ public final class ChaosCommand implements Callable<Integer> {
   @Nullable List<String> startArguments;
 
   private final CompletableFuture<Void> interrupted = new CompletableFuture<>();
-  private final List<Injection> injections = new CopyOnWriteArrayList<>();
 
   static final class FaultConverter implements ITypeConverter<Fault> {
     @Override
@@ -235,68 +224,11 @@ public final class ChaosCommand implements Callable<Integer> {
       RangeShuffler shuffler =
           new RangeShuffler(
               cluster.directory(), workload.bucket, session, new SplittableRandom(workload.seed));
-      BenchReport bench =
-          session.run(() -> runPhases(session, settings, injector, shuffler, faults));
-      return ChaosReport.of(bench, injections, shuffler.getMoveCount());
+      ChaosRun.Schedule schedule =
+          new ChaosRun.Schedule(faults, duration, faultDuration, interval, workload.seed);
+      return new ChaosRun(session, injector, shuffler, schedule, interrupted, getProgress())
+          .runScenario(settings, movesRanges);
     }
-  }
-
-  private void runPhases(
-      Session session,
-      BenchSettings settings,
-      FaultInjector injector,
-      RangeShuffler shuffler,
-      List<Fault> faults) {
-    List<TrafficSpec> traffic = new Scenarios(session, settings).createLoadTraffic();
-    CompletableFuture<Void> loadStarted = new CompletableFuture<>();
-    CompletableFuture<Void> faultsEnded =
-        loadStarted.thenRunAsync(
-            () -> injectFaults(injector, faults), task -> new Thread(task, "faults").start());
-    CompletableFuture<Void> movesEnded =
-        movesRanges
-            ? loadStarted.thenRunAsync(
-                () -> shuffler.moveUntil(faultsEnded), task -> new Thread(task, "moves").start())
-            : loadStarted;
-    try {
-      try {
-        session.runLoad(
-            traffic,
-            settings.warmUp(),
-            () -> {
-              loadStarted.complete(null);
-              return faultsEnded;
-            });
-      } finally {
-        if (loadStarted.isDone()) {
-          CompletableFuture.allOf(faultsEnded, movesEnded).join(); // No node may stay paused.
-        }
-      }
-      getProgress().println("== killing and restarting every node before the verification");
-      injector.restartAllNodes();
-    } catch (CommandException | CompletionException e) {
-      if (!Failures.isExpected(e)) {
-        throw e;
-      }
-      throw new IncompleteRunException(Failures.describe(e));
-    }
-    session.verifyDataSets();
-  }
-
-  private void injectFaults(FaultInjector injector, List<Fault> faults) {
-    long startNanos = System.nanoTime();
-    Stream<Fault> schedule = faults.stream();
-    if (duration != null) {
-      long durationNanos = duration.toNanos();
-      schedule =
-          new Random(workload.seed)
-              .ints(0, faults.size())
-              .mapToObj(faults::get)
-              .takeWhile(_ -> System.nanoTime() - startNanos < durationNanos);
-    }
-    injector.sleep(interval);
-    schedule
-        .takeWhile(_ -> !interrupted.isDone())
-        .forEach(fault -> injector.inject(fault, faultDuration, interval, injections::add));
   }
 
   private void writeReport(ChaosReport report, Path outputDirectory) throws IOException {

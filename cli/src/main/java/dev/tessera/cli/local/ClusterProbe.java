@@ -85,7 +85,7 @@ public final class ClusterProbe implements AutoCloseable {
   }
 
   /** Returns what still keeps writes from having full redundancy, or null if nothing does. */
-  @Nullable String findObstacle() {
+  @Nullable String findUnmetCondition() {
     Map<Member, NodeState> states = describeNodes().join();
     List<String> unreadyNames =
         layout.members().stream()
@@ -121,10 +121,10 @@ public final class ClusterProbe implements AutoCloseable {
         .noneMatch(volume -> volume.writable() && liveNodes.containsAll(volume.replicas()))) {
       return "no writable volume has 3 live replicas";
     }
-    return findGroupObstacle(status.map());
+    return findUnmetGroupCondition(status.map());
   }
 
-  private @Nullable String findGroupObstacle(ClusterMap map) {
+  private @Nullable String findUnmetGroupCondition(ClusterMap map) {
     Map<Integer, List<GroupStatus>> reports = describeGroups().join();
     for (GroupPlacement group : map.groups()) {
       List<GroupStatus> replicas = reports.getOrDefault(group.id(), List.of());

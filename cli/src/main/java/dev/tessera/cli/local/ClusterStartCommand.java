@@ -3,17 +3,14 @@ package dev.tessera.cli.local;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.cli.config.Converters;
-import dev.tessera.cli.local.ClusterLayout.Member;
 import dev.tessera.cli.support.CommandException;
 import dev.tessera.coordinator.CoordinatorSettings;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
-import dev.tessera.rpc.netty.ClusterCredentials;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +29,6 @@ import picocli.CommandLine.Spec;
     description =
         "Start a cluster on loopback, or the stopped nodes of an existing one. A higher count adds nodes.")
 public final class ClusterStartCommand implements Callable<Integer> {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
   private static final Duration FOREGROUND_POLL_INTERVAL = Duration.ofMillis(500);
   private static final int MAX_GROUP_COUNT = 64;
 
@@ -100,8 +95,6 @@ public final class ClusterStartCommand implements Callable<Integer> {
 
   @Mixin NodeArguments nodeArguments = new NodeArguments();
 
-  private volatile boolean isExiting;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     CommandLine command = requireNonNull(spec).commandLine();
@@ -110,10 +103,12 @@ public final class ClusterStartCommand implements Callable<Integer> {
     ClusterLayout layout;
     try (FileChannel _ = directory.acquireLock()) {
       layout = prepareLayout(directory);
+      ClusterStarter starter =
+          new ClusterStarter(directory, layout, nodeArguments, timeout, command.getErr());
       if (!detach) {
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopOnExit(directory, layout)));
+        Runtime.getRuntime().addShutdownHook(new Thread(starter::stopOnExit));
       }
-      startNodes(directory, layout, command.getErr());
+      starter.startNodes();
     }
     printInstructions(directory, layout, command.getOut());
     while (!detach
@@ -180,86 +175,6 @@ public final class ClusterStartCommand implements Callable<Integer> {
         Objects.requireNonNullElse(
             requestedCount, existingCount == 0 ? defaultCount : existingCount),
         firstPort);
-  }
-
-  private void startNodes(ClusterDirectory directory, ClusterLayout layout, PrintWriter progress)
-      throws IOException, InterruptedException {
-    ClusterCredentials credentials = directory.readCredentials();
-    List<Member> stopped =
-        layout.members().stream()
-            .filter(member -> !directory.getProcess(member).isRunning())
-            .toList();
-    progress.println(
-        "Starting "
-            + stopped.size()
-            + " of "
-            + layout.members().size()
-            + " nodes in "
-            + directory.getPath());
-    for (Member member : stopped) {
-      startNode(directory, layout, member);
-    }
-    try (ClusterProbe probe = new ClusterProbe(layout, credentials)) {
-      waitUntilReady(directory, layout, probe, progress);
-      if (!layout.keyInstalled()) {
-        probe.getAdmin().putAccessKey(layout.adminKey()).join();
-        directory.writeLayout(layout.withKeyInstalled());
-      }
-    } catch (CommandException exception) {
-      // An established cluster may be serving without the node that failed.
-      if (!layout.keyInstalled()) {
-        ClusterStopCommand.stopNodes(directory, layout);
-      }
-      throw exception;
-    }
-  }
-
-  private synchronized void startNode(
-      ClusterDirectory directory, ClusterLayout layout, Member member) throws IOException {
-    if (!isExiting) {
-      directory.getProcess(member).start(nodeArguments.buildArguments(directory, layout, member));
-    }
-  }
-
-  /** Excludes {@link #startNode}, so that an early Ctrl-C leaves no node behind. */
-  private synchronized void stopOnExit(ClusterDirectory directory, ClusterLayout layout) {
-    isExiting = true;
-    ClusterStopCommand.stopNodes(directory, layout);
-  }
-
-  private void waitUntilReady(
-      ClusterDirectory directory, ClusterLayout layout, ClusterProbe probe, PrintWriter progress)
-      throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    Duration nextReport = PROGRESS_INTERVAL;
-    for (String obstacle = probe.findObstacle();
-        obstacle != null;
-        obstacle = probe.findObstacle()) {
-      Thread.sleep(POLL_INTERVAL);
-      for (Member member : layout.members()) {
-        NodeProcess process = directory.getProcess(member);
-        if (!process.isRunning()) {
-          throw new CommandException(
-              isExiting
-                  ? "Interrupted"
-                  : member.name()
-                      + " exited. The end of "
-                      + process.getLogFile()
-                      + ":\n"
-                      + process.readLogTail());
-        }
-      }
-      Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-      if (elapsed.compareTo(timeout) > 0) {
-        throw new CommandException(
-            "The cluster is not ready after %d s (%s). See %s/*/node.log"
-                .formatted(timeout.toSeconds(), obstacle, directory.getPath()));
-      }
-      if (elapsed.compareTo(nextReport) > 0) {
-        progress.println("Waiting (" + obstacle + ")");
-        nextReport = nextReport.plus(PROGRESS_INTERVAL);
-      }
-    }
   }
 
   private void printInstructions(

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tessera.cli.config.Converters;
 import dev.tessera.cli.config.Settings;
-import dev.tessera.cli.statuspage.TrafficReporter;
 import dev.tessera.cli.support.RpcLoop;
 import dev.tessera.gateway.Gateway;
 import dev.tessera.gateway.GatewaySettings;

@@ -3,18 +3,17 @@ package dev.tessera.cli.statuspage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.cli.admin.Diagnosis;
+import dev.tessera.cli.node.TrafficReporter;
 import dev.tessera.cli.support.RpcLoop;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.CoordinatorAdmin;
-import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
-import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.GroupSurvey;
 import dev.tessera.rpc.Empty;
-import dev.tessera.rpc.NodeRef;
-import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.Futures;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -80,21 +79,27 @@ final class SnapshotCollector {
     ClusterStatus known = status;
     ClusterMap map = known.map();
     var traffic =
-        callNodes(
-            map.nodes().stream().filter(node -> node.role() == Role.GATEWAY).map(NodeInfo::ref),
-            TrafficReporter.GET_TRAFFIC);
+        Futures.collectSuccesses(
+            map.nodes().stream()
+                .filter(node -> node.role() == Role.GATEWAY)
+                .map(node -> node.ref().address())
+                .distinct()
+                .map(address ->
+                    loop.call(address, TrafficReporter.GET_TRAFFIC, Empty.INSTANCE, TIMEOUT_MILLIS))
+                .toList());
     var replicas =
-        callNodes(
+        GroupSurvey.describeGroups(
+            loop::call,
             Stream.concat(
                 map.groups().stream().flatMap(group -> group.replicas().stream()),
                 known.groups().stream().flatMap(group -> group.voters().stream())),
-            MetadataRpc.DESCRIBE_GROUPS);
+            TIMEOUT_MILLIS);
     Map<Integer, GroupStatus> newest = new TreeMap<>();
     Comparator<GroupStatus> order =
         Comparator.comparingInt((GroupStatus group) -> group.record().epoch())
             .thenComparing(GroupStatus::leading);
-    joinAnswers(replicas)
-        .flatMap(answer -> answer.groups().stream())
+    replicas
+        .join()
         .forEach(group -> newest.merge(group.groupId(), group, BinaryOperator.maxBy(order)));
     Map<String, String> namesByAddress = new HashMap<>();
     map.nodes().forEach(node -> namesByAddress.put(node.ref().address(), node.name()));
@@ -108,7 +113,7 @@ final class SnapshotCollector {
             .filter(group -> group.record().epoch() > 0)
             .map(group -> describeGroup(group, namesByAddress))
             .toList(),
-        joinAnswers(traffic).toList());
+        traffic.join());
   }
 
   private static Group describeGroup(GroupStatus group, Map<String, String> namesByAddress) {
@@ -124,20 +129,5 @@ final class SnapshotCollector {
         group.readsPerSecond(),
         group.writesPerSecond(),
         group.sizeBytes());
-  }
-
-  private <R> List<CompletableFuture<R>> callNodes(
-      Stream<NodeRef> nodes, RpcMethod<Empty, R> method) {
-    return nodes
-        .map(NodeRef::address)
-        .distinct()
-        .map(address -> loop.call(address, method, Empty.INSTANCE, TIMEOUT_MILLIS))
-        .toList();
-  }
-
-  /** Waits for every call, and leaves out the nodes that did not answer. */
-  private static <R> Stream<R> joinAnswers(List<CompletableFuture<R>> calls) {
-    return calls.stream()
-        .flatMap(call -> call.thenApply(Stream::of).exceptionally(_ -> Stream.empty()).join());
   }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.cli.Programs;
 import dev.tessera.cli.admin.Diagnosis;
+import dev.tessera.cli.node.HotPrefixes;
+import dev.tessera.cli.node.TrafficReporter;
 import dev.tessera.cli.statuspage.SnapshotCollector.Group;
 import dev.tessera.cli.statuspage.SnapshotCollector.Snapshot;
 import dev.tessera.protocol.cluster.ClusterStatus;

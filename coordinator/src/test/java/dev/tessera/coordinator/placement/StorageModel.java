@@ -9,7 +9,7 @@ import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.OwnedRange;
-import dev.tessera.protocol.witness.WitnessIdentity;
+import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.HashMap;

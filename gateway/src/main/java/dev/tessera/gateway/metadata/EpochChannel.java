@@ -124,7 +124,7 @@ final class EpochChannel {
         relayed
             ? callNode(
                 replicas.get(reachability.findReachable(replicas, 0)),
-                MetadataRpc.RELAY_VALIDATE,
+                WitnessRpc.RELAY_VALIDATE,
                 request,
                 VALIDATE_TIMEOUT_MILLIS)
             : callNode(

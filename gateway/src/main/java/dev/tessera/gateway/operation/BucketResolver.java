@@ -82,7 +82,11 @@ final class BucketResolver {
         .thenCompose(action)
         .exceptionallyCompose(failure ->
             Futures.unwrap(failure) instanceof BucketClosedException && attemptNumber < MAX_ATTEMPTS
-                ? attempt(name, fetch(name).thenCompose(this::settle), action, attemptNumber + 1)
+                ? attempt(
+                    name,
+                    fetch(name).thenCompose(this::resolveBucketState),
+                    action,
+                    attemptNumber + 1)
                 : failedFuture(failure));
   }
 
@@ -90,7 +94,7 @@ final class BucketResolver {
    * Brings the groups in line with the registry. If that deletes the bucket, the next attempt sees
    * it.
    */
-  private CompletableFuture<Bucket> settle(Bucket bucket) {
+  private CompletableFuture<Bucket> resolveBucketState(Bucket bucket) {
     if (bucket.deleting()) {
       return decideDeletion(bucket).thenApply(status -> bucket);
     } else if (bucket.deletionAttempt() > 0) {

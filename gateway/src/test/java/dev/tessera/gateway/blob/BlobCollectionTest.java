@@ -21,7 +21,7 @@ import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.GroupStatuses;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import dev.tessera.protocol.metadata.OwnedRange;
-import dev.tessera.protocol.witness.WitnessIdentity;
+import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;

@@ -41,7 +41,7 @@ public record ChaosReport(
     long regressionCount = countAnomalies(bench, Anomaly.NON_MONOTONIC_READ);
     return new ChaosReport(
         List.of(
-            judgeDurability(bench),
+            evaluateDurability(bench),
             Verdict.of(
                 "P2 freshness",
                 requestCount > 0,
@@ -52,16 +52,16 @@ public record ChaosReport(
                 requestCount > 0,
                 regressionCount > 0,
                 format("%,d reads returned a version already seen replaced", regressionCount)),
-            judgeFailover(
+            evaluateFailover(
                 faults.stream().filter(fault -> fault.fault().causesWitnessFailover()).toList()),
-            judgeFencing(
+            evaluateFencing(
                 faults.stream().filter(fault -> fault.fault().wakesOutdatedNode()).toList())),
         faults,
         rangeMoves,
         bench);
   }
 
-  private static Verdict judgeDurability(BenchReport bench) {
+  private static Verdict evaluateDurability(BenchReport bench) {
     List<PhaseReport> phases =
         bench.phases().stream()
             .filter(phase -> phase.name().startsWith(Session.VERIFY_PHASE_PREFIX))
@@ -77,7 +77,7 @@ public record ChaosReport(
             lostCount, wrongCount, phases.stream().mapToLong(PhaseReport::countSucceeded).sum()));
   }
 
-  private static Verdict judgeFailover(List<FaultReport> faults) {
+  private static Verdict evaluateFailover(List<FaultReport> faults) {
     double outageMillis = faults.stream().mapToDouble(FaultReport::outageMillis).max().orElse(0);
     long failedCount = faults.stream().mapToLong(FaultReport::failedRequests).sum();
     long violationCount = faults.stream().mapToLong(FaultReport::violations).sum();
@@ -90,7 +90,7 @@ public record ChaosReport(
             faults.size(), outageMillis, MAX_FAILOVER_MILLIS, failedCount, violationCount));
   }
 
-  private static Verdict judgeFencing(List<FaultReport> faults) {
+  private static Verdict evaluateFencing(List<FaultReport> faults) {
     long violationCount = faults.stream().mapToLong(FaultReport::violations).sum();
     List<FaultReport> longGatewayPauses =
         faults.stream()

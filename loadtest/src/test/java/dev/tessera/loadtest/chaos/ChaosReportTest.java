@@ -50,12 +50,12 @@ class ChaosReportTest {
 
   @Test
   void failsFencingOnLateWriteAfterLongGatewayPause() {
-    assertThat(judgeLateWrite(4, 5)).isEqualTo(PASS);
-    assertThat(judgeLateWrite(4, 32)).isEqualTo(FAIL);
-    assertThat(judgeLateWrite(1, 32)).as("an attempt from before the pause").isEqualTo(PASS);
+    assertThat(evaluateLateWrite(4, 5)).isEqualTo(PASS);
+    assertThat(evaluateLateWrite(4, 32)).isEqualTo(FAIL);
+    assertThat(evaluateLateWrite(1, 32)).as("an attempt from before the pause").isEqualTo(PASS);
   }
 
-  private Verdict.Outcome judgeLateWrite(long attemptSeconds, long healSeconds) {
+  private Verdict.Outcome evaluateLateWrite(long attemptSeconds, long healSeconds) {
     verificationFindings.addLateWrite("key", "answer", attemptSeconds * 1000);
     return createReport(Map.of(), createInjection(Fault.PAUSE_GATEWAY, 2, healSeconds))
         .verdicts()

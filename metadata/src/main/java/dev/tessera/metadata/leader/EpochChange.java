@@ -9,7 +9,7 @@ import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.FenceRequest;
-import dev.tessera.protocol.witness.WitnessIdentity;
+import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;

@@ -6,10 +6,9 @@ import dev.tessera.metadata.state.RangeRows;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
-import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.GroupSurvey;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
-import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -145,26 +144,14 @@ final class RangeBalancer {
    * Returns the statuses of the other groups' leaders that answer, in random order to spread ties.
    */
   private CompletableFuture<List<GroupStatus>> describePeers() {
-    List<GroupStatus> peers = new ArrayList<>();
-    CompletableFuture<?>[] calls =
-        term.getNode().clusterMap().get().groups().stream()
-            .flatMap(group -> group.replicas().stream())
-            .map(NodeRef::address)
-            .distinct()
-            .map(address ->
-                term.call(
-                        address,
-                        MetadataRpc.DESCRIBE_GROUPS,
-                        Empty.INSTANCE,
-                        DESCRIBE_TIMEOUT_MILLIS)
-                    .thenAccept(statuses ->
-                        statuses.groups().stream()
-                            .filter(
-                                status -> status.leading() && status.groupId() != term.getGroupId())
-                            .forEach(peers::add)))
-            .toArray(CompletableFuture<?>[]::new);
-    return CompletableFuture.allOf(calls)
-        .handle((_, _) -> {
+    return GroupSurvey.describeGroups(
+            term::call,
+            term.getNode().clusterMap().get().groups().stream()
+                .flatMap(group -> group.replicas().stream()),
+            DESCRIBE_TIMEOUT_MILLIS)
+        .thenApply(statuses -> {
+          List<GroupStatus> peers = new ArrayList<>(statuses);
+          peers.removeIf(status -> !status.leading() || status.groupId() == term.getGroupId());
           Collections.shuffle(peers, term.getNode().random());
           return peers;
         });

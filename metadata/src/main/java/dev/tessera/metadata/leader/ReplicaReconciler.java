@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.metadata.EpochRecord;
-import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
@@ -20,15 +19,9 @@ final class ReplicaReconciler {
    * A leader that took over keeps the group this long, so that a flapping node causes few
    * handovers.
    */
-  private static final long MIN_TENURE_MILLIS = 60_000;
+  private static final long MIN_LEADERSHIP_MILLIS = 60_000;
 
   private static final long NEW_GROUP_MILLIS = 5_000;
-
-  /**
-   * A follower learns of a commit with the next entry or heartbeat, so it is always a little
-   * behind.
-   */
-  private static final long MAX_HANDOVER_LAG_MILLIS = 100;
 
   private final LeaderTerm term;
   private final EpochSupervisor epochs;
@@ -79,8 +72,8 @@ final class ReplicaReconciler {
           .findFirst()
           .ifPresent(term.getLog()::transferLeadership);
     } else if (!target.getFirst().equals(self)
-        && (isNewGroup() || term.getMillis() - startMillis > MIN_TENURE_MILLIS)) {
-      return handOverIfCaughtUp(target.getFirst());
+        && (isNewGroup() || term.getMillis() - startMillis > MIN_LEADERSHIP_MILLIS)) {
+      term.getLog().transferLeadership(target.getFirst());
     }
     return completedFuture(Empty.INSTANCE);
   }
@@ -90,25 +83,5 @@ final class ReplicaReconciler {
    */
   private boolean isNewGroup() {
     return term.getState().clockMillis() < NEW_GROUP_MILLIS;
-  }
-
-  /** A transfer stops writes until the target has the whole log, so the target must be close. */
-  private CompletableFuture<?> handOverIfCaughtUp(NodeRef preferred) {
-    long clockMillis = term.getState().clockMillis();
-    return term.call(
-            preferred.address(),
-            MetadataRpc.DESCRIBE_GROUPS,
-            Empty.INSTANCE,
-            WritePipeline.WITNESS_TIMEOUT_MILLIS)
-        .thenAccept(statuses -> {
-          if (statuses.groups().stream()
-              .anyMatch(status ->
-                  status.groupId() == term.getGroupId()
-                      && status.confirming()
-                      && clockMillis - status.clockMillis() <= MAX_HANDOVER_LAG_MILLIS)) {
-            term.getLog().transferLeadership(preferred);
-          }
-        })
-        .exceptionally(_ -> null);
   }
 }

@@ -1,8 +1,8 @@
 package dev.tessera.metadata.state;
 
 import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.protocol.metadata.WriteRequest;
-import dev.tessera.protocol.witness.WitnessIdentity;
 import dev.tessera.rpc.Codec;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.Tag;

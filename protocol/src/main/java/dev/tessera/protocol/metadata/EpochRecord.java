@@ -1,7 +1,6 @@
 package dev.tessera.protocol.metadata;
 
 import dev.tessera.protocol.KeyRange;
-import dev.tessera.protocol.witness.WitnessIdentity;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
 import java.util.stream.Stream;

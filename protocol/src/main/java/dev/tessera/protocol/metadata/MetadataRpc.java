@@ -3,7 +3,6 @@ package dev.tessera.protocol.metadata;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
-import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcMethod;
 import java.util.List;
@@ -33,15 +32,6 @@ public final class MetadataRpc {
   /** From a fresh witness to any replica. */
   public static final RpcMethod<ChangeLogRequest, ChangeLogPage> READ_CHANGE_LOG =
       RpcMethod.of(45, "readChangeLog", ChangeLogRequest.class, ChangeLogPage.class).onBulkLane();
-
-  /** From a gateway that cannot reach the witness to a replica, which forwards the validation. */
-  public static final RpcMethod<WitnessRpc.ValidateRequest, WitnessRpc.ValidateResponse>
-      RELAY_VALIDATE =
-          RpcMethod.of(
-              46,
-              "relayValidate",
-              WitnessRpc.ValidateRequest.class,
-              WitnessRpc.ValidateResponse.class);
 
   /** To the leader: an audit has shown that the witness of this epoch validated a stale entry. */
   public static final RpcMethod<GroupEpoch, Empty> REPORT_CORRUPT_WITNESS =

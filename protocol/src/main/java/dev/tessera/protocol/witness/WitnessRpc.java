@@ -1,6 +1,7 @@
 package dev.tessera.protocol.witness;
 
 import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcMethod;
@@ -18,6 +19,10 @@ public final class WitnessRpc {
 
   public static final RpcMethod<PrepareRequest, PrepareResponse> PREPARE =
       RpcMethod.of(24, "prepare", PrepareRequest.class, PrepareResponse.class);
+
+  /** From a gateway that cannot reach the witness to a replica, which forwards the validation. */
+  public static final RpcMethod<ValidateRequest, ValidateResponse> RELAY_VALIDATE =
+      RpcMethod.of(46, "relayValidate", ValidateRequest.class, ValidateResponse.class);
 
   private WitnessRpc() {}
 

@@ -72,11 +72,11 @@ final class GenerationExchange {
     return completedFuture(address)
         .thenComposeAsync(
             target -> client.call(target, EXCHANGE, report, TIMEOUT_MILLIS), scheduler)
-        .thenApply(response -> judgeResponse(report, response))
+        .thenApply(response -> evaluateResponse(report, response))
         .exceptionally(_ -> Verdict.NO_ANSWER);
   }
 
-  private Verdict judgeResponse(Report report, Report response) {
+  private Verdict evaluateResponse(Report report, Report response) {
     if (response.progress().incarnation() == report.progress().incarnation()) {
       return Verdict.NO_ANSWER; // The address is another name of this node.
     }

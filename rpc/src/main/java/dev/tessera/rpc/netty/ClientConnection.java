@@ -179,7 +179,8 @@ final class ClientConnection extends FrameReader {
     if (channel != null && channel.isOpen()) {
       // A reset discards unsent requests, which would otherwise arrive after their successors.
       channel.config().setOption(ChannelOption.SO_LINGER, 0);
-      channel.close();
+      // The first context skips the TLS handler, which would keep sending for up to 3 s.
+      channel.pipeline().firstContext().close();
     }
     RpcException failure =
         new RpcException(Code.DISCONNECTED, "No connection to " + address + ": " + reason);

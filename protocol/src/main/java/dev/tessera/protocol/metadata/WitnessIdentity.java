@@ -1,4 +1,4 @@
-package dev.tessera.protocol.witness;
+package dev.tessera.protocol.metadata;
 
 import dev.tessera.rpc.NodeRef;
 

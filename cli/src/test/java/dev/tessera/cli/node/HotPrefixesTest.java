@@ -1,4 +1,4 @@
-package dev.tessera.cli.statuspage;
+package dev.tessera.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.tessera.cli.statuspage;
+package dev.tessera.cli.node;
 
 import java.util.HashMap;
 import java.util.List;
@@ -9,14 +9,14 @@ import java.util.function.LongSupplier;
  * Estimates the busiest prefixes from a sample of requests, in bounded memory, with the Misra-Gries
  * summary: a count is low by at most a {@code 1/MAX_COUNTER_COUNT} share of all. Thread-safe.
  */
-final class HotPrefixes {
+public final class HotPrefixes {
   static final long WINDOW_MILLIS = 5_000;
 
   private static final int MAX_COUNTER_COUNT = 128;
   private static final int MAX_REPORTED_COUNT = 16;
 
   /** A bucket name and a prefix that ends in a slash. */
-  record Rate(String prefix, double requestsPerSecond) {}
+  public record Rate(String prefix, double requestsPerSecond) {}
 
   private final int samplePeriod;
   private final LongSupplier clockMillis;

@@ -1,4 +1,4 @@
-package dev.tessera.cli.statuspage;
+package dev.tessera.cli.node;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -25,7 +25,7 @@ public final class TrafficReporter {
   /** One in this many requests is passed to {@link #recordSample}. */
   public static final int SAMPLE_PERIOD = 32;
 
-  static final RpcMethod<Empty, Report> GET_TRAFFIC =
+  public static final RpcMethod<Empty, Report> GET_TRAFFIC =
       RpcMethod.of(106, "gateway.getTraffic", Empty.class, Report.class);
 
   /**
@@ -33,7 +33,7 @@ public final class TrafficReporter {
    *
    * @param latencyCounts the requests that took at most each of {@code latencyLimitsMillis}
    */
-  record Report(
+  public record Report(
       int nodeId,
       long requestCount,
       long errorCount,
@@ -47,8 +47,7 @@ public final class TrafficReporter {
   private final MeterRegistry meters;
 
   /** Registers the handler. */
-  public TrafficReporter(
-      NodeRef self, RpcServer server, Scheduler scheduler, MeterRegistry meters) {
+  TrafficReporter(NodeRef self, RpcServer server, Scheduler scheduler, MeterRegistry meters) {
     this.hotPrefixes = new HotPrefixes(SAMPLE_PERIOD, scheduler::getMillis);
     this.meters = meters;
     server.register(GET_TRAFFIC, scheduler, _ -> completedFuture(buildReport(self.id())));

@@ -1,0 +1,31 @@
+package dev.tessera.protocol.metadata;
+
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Asks several storage nodes for the status of their replicas. */
+public final class GroupSurvey {
+  private GroupSurvey() {}
+
+  /**
+   * Calls each address once, and returns the statuses from the nodes that answered within {@code
+   * timeoutMillis}. The future does not fail.
+   */
+  public static CompletableFuture<List<GroupStatus>> describeGroups(
+      RpcClient rpc, Stream<NodeRef> nodes, long timeoutMillis) {
+    return Futures.collectSuccesses(
+            nodes
+                .map(NodeRef::address)
+                .distinct()
+                .map(address ->
+                    rpc.call(address, MetadataRpc.DESCRIBE_GROUPS, Empty.INSTANCE, timeoutMillis))
+                .toList())
+        .thenApply(
+            answers -> answers.stream().flatMap(answer -> answer.groups().stream()).toList());
+  }
+}
