@@ -108,7 +108,7 @@ final class NodeArguments {
         };
     flags.add("-XX:ActiveProcessorCount=" + Math.max(2, processorCount));
     // Little survives a young collection, and a growing one would fault on fresh pages under load.
-    if (role == Role.GATEWAY && shareMib >= MIN_PRE_TOUCH_SHARE_MIB) {
+    if ((role == Role.GATEWAY || role == Role.STORAGE) && shareMib >= MIN_PRE_TOUCH_SHARE_MIB) {
       flags.addAll(
           List.of("-Xms1g", "-Xmn512m", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages"));
     }
