@@ -1,7 +1,6 @@
 package dev.tessera.loadtest.client;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -22,8 +21,6 @@ public final class S3Client {
   public static final int NO_ENDPOINT = -1;
   private static final long TIMEOUT_CHECK_INTERVAL_MILLIS = 25;
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final int MIN_READ_BYTES = 32 * 1024;
-  private static final int MAX_READ_BYTES = 512 * 1024;
 
   private static final class Endpoint {
     final String host;
@@ -42,6 +39,7 @@ public final class S3Client {
   private final RandomGenerator random;
   private final RequestSigner signer;
   private final List<Endpoint> endpoints;
+  private final ReusingReadAllocator readAllocator = new ReusingReadAllocator();
   private final Set<Connection> connections = new HashSet<>();
 
   public S3Client(
@@ -85,9 +83,7 @@ public final class S3Client {
         new Bootstrap()
             .group(eventLoop)
             .channel(EpollSocketChannel.class)
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES))
+            .option(ChannelOption.RECVBUF_ALLOCATOR, readAllocator)
             .handler(connection)
             .connect(target.endpoints().get(exchange.endpointIndex));
     connected.addListener(result -> {
