@@ -48,12 +48,22 @@ record ObjectReads(Store store) {
                 : failedFuture(failure));
   }
 
+  /** The headers that shape a response, read while the request is still in the CPU caches. */
+  private record ReadOptions(
+      Preconditions preconditions, @Nullable String range, boolean includesChecksum) {}
+
   /** Answers GET or HEAD. All headers and bytes come from one version. */
   CompletableFuture<S3Response> getObject(Request request) {
+    S3Request head = request.head;
+    ReadOptions options =
+        new ReadOptions(
+            Preconditions.ofRead(head),
+            head.getHeader(HttpHeaderNames.RANGE),
+            "ENABLED".equalsIgnoreCase(head.getHeader(AmzHeaders.CHECKSUM_MODE)));
     return retryOnMissingBlob(() ->
         store
-            .getObject(request.head.bucket(), request.head.key())
-            .thenCompose(object -> respond(request, object)));
+            .getObject(head.bucket(), head.key())
+            .thenCompose(object -> respond(request, options, object)));
   }
 
   CompletableFuture<S3Response> getAttributes(Request request) {
@@ -97,10 +107,11 @@ record ObjectReads(Store store) {
         });
   }
 
-  private CompletableFuture<S3Response> respond(Request request, ObjectRecord object) {
+  private CompletableFuture<S3Response> respond(
+      Request request, ReadOptions options, ObjectRecord object) {
     S3Request head = request.head;
     ObjectSummary summary = object.summary();
-    if (!Preconditions.ofRead(head).evaluate(summary.etag(), summary.lastModifiedMillis())) {
+    if (!options.preconditions().evaluate(summary.etag(), summary.lastModifiedMillis())) {
       S3Response response = createResponse(304, summary);
       StoredHeaders.apply(object.headers(), head, response);
       return completedFuture(response);
@@ -108,7 +119,9 @@ record ObjectReads(Store store) {
     int partNumber =
         head.getParameter("partNumber") == null ? 0 : MultipartUploads.getPartNumber(head);
     ByteRange partial =
-        partNumber > 0 ? findPartRange(head, object, partNumber) : findRange(head, summary);
+        partNumber > 0
+            ? findPartRange(head, object, partNumber)
+            : findRange(head, options.range(), summary);
     ByteRange range = partial == null ? new ByteRange(0, summary.size()) : partial;
     // Content-Range cannot describe an empty part.
     boolean isPartial = partial != null && partial.length() > 0;
@@ -125,7 +138,7 @@ record ObjectReads(Store store) {
       response.setHeader(
           "x-amz-mp-parts-count", Integer.toString(object.multipart().parts().size()));
     }
-    if ("ENABLED".equalsIgnoreCase(head.getHeader(AmzHeaders.CHECKSUM_MODE))) {
+    if (options.includesChecksum()) {
       setChecksum(response, object, partNumber, range);
     }
     return request.operation == Operation.HEAD_OBJECT
@@ -155,8 +168,8 @@ record ObjectReads(Store store) {
   }
 
   /** A resumed download of a replaced object gets the whole new version, by {@code If-Range}. */
-  private static @Nullable ByteRange findRange(S3Request head, ObjectSummary summary) {
-    String range = head.getHeader(HttpHeaderNames.RANGE);
+  private static @Nullable ByteRange findRange(
+      S3Request head, @Nullable String range, ObjectSummary summary) {
     if (range == null) {
       return null;
     }

@@ -14,21 +14,15 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ScheduledFuture;
@@ -159,8 +153,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   void sendContinue() {
     channel.writeAndFlush(
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE, Unpooled.EMPTY_BUFFER));
+        ResponseEncoder.encodeHead(
+            channel.alloc(), HttpResponseStatus.CONTINUE, EmptyHttpHeaders.INSTANCE, 0));
   }
 
   /** Suspends reading while input is queued. Small requests never reach that state. */
@@ -191,7 +185,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             && admitted
             && !malformed
             && !listener.draining
-            && HttpUtil.isKeepAlive(current.getRequest());
+            && current.keepAliveRequested;
     body.abort(DISCONNECTED);
     HttpHeaders headers = response.headers;
     headers
@@ -208,16 +202,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     HttpResponseStatus status = HttpResponseStatus.valueOf(response.status);
     ByteBuf content = response.content;
     if (response.stream != null) {
-      channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers));
+      channel.write(ResponseEncoder.encodeHead(channel.alloc(), status, headers, 0));
       writeStream(current, response.stream, content, response.contentLength);
     } else {
       if (current.getRequest().method().equals(HttpMethod.HEAD)) {
         content.release();
         content = Unpooled.EMPTY_BUFFER;
       }
-      write(
-              new DefaultFullHttpResponse(
-                  HttpVersion.HTTP_1_1, status, content, headers, EmptyHttpHeaders.INSTANCE))
+      writeWholeResponse(status, headers, content)
           .addListener(written -> {
             response.sentListener.run();
             finishResponse(current, written.isSuccess());
@@ -226,10 +218,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
     updateReading();
   }
 
+  private ChannelFuture writeWholeResponse(
+      HttpResponseStatus status, HttpHeaders headers, ByteBuf content) {
+    if (content.readableBytes() > ResponseEncoder.MAX_COPIED_BODY_BYTES) {
+      channel.write(ResponseEncoder.encodeHead(channel.alloc(), status, headers, 0));
+      return write(content);
+    }
+    ByteBuf message =
+        ResponseEncoder.encodeHead(channel.alloc(), status, headers, content.readableBytes())
+            .writeBytes(content, content.readerIndex(), content.readableBytes());
+    content.release();
+    return write(message);
+  }
+
   private void writeStream(
       Exchange current, ResponseStream stream, ByteBuf buffer, long unsentBytes) {
     long remainingBytes = unsentBytes - buffer.readableBytes();
-    write(remainingBytes == 0 ? new DefaultLastHttpContent(buffer) : new DefaultHttpContent(buffer))
+    write(buffer)
         .addListener(written -> {
           writing = false;
           if (remainingBytes == 0 || !written.isSuccess()) {
@@ -257,7 +262,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         });
   }
 
-  private ChannelFuture write(HttpObject message) {
+  private ChannelFuture write(ByteBuf message) {
     writing = true;
     idleCheckCount = 0;
     return channel.writeAndFlush(message);

@@ -1,6 +1,7 @@
 package dev.tessera.s3.server;
 
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import java.net.SocketAddress;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ public final class Exchange {
   private final HttpRequest request;
   private final RequestBody body;
   private final String requestId;
+  final boolean keepAliveRequested;
   boolean responseStarted;
   boolean responseWritten;
   boolean keepAlive;
@@ -19,6 +21,7 @@ public final class Exchange {
     this.request = request;
     this.body = body;
     this.requestId = requestId;
+    this.keepAliveRequested = HttpUtil.isKeepAlive(request);
   }
 
   public HttpRequest getRequest() {

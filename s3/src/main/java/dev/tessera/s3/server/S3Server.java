@@ -14,7 +14,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
@@ -195,7 +194,7 @@ public final class S3Server implements AutoCloseable {
     LoopState loop = requireNonNull(loopStates.get(channel.eventLoop()));
     Connection connection =
         new Connection(channel, loop, state, settings.idleTimeoutMillis(), excess <= 0);
-    channel.pipeline().addLast(connection.getDecoder(), new HttpResponseEncoder(), connection);
+    channel.pipeline().addLast(connection.getDecoder(), connection);
   }
 
   private static CompletableFuture<Boolean> toFuture(Future<?> future) {
