@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,8 @@ final class SyncSchedule {
   /** Keeps a paused peer from occupying all threads. */
   private static final int MAX_PASSES_PER_PEER = 2;
 
+  private static final long CONTACT_VALIDITY_MILLIS = 5_000;
+
   private record Pending(int fromGeneration, long notBeforeMillis) {}
 
   private record PeerKey(int volumeId, int nodeId) {}
@@ -52,6 +56,9 @@ final class SyncSchedule {
 
   private final Map<Integer, Pass> runningByVolume = new HashMap<>();
   private final Map<Integer, Long> unavailableUntilMillis = new HashMap<>();
+
+  /** Peers that have recently sent a request or served a pass. They override a stale map. */
+  private final Map<Integer, Long> liveUntilMillis = new HashMap<>();
 
   SyncSchedule(Peers peers) {
     this.peers = peers;
@@ -96,6 +103,7 @@ final class SyncSchedule {
   /** Requests a pass. One for an unknown volume or peer follows when the map has them. */
   synchronized void requestPass(int volumeId, int nodeId, int fromGeneration) {
     unavailableUntilMillis.remove(nodeId);
+    liveUntilMillis.put(nodeId, peers.getMillis() + CONTACT_VALIDITY_MILLIS);
     addPending(volumeId, nodeId, fromGeneration, 0);
   }
 
@@ -120,6 +128,10 @@ final class SyncSchedule {
 
   /** Returns a pass that the caller must run and finish, or null if none is due. */
   synchronized @Nullable Pass startPass() {
+    if (pending.isEmpty()) {
+      return null;
+    }
+    Set<Integer> deadNodeIds = collectDeadNodeIds();
     long nowMillis = peers.getMillis();
     unavailableUntilMillis.values().removeIf(deadline -> deadline <= nowMillis);
     for (Map.Entry<PeerKey, Pending> entry : pending.entrySet()) {
@@ -127,6 +139,7 @@ final class SyncSchedule {
       if (entry.getValue().notBeforeMillis() <= nowMillis
           && !runningByVolume.containsKey(key.volumeId())
           && !unavailableUntilMillis.containsKey(key.nodeId())
+          && !deadNodeIds.contains(key.nodeId())
           && countRunning(key.nodeId()) < MAX_PASSES_PER_PEER) {
         Pass pass =
             new Pass(
@@ -141,6 +154,15 @@ final class SyncSchedule {
     return null;
   }
 
+  /** A pass with such a node would block its volume and a thread until the RPC times out. */
+  private Set<Integer> collectDeadNodeIds() {
+    liveUntilMillis.values().removeIf(deadline -> deadline <= peers.getMillis());
+    return peers.getMap().nodes().stream()
+        .filter(node -> !node.live() && !liveUntilMillis.containsKey(node.ref().id()))
+        .map(node -> node.ref().id())
+        .collect(Collectors.toSet());
+  }
+
   private long countRunning(int nodeId) {
     return runningByVolume.values().stream().filter(pass -> pass.peer().id() == nodeId).count();
   }
@@ -152,7 +174,10 @@ final class SyncSchedule {
           pass.volume().id(), pass.peer().id(), pass.fromGeneration(), outcome.retryDelayMillis);
     }
     if (outcome == Outcome.PEER_UNAVAILABLE) {
+
       unavailableUntilMillis.put(pass.peer().id(), peers.getMillis() + outcome.retryDelayMillis);
+    } else {
+      liveUntilMillis.put(pass.peer().id(), peers.getMillis() + CONTACT_VALIDITY_MILLIS);
     }
   }
 

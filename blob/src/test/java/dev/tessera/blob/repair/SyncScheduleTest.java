@@ -1,0 +1,93 @@
+package dev.tessera.blob.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.blob.node.Peers;
+import dev.tessera.blob.repair.SyncSchedule.Outcome;
+import dev.tessera.blob.repair.SyncSchedule.Pass;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SyncScheduleTest implements Scheduler {
+  private static final int DEAD_NODE_ID = 1;
+
+  private final List<NodeRef> nodes =
+      IntStream.rangeClosed(1, 4).mapToObj(id -> new NodeRef(id, "node" + id)).toList();
+  private boolean reportedLive;
+  private long nowMillis;
+  private final SyncSchedule schedule =
+      new SyncSchedule(new Peers(nodes.getLast(), this, null, this::createMap));
+
+  @BeforeEach
+  void copyFromLivePeers() {
+    schedule.updateVolume(new Volume(1, 2, nodes, false));
+    assertThat(finishDuePasses()).containsExactlyInAnyOrder(2, 3);
+  }
+
+  @Test
+  void comparesWithDeadPeerOnceTheMapReportsItLive() {
+    reportedLive = true;
+    assertThat(finishDuePasses()).containsExactly(DEAD_NODE_ID);
+  }
+
+  @Test
+  void comparesWithDeadPeerThatRequestsIt() {
+    schedule.requestPass(1, DEAD_NODE_ID, 0);
+    assertThat(finishDuePasses()).containsExactly(DEAD_NODE_ID);
+  }
+
+  @Test
+  void ignoresOldRequestOfDeadPeer() {
+    schedule.requestPass(1, DEAD_NODE_ID, 0);
+    nowMillis += 30_000;
+    assertThat(finishDuePasses()).isEmpty();
+  }
+
+  @Override
+  public long getMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public Timer schedule(long delayMillis, Runnable task) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    throw new UnsupportedOperationException();
+  }
+
+  private List<Integer> finishDuePasses() {
+    List<Integer> peerIds = new ArrayList<>();
+    for (Pass pass = schedule.startPass(); pass != null; pass = schedule.startPass()) {
+      peerIds.add(pass.peer().id());
+      schedule.finishPass(pass, Outcome.COMPLETE);
+    }
+    return peerIds;
+  }
+
+  private ClusterMap createMap() {
+    List<NodeInfo> infos =
+        nodes.stream()
+            .map(node ->
+                new NodeInfo(
+                    node,
+                    "",
+                    NodeInfo.Role.STORAGE,
+                    "",
+                    "",
+                    reportedLive || node.id() != DEAD_NODE_ID,
+                    false))
+            .toList();
+    return new ClusterMap(1, infos, List.of(), List.of());
+  }
+}
