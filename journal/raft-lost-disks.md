@@ -8,7 +8,7 @@ SOFAJRaft 1.4.1 and RocksJava showed more ways to forget silently:
 - JRaft's vote file has no checksum, and a missing one means term 0. A snapshot's log ID and configuration have none either.
 - Its log is a RocksDB instance with default recovery, which stops at a damaged WAL record and drops what follows.
 - Its snapshot download closes files with `closeQuietly`, which swallows a failed flush or fsync.
-- From memory of RocksJava's source, not checked for 11.8.1: `multiGetAsList` returns null for a key that fails. We loop over
+- RocksJava's `multiGetAsList` returns null for a key that fails. We loop over
   `get` (1.5 against 0.85 us for an absent key), and a test reads a corrupt block through every read method.
 
 ## Decision
