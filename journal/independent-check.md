@@ -104,5 +104,6 @@ requests in flight at a gateway that is killed or paused are now excluded from t
 
 ## After round 2
 
-The early readiness of a restarted storage node is fixed as proposed; the independent check was not repeated after that change. For the slow leadership transfer, a likely
-but unverified cause is that the transfer waits for the target's log and not for its state machine, and a leader starts only once it has applied everything.
+The early readiness of a restarted storage node is fixed as proposed; the independent check was not repeated after that change. `RestartIT` now has a test that fails without the fix.
+The slow leadership transfer is traced and fixed ([leadership-transfer.md](leadership-transfer.md)), and idle replicas return their logs' space
+([raft-log-space.md](raft-log-space.md)).

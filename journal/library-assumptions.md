@@ -2,7 +2,8 @@
 
 A model read each assumption below against the source of the version in our build: SOFAJRaft 1.4.1 (its sources jar), RocksDB
 `v11.8.1` and `netty-4.2.21.Final` (their tags). The names in the tables are the methods that decide the verdict. Reading is no
-test: a verdict has a test only where one is named. Five assumptions were wrong, and are fixed.
+test: a verdict has a test only where one is named. Five assumptions were wrong, and are fixed. For the other verdicts
+of **No**, the row says what our code does about it, or what remains.
 
 ## What was wrong
 
@@ -32,7 +33,7 @@ execution. `keytool` had the same problem with a private key, so the certificate
 | `onLeaderStart` comes once in a term | **No**: `handleTransferTimeout` repeats it with proposals still in flight. A metadata leader begins with a seal, which is a barrier, and the simulation covers the case. Now stated in `StateMachine`. |
 | A proposal for another term is refused | Holds (`expectedTerm`). One proposal can fail with `EBUSY` while the next succeeds; after any failure, a metadata leader changes the epoch. |
 | `apply` and `readIndex` do not block an event loop | Holds: the default mode is `NonBlocking`. A leader's commit notices are bounded by our 1,024 pending proposals. |
-| ReadIndex confirms leadership with a new round, after a commit in the term | Holds with two or more voters. A sole voter skips both checks; no configuration of ours has one. The call times out after 2 s, and callers repeat it. |
+| ReadIndex confirms leadership with a new round, after a commit in the term | Holds with two or more voters. A sole voter skips both checks; only a coordinator can be one, and it reads only after `onLeaderStart`. The call times out after 2 s, and callers repeat it. |
 | `onConfigurationCommitted` reports a finished change | Partly: it reports the *joint* entry, and every change of voters has one. With one change at a time, old and new majorities intersect. A replica destroyed between the two entries makes the group need all others for that moment. |
 | A snapshot is durable before the log is truncated | Holds for its metadata and rename (`LocalSnapshotStorage.close`, with `syncMeta`). We sync the files. |
 | A downloaded snapshot is complete | **No**: `CopySession` ignores errors on close. We verify each table's checksums, the metadata's copy and the applied index. |
