@@ -29,6 +29,7 @@ public final class BlobStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
 
   private final SegmentFiles files;
+  private final ReadChannels channels;
   private final BlobIndex index;
   private final DiskSpace space;
   private final SegmentLog smallLog;
@@ -51,6 +52,7 @@ public final class BlobStore implements AutoCloseable {
       MeterRegistry metrics)
       throws IOException {
     this.files = files;
+    channels = new ReadChannels(files);
     index = new BlobIndex(indexDirectory);
     for (int segmentId : files.listSegmentIds()) {
       if (!index.getSegment(segmentId).sealed()) {
@@ -142,17 +144,17 @@ public final class BlobStore implements AutoCloseable {
 
   private boolean readRecord(BlobRange range, BlobLocation location, ByteBuffer output) {
     long checksumsOffset = (long) location.offset() + SegmentFormat.HEADER_LENGTH;
-    try (FileChannel segment = files.openCached(location.segmentId())) {
+    try {
       if (range.isWholeBlob()) {
-        SegmentFiles.readFully(segment, output.slice(), checksumsOffset);
+        channels.readFully(location.segmentId(), output, checksumsOffset);
       } else {
         int checksumsLength = range.getChecksumsLength();
-        SegmentFiles.readFully(
-            segment,
+        channels.readFully(
+            location.segmentId(),
             output.slice(0, checksumsLength),
             checksumsOffset + (long) range.firstBlock() * Integer.BYTES);
-        SegmentFiles.readFully(
-            segment,
+        channels.readFully(
+            location.segmentId(),
             output.slice(checksumsLength, range.getDataLength()),
             checksumsOffset
                 + BlobRange.ofBlob(range.blob()).getChecksumsLength()
@@ -186,10 +188,20 @@ public final class BlobStore implements AutoCloseable {
     index.indexQueuedCommits();
   }
 
+  /** Deletes a sealed segment that has no live records. */
+  void deleteSegment(int segmentId) throws IOException {
+    // The index that survives a power loss must not point into the deleted file.
+    index.sync();
+    files.deleteSegment(segmentId);
+    channels.closeSegment(segmentId);
+    index.removeSegment(segmentId);
+  }
+
   /** Closes the store. No other method may be running. */
   @Override
   public void close() {
     List.of(smallLog, largeLog, copyLog).forEach(SegmentLog::close);
+    channels.close();
     index.close();
   }
 }

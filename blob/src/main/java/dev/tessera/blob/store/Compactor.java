@@ -128,10 +128,7 @@ public final class Compactor {
       observations.put(segmentId, new Observation(segment, clockMillis.getAsLong(), true));
       return false;
     }
-    // The index that survives a power loss must not point into the deleted file.
-    index.sync();
-    store.getFiles().deleteSegment(segmentId);
-    index.removeSegment(segmentId);
+    store.deleteSegment(segmentId);
     observations.remove(segmentId);
     reclaimedCounter.increment(segment.length());
     return true;

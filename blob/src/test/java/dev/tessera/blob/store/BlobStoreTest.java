@@ -21,11 +21,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -47,6 +49,7 @@ class BlobStoreTest {
   private static final class TrackedFiles extends SegmentFiles {
     final Map<FileChannel, Integer> segmentIds = new ConcurrentHashMap<>();
     final Map<Integer, byte[]> syncedContents = new ConcurrentHashMap<>();
+    final Queue<FileChannel> readChannels = new ConcurrentLinkedQueue<>();
     volatile boolean failSync;
     volatile boolean fillDuringWrite;
     volatile long usableBytes = 1L << 40;
@@ -60,6 +63,13 @@ class BlobStoreTest {
       FileChannel segment = super.createSegment(segmentId);
       segmentIds.put(segment, segmentId);
       syncedContents.put(segmentId, new byte[0]);
+      return segment;
+    }
+
+    @Override
+    FileChannel openCached(int segmentId) throws IOException {
+      FileChannel segment = super.openCached(segmentId);
+      readChannels.add(segment);
       return segment;
     }
 
@@ -359,6 +369,25 @@ class BlobStoreTest {
     assertStatus(live, ReadStatus.FOUND);
     assertStatus(garbage, ReadStatus.DELETED);
     assertThat(store.getIndex().getDiskBytes()).isLessThan(2 * 10_000L * live.size());
+  }
+
+  @Test
+  void compactionClosesSegmentThatWasRead() throws Exception {
+    List<BlobRef> blobs = writeBlobs(3, 10_000);
+    assertStatus(blobs, ReadStatus.FOUND);
+    store.getIndex().deleteBlobs(blobs, _ -> false);
+    compactSegments();
+    assertThat(files.readChannels).isNotEmpty().noneMatch(FileChannel::isOpen);
+  }
+
+  @Test
+  void readsAfterItsChannelWasClosed() throws IOException {
+    List<BlobRef> blobs = writeBlobs(3, 10_000);
+    assertStatus(blobs, ReadStatus.FOUND);
+    assertThat(files.readChannels).hasSize(1);
+    files.readChannels.element().close();
+    assertStatus(blobs, ReadStatus.FOUND);
+    assertThat(store.getCorruptBlobs()).isEmpty();
   }
 
   @Test

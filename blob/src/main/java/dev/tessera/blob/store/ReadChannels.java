@@ -1,0 +1,73 @@
+package dev.tessera.blob.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps segments open for reads through the page cache. An open costs more than a cached read. */
+final class ReadChannels implements AutoCloseable {
+  /** Bounds the file descriptors. Segments have consecutive IDs, so few of them share a slot. */
+  private static final int SLOT_COUNT = 512;
+
+  private record OpenSegment(int id, FileChannel channel) {}
+
+  private final SegmentFiles files;
+  private final AtomicReferenceArray<@Nullable OpenSegment> slots =
+      new AtomicReferenceArray<>(SLOT_COUNT);
+
+  ReadChannels(SegmentFiles files) {
+    this.files = files;
+  }
+
+  /** Fills the remaining bytes of {@code output} from {@code offset} of a segment. */
+  void readFully(int segmentId, ByteBuffer output, long offset) throws IOException {
+    try {
+      SegmentFiles.readFully(getChannel(segmentId), output.slice(), offset);
+    } catch (IOException _) {
+      // The channel may have been closed, which must not pass for a corrupt record.
+      try (FileChannel segment = files.openCached(segmentId)) {
+        SegmentFiles.readFully(segment, output.slice(), offset);
+      }
+    }
+  }
+
+  /** Frees the space of a segment whose file has been deleted. */
+  void closeSegment(int segmentId) throws IOException {
+    replaceSlot(segmentId % SLOT_COUNT, null);
+  }
+
+  private FileChannel getChannel(int segmentId) throws IOException {
+    OpenSegment open = slots.get(segmentId % SLOT_COUNT);
+    if (open != null && open.id() == segmentId && open.channel().isOpen()) {
+      return open.channel();
+    }
+    FileChannel channel = files.openCached(segmentId);
+    replaceSlot(segmentId % SLOT_COUNT, new OpenSegment(segmentId, channel));
+    if (Files.notExists(files.getPath(segmentId))) {
+      closeSegment(segmentId);
+    }
+    return channel;
+  }
+
+  private void replaceSlot(int slot, @Nullable OpenSegment replacement) throws IOException {
+    OpenSegment previous = slots.getAndSet(slot, replacement);
+    if (previous != null) {
+      previous.channel().close();
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      for (int slot = 0; slot < SLOT_COUNT; slot++) {
+        replaceSlot(slot, null);
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}
