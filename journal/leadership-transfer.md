@@ -14,7 +14,7 @@ JRaft's log has the moment of the election, and ours the moment when the leader 
 |---|--:|---|
 | Old code; 4,000 requests/s; two rolling restarts that wait for readiness, and a decommissioning | 17 | 0.23 s, 0.07 s |
 | Old code; closed-loop PUTs; SIGKILL of a node, then SIGTERM of the next 1.5 s after the first has reopened its replicas | 6 | **2.04 s, 0.03 s**, to the restarted node |
-| New code; the same | 7 | To a restarted node: 0.14 s or less. To another: 1.46 s, 0.08 s (see below) |
+| New code; the same | 7 | The one to a restarted node: 0.12 s. To another node: 1.46 s, 0.08 s (see below) |
 
 The first run reproduced nothing: since readiness waits for the catch-up, an orderly restart rarely has a lagging target. In the
 second, the election took 30 ms and the rest passed before `onLeaderStart`. `LeadershipTest` isolates the cause: it stalls one
