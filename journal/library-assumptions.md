@@ -12,7 +12,7 @@ of **No**, the row says what our code does about it, or what remains.
 | A transfer ends when the target can serve | `Replicator.transferLeadership` waits for the target's log. `onLeaderStart` comes only when the new leader's first entry is *applied*. | Seconds without a leader | [leadership-transfer.md](leadership-transfer.md) |
 | A follower can always vote | Each advance of the commit index takes a slot in the apply queue (`BallotBox.setLastCommittedIndex`). When the leader changes, `FSMCallerImpl.enqueueTask` waits for a slot, with the node's lock. | After 4,096 commits during one apply batch, such as a replay or a RocksDB stall, the follower cannot vote. If the leader then dies, the group stops until that batch ends. The waiting thread can be an event loop. | `CommitNoticeLimiter` withholds the commit index after 1,024 requests in one batch. Without it, `LeadershipTest.replicaWithALongApplyBacklogStillVotes` elects nobody. |
 | ReadIndex is safe during every membership change | `readLeader` takes the quorum of the new configuration and always counts the leader. | A leader that removes itself from four voters needs one acknowledgement of three, while the other two can elect a leader: a stale read. No caller did this, but the adapter allowed it. | `removeReplica` refuses the leader itself. |
-| Closing an RPC connection with `SO_LINGER` 0 discards unsent requests | `SslHandler.close` first flushes them with its `close_notify`, for up to 3 s. | Over TLS, an abandoned request could still be sent after its successor. Terms, epochs and deadlines reject such a request, so this broke no promise. | The connection closes below the TLS handler. It has no test of its own. |
+| Closing an RPC connection with `SO_LINGER` 0 discards unsent requests | `SslHandler.close` first flushes them with its `close_notify`, for up to 3 s. | Over TLS, an abandoned request could still be sent after its successor. Terms, epochs and deadlines reject such a request, so this broke no promise. | The connection closes below the TLS handler. `TransportTest` checks that unsent requests never arrive. |
 | The native libraries clean up after themselves | RocksJava's `NativeLibraryLoader` uses `deleteOnExit`, which neither SIGKILL nor `halt` runs. Netty also unpacks into the temporary directory. | 17 MB for each stopped storage node or coordinator: 31 GB in three hours of tests | They are in the release's `lib/native`; both loaders try `java.library.path` first. `RestartIT` checks each node's mappings. |
 
 For the last one, unpacking and then deleting the file would leave a window, and still need a temporary directory that allows

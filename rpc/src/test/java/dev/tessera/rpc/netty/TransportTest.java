@@ -18,12 +18,14 @@ import io.netty.channel.SingleThreadEventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -98,6 +100,55 @@ class TransportTest {
 
   static void blockUntil(CountDownLatch latch) {
     await().until(() -> latch.getCount() == 0);
+  }
+
+  @Test
+  void discardsUnsentRequestsWhenATlsConnectionCloses() throws IOException {
+    ClusterCredentials encrypted = credentials.withLoopbackEncryption();
+    server.close();
+    start(encrypted, encrypted, "127.0.0.1:0");
+    int requestCount = 48; // Of 1 MiB each, which is more than the socket buffers hold.
+    AtomicInteger receivedCount = new AtomicInteger();
+    CountDownLatch closed = new CountDownLatch(1);
+    server.register(
+        CUSTOM,
+        _ -> {
+          if (receivedCount.incrementAndGet() == 1) {
+            blockUntil(closed);
+          }
+          return CompletableFuture.completedFuture(HELLO);
+        });
+    ClientConnection connection =
+        new ClientConnection(
+            server.getAddress(),
+            scheduler,
+            new ClientConnection.Listener() {
+              @Override
+              public void onAuthenticated(ClientConnection unused) {}
+
+              @Override
+              public void onSilent(ClientConnection unused) {}
+
+              @Override
+              public void onClosed(
+                  ClientConnection unused, RpcException failure, boolean needsOperator) {
+                closed.countDown();
+              }
+            });
+    scheduler.execute(() -> {
+      connection.connect(encrypted);
+      for (int count = 0; count < requestCount; count++) {
+        connection.call(CUSTOM, new Text("x".repeat(1 << 20)), LONG_TIMEOUT_MILLIS);
+      }
+    });
+    await().atMost(Duration.ofSeconds(30)).until(() -> receivedCount.get() == 1);
+
+    scheduler.execute(() -> connection.close("the test abandons it"));
+
+    await()
+        .during(Duration.ofSeconds(2))
+        .failFast(() -> receivedCount.get() == requestCount)
+        .until(() -> closed.getCount() == 0);
   }
 
   @Test
