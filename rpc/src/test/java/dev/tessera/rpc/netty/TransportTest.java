@@ -107,7 +107,7 @@ class TransportTest {
     ClusterCredentials encrypted = credentials.withLoopbackEncryption();
     server.close();
     start(encrypted, encrypted, "127.0.0.1:0");
-    int requestCount = 48; // Of 1 MiB each, which is more than the socket buffers hold.
+    int requestCount = 48; // Of 1 MiB each. The socket buffers hold far less than half.
     AtomicInteger receivedCount = new AtomicInteger();
     CountDownLatch closed = new CountDownLatch(1);
     server.register(
@@ -147,7 +147,7 @@ class TransportTest {
 
     await()
         .during(Duration.ofSeconds(2))
-        .failFast(() -> receivedCount.get() == requestCount)
+        .failFast(() -> receivedCount.get() > requestCount / 2)
         .until(() -> closed.getCount() == 0);
   }
 
