@@ -24,12 +24,12 @@ import org.slf4j.LoggerFactory;
  * scheduler.
  *
  * <p>A failed write starts a round of probes to other nodes of the zone. If most of them fail, the
- * zone's nodes are avoided, except those that have answered since. Rounds repeat until one
- * succeeds.
+ * zone's nodes are avoided, except those that have answered since. Rounds repeat until no probe of
+ * one fails.
  */
 final class ZoneHealth {
   private static final int SAMPLE_SIZE = 5;
-  private static final long PROBE_TIMEOUT_MILLIS = 1_000;
+  private static final long PROBE_TIMEOUT_MILLIS = 600;
   private static final long ROUND_INTERVAL_MILLIS = 500;
   private static final Logger LOG = LoggerFactory.getLogger(ZoneHealth.class);
 
@@ -101,6 +101,7 @@ final class ZoneHealth {
     private final String zone;
     private final NodeRef failedNode;
     private final int probeCount;
+    private final int maxFailureCount;
     private final Set<Integer> reachableIds = new HashSet<>();
     private int failureCount;
     private boolean decided;
@@ -109,6 +110,8 @@ final class ZoneHealth {
       this.zone = zone;
       this.failedNode = failedNode;
       this.probeCount = probeCount;
+      // The stricter limit for recovery keeps a partly failed zone from flapping.
+      maxFailureCount = failedZones.containsKey(zone) ? 0 : probeCount / 2;
     }
 
     /** An empty read needs no disk access, so a busy disk does not fail the probe. */
@@ -133,10 +136,10 @@ final class ZoneHealth {
       } else {
         failureCount++;
       }
-      if (!decided && 2 * reachableIds.size() >= probeCount) {
+      if (!decided && reachableIds.size() >= probeCount - maxFailureCount) {
         decided = true;
         endSampling(zone);
-      } else if (!decided && 2 * failureCount > probeCount) {
+      } else if (!decided && failureCount > maxFailureCount) {
         decided = true;
         markFailed();
         scheduler.schedule(ROUND_INTERVAL_MILLIS, () -> startRound(zone, failedNode));

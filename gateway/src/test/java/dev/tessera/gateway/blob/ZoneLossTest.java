@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One event loop writes 100 blobs/s to 768 mock nodes in three zones, in virtual time. */
@@ -82,10 +83,10 @@ class ZoneLossTest implements RpcClient {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void writesThreeCopiesThroughTheSurvivorsOfAZone(boolean partition) {
+  @CsvSource({"false, 90", "true, 90", "false, 70", "true, 70"})
+  void writesThreeCopiesThroughTheSurvivorsOfAZone(boolean partition, int lostPercent) {
     dropsPackets = partition;
-    isDown = id -> id <= ZONE_SIZE * 9 / 10;
+    isDown = id -> id <= ZONE_SIZE * lostPercent / 100;
     assertThat(writeBlobs(20)).isLessThan(2_500);
     assertThat(countNewTwoCopyWrites()).isZero();
   }
