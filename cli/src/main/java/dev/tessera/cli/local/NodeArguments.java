@@ -95,10 +95,13 @@ final class NodeArguments {
           case STORAGE -> Math.clamp(shareMib / 8, 160, 2048) + tablesMib;
           case GATEWAY -> Math.clamp(shareMib / 6, 256, 8192);
         };
+    // A witness keeps running while added storage nodes bring more groups.
+    long maxHeapMib = role == Role.WITNESS ? Math.max(heapMib, shareMib / 8) : heapMib;
     List<String> flags =
         new ArrayList<>(
             List.of(
-                "-Xmx" + heapMib + "m", "-XX:MaxDirectMemorySize=" + Math.max(512, heapMib) + "m"));
+                "-Xmx" + maxHeapMib + "m",
+                "-XX:MaxDirectMemorySize=" + Math.max(512, heapMib) + "m"));
     // This bounds the threads of the collector, the compiler and the libraries.
     int processorCount =
         switch (role) {
