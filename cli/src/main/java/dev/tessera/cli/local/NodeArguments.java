@@ -111,9 +111,20 @@ final class NodeArguments {
         };
     flags.add("-XX:ActiveProcessorCount=" + Math.max(2, processorCount));
     // Little survives a young collection, and a growing one would fault on fresh pages under load.
-    if ((role == Role.GATEWAY || role == Role.STORAGE) && shareMib >= MIN_PRE_TOUCH_SHARE_MIB) {
+    // Without GCTimeRatio, G1 answers frequent pauses by growing and touching the heap within one.
+    if (role == Role.GATEWAY && shareMib >= MIN_PRE_TOUCH_SHARE_MIB) {
       flags.addAll(
-          List.of("-Xms1g", "-Xmn512m", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages"));
+          List.of(
+              "-Xms1g",
+              "-Xmn512m",
+              "-XX:GCTimeRatio=0",
+              "-XX:+AlwaysPreTouch",
+              "-XX:+UseTransparentHugePages"));
+    }
+    // A blob write waits for all three replicas, so their pauses would add up in its latency.
+    if (role == Role.STORAGE && shareMib >= MIN_PRE_TOUCH_SHARE_MIB) {
+      flags.addAll(
+          List.of("-XX:+UseZGC", "-Xms1g", "-XX:SoftMaxHeapSize=1g", "-XX:+AlwaysPreTouch"));
     }
     // The page faults of a new table would delay validations. The kernel closes the sockets of a
     // killed process only after it has freed the heap: 30 ms with huge pages, 110 ms without.
