@@ -165,15 +165,26 @@ public final class MetadataService {
   }
 
   private CompletableFuture<ReadResponse> evaluateQueries(ReadRequest request) {
+    long arrivalMillis = node.scheduler().getMillis();
     return getReplica(request.groupId())
         .readSnapshot(
             request.minVersion(),
             (view, state) -> {
+              checkWaitTime(request, arrivalMillis);
               metadataReads.increment(request.queries().size());
               return new ReadResponse(
                   state.version(),
                   new QueryEvaluator(view, state.record()).evaluateAll(request.queries()));
             });
+  }
+
+  /** Without this, an overloaded node would evaluate only requests whose callers have timed out. */
+  private void checkWaitTime(ReadRequest request, long arrivalMillis) {
+    if (node.scheduler().getMillis() - arrivalMillis > request.maxWaitMillis()) {
+      throw new RpcException(
+          RpcException.Code.OVERLOADED,
+          "The read waited longer than maxWaitMillis=" + request.maxWaitMillis());
+    }
   }
 
   private CompletableFuture<ScanPage> scanRange(ScanRequest request) {

@@ -28,7 +28,9 @@ import java.util.concurrent.CompletableFuture;
 /** One event loop's batches of validations and refills, for one epoch of one group. */
 final class EpochChannel {
   private static final long VALIDATE_TIMEOUT_MILLIS = 700;
-  private static final long READ_TIMEOUT_MILLIS = 400;
+  private static final long MIN_READ_TIMEOUT_MILLIS = 400;
+  private static final long MAX_READ_TIMEOUT_MILLIS = 6_400;
+  private static final int READ_TIMEOUT_LATENCY_FACTOR = 3;
 
   /** How long a replica that failed a refill is avoided. */
   private static final long DETOUR_MILLIS = 2_000;
@@ -61,6 +63,12 @@ final class EpochChannel {
 
   /** Refills of writes that may not have committed yet. They would delay the others by a commit. */
   private final BatchQueue<Reader> waitingRefills;
+
+  /**
+   * Follows the latency of refills. With a fixed timeout, replicas that are slower than it would
+   * never deliver a result, and the retries would keep them that slow.
+   */
+  private long readTimeoutMillis = MIN_READ_TIMEOUT_MILLIS;
 
   private long committedVersion;
 
@@ -155,15 +163,22 @@ final class EpochChannel {
         calls
             .getReachability()
             .findReachable(replicas, getMillis() < replicaDetourEndMillis ? detourReplicaIndex : 0);
+    long startMillis = getMillis();
+    long timeoutMillis = readTimeoutMillis;
     CompletableFuture<ReadResponse> call =
         callNode(
             replicas.get(replicaIndex),
             MetadataRpc.READ,
-            new ReadRequest(groupId, minVersion, List.copyOf(readersByQuery.keySet())),
-            READ_TIMEOUT_MILLIS);
+            new ReadRequest(
+                groupId, minVersion, List.copyOf(readersByQuery.keySet()), timeoutMillis / 2),
+            timeoutMillis);
     Futures.onComplete(
         call,
         response -> {
+          setReadTimeout(
+              Math.max(
+                  READ_TIMEOUT_LATENCY_FACTOR * (getMillis() - startMillis),
+                  readTimeoutMillis * 7 / 8));
           observeCommit(response.asOf());
           Iterator<QueryResult> results = response.results().iterator();
           readersByQuery.forEach((query, sharers) -> {
@@ -172,12 +187,20 @@ final class EpochChannel {
             sharers.forEach(reader -> reader.onRefilled(entry));
           });
         },
-        _ -> {
+        failure -> {
+          if (RpcException.hasCode(failure, RpcException.Code.TIMEOUT)
+              || RpcException.hasCode(failure, RpcException.Code.OVERLOADED)) {
+            setReadTimeout(Math.max(readTimeoutMillis, 2 * timeoutMillis));
+          }
           detourReplicaIndex = (replicaIndex + 1) % replicas.size();
           replicaDetourEndMillis = getMillis() + DETOUR_MILLIS;
           readers.forEach(Reader::onFailure);
         });
     return call;
+  }
+
+  private void setReadTimeout(long timeoutMillis) {
+    readTimeoutMillis = Math.clamp(timeoutMillis, MIN_READ_TIMEOUT_MILLIS, MAX_READ_TIMEOUT_MILLIS);
   }
 
   private <Q, R> CompletableFuture<R> callNode(

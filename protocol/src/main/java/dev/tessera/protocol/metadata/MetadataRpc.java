@@ -54,8 +54,14 @@ public final class MetadataRpc {
   /** The groups of one node. */
   public record GroupStatuses(List<GroupStatus> groups) {}
 
-  /** Queries to answer from one snapshot, once the replica has applied {@code minVersion}. */
-  public record ReadRequest(int groupId, long minVersion, List<Query> queries) {}
+  /**
+   * Queries to answer from one snapshot, once the replica has applied {@code minVersion}.
+   *
+   * @param maxWaitMillis a request that has waited longer fails with {@code OVERLOADED},
+   *     unevaluated
+   */
+  public record ReadRequest(
+      int groupId, long minVersion, List<Query> queries, long maxWaitMillis) {}
 
   /** The results in query order, and the version of the snapshot. */
   public record ReadResponse(long asOf, List<QueryResult> results) {}
