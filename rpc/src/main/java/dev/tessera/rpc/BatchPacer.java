@@ -1,24 +1,28 @@
 package dev.tessera.rpc;
 
 /**
- * Decides when a queue sends. A request costs far more CPU than an entry in it, so after a batch
- * that shows concurrent demand the next one collects entries for a short interval. Otherwise a
- * batch leaves at the end of the current loop iteration, and a lone client never waits.
+ * Decides when a queue sends. A batch leaves at the end of the current loop iteration, unless its
+ * {@link Pacing} makes it collect entries for a short interval. A lone client never waits.
  */
 public final class BatchPacer {
+  /**
+   * After a batch of {@code busyBatchSize} entries, the next waits for {@code intervalMillis}. That
+   * pays where a batch costs an fsync, and not for reads (journal/throughput.md).
+   */
+  public record Pacing(int busyBatchSize, long intervalMillis) {
+    public static final Pacing NONE = new Pacing(Integer.MAX_VALUE, 0);
+  }
+
   private final Scheduler scheduler;
-  private final int busyBatchSize;
-  private final long intervalMillis;
+  private final Pacing pacing;
   private final Runnable sendBatches;
   private long nextSendMillis = Long.MIN_VALUE;
   private boolean flushScheduled;
   private boolean timerScheduled;
 
-  public BatchPacer(
-      Scheduler scheduler, int busyBatchSize, long intervalMillis, Runnable sendBatches) {
+  public BatchPacer(Scheduler scheduler, Pacing pacing, Runnable sendBatches) {
     this.scheduler = scheduler;
-    this.busyBatchSize = busyBatchSize;
-    this.intervalMillis = intervalMillis;
+    this.pacing = pacing;
     this.sendBatches = sendBatches;
   }
 
@@ -46,6 +50,9 @@ public final class BatchPacer {
   }
 
   public void recordBatch(int size) {
-    nextSendMillis = size < busyBatchSize ? Long.MIN_VALUE : scheduler.getMillis() + intervalMillis;
+    nextSendMillis =
+        size < pacing.busyBatchSize()
+            ? Long.MIN_VALUE
+            : scheduler.getMillis() + pacing.intervalMillis();
   }
 }

@@ -16,12 +16,16 @@ public final class BatchQueue<T> {
   /**
    * How a queue forms its batches.
    *
-   * @param maxBatchWeight a batch ends with the item that reaches this weight
-   * @param busyBatchSize after a batch of this many items, the next waits for {@code
-   *     intervalMillis}
+   * @param maxBatchesInFlight with this many in flight, a batch that is not full waits
+   * @param maxFullBatchesInFlight with this many in flight, any batch waits
+   * @param maxBatchWeight a batch ends with the item that reaches this weight; an item that has it
+   *     alone is sent alone
    */
   public record Policy(
-      int maxBatchesInFlight, int maxBatchWeight, int busyBatchSize, long intervalMillis) {}
+      int maxBatchesInFlight,
+      int maxFullBatchesInFlight,
+      int maxBatchWeight,
+      BatchPacer.Pacing pacing) {}
 
   private final Policy policy;
   private final BatchPacer pacer;
@@ -30,6 +34,7 @@ public final class BatchQueue<T> {
   private final Queue<T> items = new ArrayDeque<>();
   private long queuedWeight;
   private int batchesInFlight;
+  private int maxFullBatchesInFlight;
 
   /**
    * Creates an empty queue. The caller bounds the number of items.
@@ -43,8 +48,8 @@ public final class BatchQueue<T> {
       ToIntFunction<T> weigher,
       Function<List<T>, CompletableFuture<?>> sender) {
     this.policy = policy;
-    this.pacer =
-        new BatchPacer(scheduler, policy.busyBatchSize(), policy.intervalMillis(), this::sendBatch);
+    this.pacer = new BatchPacer(scheduler, policy.pacing(), this::sendBatch);
+    this.maxFullBatchesInFlight = policy.maxFullBatchesInFlight();
     this.weigher = weigher;
     this.sender = sender;
   }
@@ -55,13 +60,32 @@ public final class BatchQueue<T> {
     requestSend();
   }
 
+  /** Removes and returns the items that have not been sent. */
+  public List<T> drain() {
+    List<T> unsent = List.copyOf(items);
+    items.clear();
+    queuedWeight = 0;
+    return unsent;
+  }
+
+  /** Replaces that limit of the policy, from the end of the next batch in flight. */
+  public void setMaxFullBatchesInFlight(int limit) {
+    maxFullBatchesInFlight = limit;
+  }
+
+  private boolean hasFullBatch() {
+    return queuedWeight >= policy.maxBatchWeight();
+  }
+
   private boolean canSend() {
-    return batchesInFlight < policy.maxBatchesInFlight() && !items.isEmpty();
+    return !items.isEmpty()
+        && batchesInFlight
+            < (hasFullBatch() ? maxFullBatchesInFlight : policy.maxBatchesInFlight());
   }
 
   private void requestSend() {
     if (canSend()) {
-      pacer.requestSend(queuedWeight >= policy.maxBatchWeight());
+      pacer.requestSend(hasFullBatch());
     }
   }
 
@@ -72,8 +96,12 @@ public final class BatchQueue<T> {
     List<T> batch = new ArrayList<>(Math.min(items.size(), policy.maxBatchWeight()));
     int weight = 0;
     while (weight < policy.maxBatchWeight() && !items.isEmpty()) {
+      int itemWeight = weigher.applyAsInt(items.element());
+      if (itemWeight >= policy.maxBatchWeight() && !batch.isEmpty()) {
+        break;
+      }
       batch.add(items.remove());
-      weight += weigher.applyAsInt(batch.getLast());
+      weight += itemWeight;
     }
     queuedWeight -= weight;
     pacer.recordBatch(batch.size());

@@ -4,7 +4,6 @@ import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.ConfirmRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.ConfirmResponse;
 import dev.tessera.protocol.metadata.MetadataRpc.GroupEpoch;
-import dev.tessera.rpc.BatchPacer;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
@@ -28,8 +27,6 @@ import java.util.concurrent.CompletableFuture;
 final class ConfirmationRounds {
   private static final long ROUND_TIMEOUT_MILLIS = 250;
   private static final long RETRY_DELAY_MILLIS = 10;
-  private static final int BUSY_ROUND_ANSWER_COUNT = 4;
-  private static final long BUSY_INTERVAL_MILLIS = 1;
 
   private final Scheduler scheduler;
   private final RpcClient rpc;
@@ -52,9 +49,7 @@ final class ConfirmationRounds {
   private final class NodeChannel {
     private final NodeRef node;
     private final Set<EpochConfirmation> waitingEpochs = new LinkedHashSet<>();
-    private final BatchPacer pacer =
-        new BatchPacer(scheduler, BUSY_ROUND_ANSWER_COUNT, BUSY_INTERVAL_MILLIS, this::startRound);
-    private int answerCount;
+
     private boolean busy;
 
     NodeChannel(NodeRef node) {
@@ -63,16 +58,15 @@ final class ConfirmationRounds {
 
     void addEpoch(EpochConfirmation epoch) {
       waitingEpochs.add(epoch);
-      answerCount++;
+
       if (!busy) {
         busy = true;
-        pacer.requestSend(false);
+        scheduler.execute(this::startRound);
       }
     }
 
     private void startRound() {
-      pacer.recordBatch(answerCount);
-      answerCount = 0;
+
       waitingEpochs.removeIf(epoch -> !epoch.needsConfirmationFrom(node));
       if (waitingEpochs.isEmpty()) {
         busy = false;
@@ -105,7 +99,7 @@ final class ConfirmationRounds {
         }
       }
       if (progressed) {
-        pacer.requestSend(false);
+        scheduler.execute(this::startRound);
       } else {
         scheduler.schedule(RETRY_DELAY_MILLIS, this::startRound);
       }

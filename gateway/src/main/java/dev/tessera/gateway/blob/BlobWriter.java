@@ -6,12 +6,13 @@ import dev.tessera.gateway.blob.VolumeSelector.Target;
 import dev.tessera.protocol.blob.BlobCache;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.rpc.BatchPacer;
+import dev.tessera.rpc.BatchQueue;
+import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,8 +26,8 @@ import java.util.random.RandomGenerator;
 final class BlobWriter {
   private static final int MAX_BATCH_BYTES = 512 << 10;
   private static final int MAX_BATCHES_IN_FLIGHT = 8;
-  private static final int BUSY_BATCH_BLOBS = 6;
-  private static final long BUSY_INTERVAL_MILLIS = 4;
+  private static final BatchQueue.Policy POLICY =
+      new BatchQueue.Policy(1, MAX_BATCHES_IN_FLIGHT, MAX_BATCH_BYTES, new BatchPacer.Pacing(6, 4));
   private static final long MAX_PENDING_BYTES = 256 << 20;
   private static final long WRITE_TIMEOUT_MILLIS = 15_000;
   private static final long RETRY_DELAY_MILLIS = 50;
@@ -34,17 +35,18 @@ final class BlobWriter {
 
   private final WriteContext context;
   private final BlobCache cache;
-  private final int maxBlobsPerBatch;
+
   private final Counter retryCounter;
   private final Counter twoCopyCounter;
-  private final ArrayDeque<Batch> queue = new ArrayDeque<>();
-  private final BatchPacer pacer;
+  private final BatchQueue<PendingBlob> queue;
   private long nextBatchId;
   private long pendingBytes;
-  private int inFlightCount;
 
   /** Halves when a node refuses a batch, because sending one again wastes more than waiting. */
   private double inFlightLimit = MAX_BATCHES_IN_FLIGHT;
+
+  private record PendingBlob(
+      ByteBuf data, long deadlineMillis, CompletableFuture<BlobRef> result) {}
 
   BlobWriter(
       WriteContext context,
@@ -54,10 +56,13 @@ final class BlobWriter {
       MeterRegistry metrics) {
     this.context = context;
     this.cache = cache;
-    this.maxBlobsPerBatch = maxBlobsPerBatch;
-    pacer =
-        new BatchPacer(
-            context.scheduler(), BUSY_BATCH_BLOBS, BUSY_INTERVAL_MILLIS, this::sendBatches);
+    int minWeight = Math.ceilDiv(MAX_BATCH_BYTES, maxBlobsPerBatch);
+    queue =
+        new BatchQueue<>(
+            context.scheduler(),
+            POLICY,
+            blob -> Math.max(minWeight, blob.data().readableBytes()),
+            this::sendBatch);
     // Writers count up from random points among 2^57, so their ranges practically never meet.
     nextBatchId = random.nextLong() >>> (BlobRef.SLOT_BITS + 1);
     retryCounter = metrics.counter("tessera.blob.write.retries");
@@ -71,49 +76,37 @@ final class BlobWriter {
           new RpcException(
               RpcException.Code.OVERLOADED, "Blob write queue has pendingBytes=" + pendingBytes));
     }
-    if (queue.isEmpty() || queue.getLast().isFull()) {
-      queue.add(new Batch());
-    }
-    CompletableFuture<BlobRef> future = queue.getLast().addBlob(data);
-    requestSend();
-    return future;
+    PendingBlob blob =
+        new PendingBlob(
+            data,
+            context.scheduler().getMillis() + WRITE_TIMEOUT_MILLIS,
+            new CompletableFuture<>());
+    pendingBytes += data.readableBytes();
+    queue.add(blob);
+    return blob.result();
   }
 
-  private void requestSend() {
-    if (canSend()) {
-      pacer.requestSend(queue.element().isFull());
-    }
-  }
-
-  private boolean canSend() {
-    return !queue.isEmpty() && inFlightCount < (queue.element().isFull() ? (int) inFlightLimit : 1);
-  }
-
-  private void sendBatches() {
-    while (canSend()) {
-      inFlightCount++;
-      pacer.recordBatch(queue.element().contents.size());
-      queue.remove().startAttempt();
-    }
+  private CompletableFuture<?> sendBatch(List<PendingBlob> blobs) {
+    Batch batch = new Batch(blobs);
+    batch.startAttempt();
+    return batch.finished;
   }
 
   private final class Batch {
     private final List<ByteBuf> contents = new ArrayList<>();
     private final List<CompletableFuture<BlobRef>> futures = new ArrayList<>();
-    private final long deadlineMillis = context.scheduler().getMillis() + WRITE_TIMEOUT_MILLIS;
+    private final CompletableFuture<Empty> finished = new CompletableFuture<>();
+    private final long deadlineMillis;
     private int byteCount;
     private int attemptCount;
 
-    boolean isFull() {
-      return contents.size() == maxBlobsPerBatch || byteCount >= MAX_BATCH_BYTES;
-    }
-
-    CompletableFuture<BlobRef> addBlob(ByteBuf data) {
-      contents.add(data);
-      byteCount += data.readableBytes();
-      pendingBytes += data.readableBytes();
-      futures.add(new CompletableFuture<>());
-      return futures.getLast();
+    Batch(List<PendingBlob> blobs) {
+      deadlineMillis = blobs.getFirst().deadlineMillis();
+      for (PendingBlob blob : blobs) {
+        contents.add(blob.data());
+        futures.add(blob.result());
+        byteCount += blob.data().readableBytes();
+      }
     }
 
     void startAttempt() {
@@ -137,6 +130,7 @@ final class BlobWriter {
                       attempt.wasRefused() ? inFlightLimit / 2 : inFlightLimit + 1 / inFlightLimit,
                       1,
                       MAX_BATCHES_IN_FLIGHT);
+              queue.setMaxFullBatchesInFlight((int) inFlightLimit);
               if (stored) {
                 completeBatch(target, attempt.getBlobs());
               } else {
@@ -177,8 +171,7 @@ final class BlobWriter {
     private void releaseBatch() {
       contents.forEach(ByteBuf::release);
       pendingBytes -= byteCount;
-      inFlightCount--;
-      requestSend();
+      finished.complete(Empty.INSTANCE);
     }
   }
 }

@@ -5,15 +5,16 @@ import dev.tessera.protocol.blob.BlobMethods.ReadResult;
 import dev.tessera.protocol.blob.BlobMethods.ReadStatus;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.rpc.BatchPacer;
+import dev.tessera.rpc.BatchQueue;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.Scheduler;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,22 +60,20 @@ final class ReadQueue {
   private static final long MAX_HEDGE_MILLIS = 400;
   private static final long RPC_TIMEOUT_MILLIS = 5_000;
   private static final long AVOID_AFTER_FAILURE_MILLIS = 1_000;
-  private static final int BUSY_BATCH_READS = 2;
-  private static final long BUSY_INTERVAL_MILLIS = 2;
-  private static final int MAX_BATCH_READS = 128;
   private static final int MAX_BATCH_BYTES = 256 << 10;
-  private static final int MAX_PARTIAL_BATCHES_IN_FLIGHT = 1;
-  private static final int MAX_BATCHES_IN_FLIGHT = 4;
+
+  /** This limits a batch to 128 reads. */
+  private static final int MIN_READ_WEIGHT = MAX_BATCH_BYTES / 128;
+
+  private static final BatchQueue.Policy POLICY =
+      new BatchQueue.Policy(1, 4, MAX_BATCH_BYTES, BatchPacer.Pacing.NONE);
 
   private final Scheduler scheduler;
   private final RpcClient client;
   private final NodeRef node;
   private final RpcMethod<ReadBlobs, ReadResult> method;
   private final Latency latency;
-  private final ArrayDeque<Read> queue = new ArrayDeque<>();
-  private final BatchPacer pacer;
-  private long queuedBytes;
-  private int inFlightCount;
+  private final BatchQueue<Read> queue;
   private int overdueCount;
   private long avoidUntilMillis = Long.MIN_VALUE;
 
@@ -89,7 +88,12 @@ final class ReadQueue {
     this.node = node;
     this.method = method;
     this.latency = latency;
-    pacer = new BatchPacer(scheduler, BUSY_BATCH_READS, BUSY_INTERVAL_MILLIS, this::sendBatches);
+    queue =
+        new BatchQueue<>(
+            scheduler,
+            POLICY,
+            read -> Math.max(MIN_READ_WEIGHT, read.getRange().getEncodedLength()),
+            reads -> new Batch(reads).sendRequest());
   }
 
   /** Returns whether a request is overdue, or one failed recently. */
@@ -99,42 +103,6 @@ final class ReadQueue {
 
   void addRead(Read read) {
     queue.add(read);
-    queuedBytes += read.getRange().getEncodedLength();
-    requestSend();
-  }
-
-  private void requestSend() {
-    if (canSend()) {
-      pacer.requestSend(hasFullBatch());
-    }
-  }
-
-  private boolean hasFullBatch() {
-    return queue.size() >= MAX_BATCH_READS || queuedBytes >= MAX_BATCH_BYTES;
-  }
-
-  private boolean canSend() {
-    return !queue.isEmpty()
-        && inFlightCount < (hasFullBatch() ? MAX_BATCHES_IN_FLIGHT : MAX_PARTIAL_BATCHES_IN_FLIGHT);
-  }
-
-  private void sendBatches() {
-    while (canSend()) {
-      List<Read> reads = new ArrayList<>();
-      int byteCount = 0;
-      while (!queue.isEmpty() && reads.size() < MAX_BATCH_READS) {
-        int length = queue.element().getRange().getEncodedLength();
-        if (!reads.isEmpty() && byteCount + length > 2 * MAX_BATCH_BYTES) {
-          break;
-        }
-        byteCount += length;
-        reads.add(queue.remove());
-      }
-      queuedBytes -= byteCount;
-      inFlightCount++;
-      pacer.recordBatch(reads.size());
-      new Batch(reads).sendRequest();
-    }
   }
 
   private final class Batch {
@@ -148,17 +116,20 @@ final class ReadQueue {
       hedgeTimer = scheduler.schedule(latency.getHedgeMillis(), this::hedgeReads);
     }
 
-    void sendRequest() {
+    CompletableFuture<?> sendRequest() {
       List<BlobRange> ranges = new ArrayList<>(reads.size());
       reads.forEach(read -> ranges.add(read.getRange()));
+      CompletableFuture<ReadResult> call =
+          client.call(node.address(), method, new ReadBlobs(ranges), RPC_TIMEOUT_MILLIS);
       Futures.onComplete(
-          client.call(node.address(), method, new ReadBlobs(ranges), RPC_TIMEOUT_MILLIS),
+          call,
           this::handleResult,
           _ -> {
             avoidUntilMillis = scheduler.getMillis() + AVOID_AFTER_FAILURE_MILLIS;
             finishBatch();
             reads.forEach(read -> read.handleMiss(null));
           });
+      return call;
     }
 
     private void hedgeReads() {
@@ -168,10 +139,7 @@ final class ReadQueue {
       }
       hedgeTimer = scheduler.schedule(latency.getHedgeMillis(), this::hedgeReads);
       reads.forEach(Read::hedge);
-      List<Read> unsent = List.copyOf(queue);
-      queue.clear();
-      queuedBytes = 0;
-      unsent.forEach(read -> read.reroute(node));
+      queue.drain().forEach(read -> read.reroute(node));
     }
 
     private void handleResult(ReadResult result) {
@@ -196,11 +164,10 @@ final class ReadQueue {
 
     private void finishBatch() {
       hedgeTimer.cancel();
-      inFlightCount--;
+
       if (overdue) {
         overdueCount--;
       }
-      requestSend();
     }
   }
 }

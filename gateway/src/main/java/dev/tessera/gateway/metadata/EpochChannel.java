@@ -13,6 +13,7 @@ import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
+import dev.tessera.rpc.BatchPacer;
 import dev.tessera.rpc.BatchQueue;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
@@ -35,8 +36,10 @@ final class EpochChannel {
   /** How long a replica that failed a refill is avoided. */
   private static final long DETOUR_MILLIS = 2_000;
 
-  private static final BatchQueue.Policy VALIDATION_POLICY = new BatchQueue.Policy(1, 4_096, 6, 1);
-  private static final BatchQueue.Policy REFILL_POLICY = new BatchQueue.Policy(2, 256, 2, 1);
+  private static final BatchQueue.Policy VALIDATION_POLICY =
+      new BatchQueue.Policy(1, 1, 4_096, BatchPacer.Pacing.NONE);
+  private static final BatchQueue.Policy REFILL_POLICY =
+      new BatchQueue.Policy(2, 2, 256, BatchPacer.Pacing.NONE);
   private static final int SCAN_WEIGHT = 8;
 
   /** A read that waits for the witness or for a replica. */

@@ -8,6 +8,7 @@ import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.rpc.BatchPacer;
 import dev.tessera.rpc.BatchQueue;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
@@ -21,7 +22,8 @@ import java.util.concurrent.CompletableFuture;
  * unchanged at this group, whoever leads it, until the group commits a verdict.
  */
 final class GroupWriter {
-  private static final BatchQueue.Policy REQUEST_POLICY = new BatchQueue.Policy(4, 256 << 10, 3, 3);
+  private static final BatchQueue.Policy REQUEST_POLICY =
+      new BatchQueue.Policy(4, 4, 256 << 10, new BatchPacer.Pacing(3, 3));
   private static final long WRITE_TIMEOUT_MILLIS = 1_000;
 
   /** A write this close to its deadline fails alone, so that it cannot expire its whole batch. */

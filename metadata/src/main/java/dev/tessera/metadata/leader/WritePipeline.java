@@ -61,8 +61,7 @@ final class WritePipeline {
     this.pacer =
         new BatchPacer(
             term.getNode().scheduler(),
-            BUSY_BATCH_MUTATION_COUNT,
-            BUSY_INTERVAL_MILLIS,
+            new BatchPacer.Pacing(BUSY_BATCH_MUTATION_COUNT, BUSY_INTERVAL_MILLIS),
             this::startBatch);
     this.lastVersion = Versions.getOpenVersion(record.epoch());
     this.lastAdvanceMillis = term.getMillis() - HEARTBEAT_PERIOD_MILLIS;
