@@ -12,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -22,6 +24,8 @@ import picocli.CommandLine.ParameterException;
 final class NodeArguments {
   private static final long MIB = 1 << 20;
   private static final long MIN_PRE_TOUCH_SHARE_MIB = 8192;
+  private static final Predicate<String> IS_COLLECTOR_FLAG =
+      Pattern.compile("-XX:\\+Use\\w+GC").asMatchPredicate();
 
   /** A witness table, on a witness or on a storage node that stands in for one, and some slack. */
   private static final long HEAP_MIB_PER_GROUP = 48;
@@ -73,7 +77,12 @@ final class NodeArguments {
     List<String> arguments = new ArrayList<>(List.of("@" + jar.resolveSibling("jvm.options")));
     arguments.add("-Djava.library.path=" + System.getProperty("java.library.path"));
     arguments.addAll(buildJvmFlags(layout, member.role()));
-    arguments.addAll(selectFlags(jvmFlags, member.role()));
+    List<String> userFlags = selectFlags(jvmFlags, member.role());
+    // The JVM refuses two collectors.
+    if (userFlags.stream().anyMatch(IS_COLLECTOR_FLAG)) {
+      arguments.removeIf(IS_COLLECTOR_FLAG);
+    }
+    arguments.addAll(userFlags);
     arguments.addAll(List.of("-jar", jar.toString(), ClusterLayout.formatRole(member.role())));
     // A later flag replaces an earlier one of the same name.
     Map<String, String> flagsByName = new LinkedHashMap<>();
@@ -111,15 +120,18 @@ final class NodeArguments {
         };
     flags.add("-XX:ActiveProcessorCount=" + Math.max(2, processorCount));
     // Little survives a young collection, and a growing one would fault on fresh pages under load.
-    // Without GCTimeRatio, G1 answers frequent pauses by growing and touching the heap within one.
     if (role == Role.GATEWAY && shareMib >= MIN_PRE_TOUCH_SHARE_MIB) {
+      long youngMib = Math.min(heapMib / 2, 2048);
       flags.addAll(
           List.of(
-              "-Xms1g",
-              "-Xmn512m",
-              "-XX:GCTimeRatio=0",
+              "-Xms" + (youngMib + 512) + "m",
+              "-Xmn" + youngMib + "m",
               "-XX:+AlwaysPreTouch",
               "-XX:+UseTransparentHugePages"));
+    }
+    // Its pauses are half of G1's, and they set the read p99 (journal/throughput.md).
+    if (role == Role.GATEWAY) {
+      flags.addAll(List.of("-XX:+UseParallelGC", "-XX:MaxTenuringThreshold=1"));
     }
     // A blob write waits for all three replicas, so their pauses would add up in its latency.
     if (role == Role.STORAGE && shareMib >= MIN_PRE_TOUCH_SHARE_MIB) {
@@ -157,7 +169,10 @@ final class NodeArguments {
     String threads = "--threads=" + getThreadCount(layout, member.role());
     String cacheSize =
         "--cache-size="
-            + Math.clamp(getMemoryShareMib(layout, member.role()) / 16, 64, 4096)
+            + Math.clamp(
+                getMemoryShareMib(layout, member.role()) / (member.role() == Role.GATEWAY ? 8 : 16),
+                64,
+                8192)
             + "MiB";
     flags.addAll(
         switch (member.role()) {
@@ -172,7 +187,7 @@ final class NodeArguments {
   /** Few busy event loops cost less per request than many that sleep between requests. */
   private int getThreadCount(ClusterLayout layout, Role role) {
     return Math.max(
-        1, coreCount * (role == Role.GATEWAY ? 7 : 2) / 16 / layout.getMembers(role).size());
+        1, coreCount * (role == Role.GATEWAY ? 8 : 2) / 16 / layout.getMembers(role).size());
   }
 
   private long getMemoryShareMib(ClusterLayout layout, Role role) {

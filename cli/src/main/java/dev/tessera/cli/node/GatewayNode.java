@@ -109,7 +109,7 @@ public final class GatewayNode extends NodeCommand {
     Gateway gateway =
         new Gateway(
             createSettings(),
-            EventLoops.createGroup("s3", capacity.threadCount),
+            EventLoops.createPollingGroup("s3", capacity.threadCount),
             createBackendFactory(node, coordinator, directory),
             id -> findAccessKey(coordinator, id),
             node.getMeters());

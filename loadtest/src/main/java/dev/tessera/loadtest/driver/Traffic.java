@@ -24,7 +24,7 @@ final class Traffic implements AutoCloseable {
   Traffic(TrafficSpec spec, Target target, SplittableRandom random, @Nullable History history) {
     this.spec = spec;
     Pace pace = spec.pace();
-    eventLoops = EventLoops.createGroup("load-" + spec.name(), pace.threads());
+    eventLoops = EventLoops.createPollingGroup("load-" + spec.name(), pace.threads());
     for (int index = 0; index < pace.threads(); index++) {
       EventLoop eventLoop = eventLoops.next();
       RandomGenerator workloadRandom = random.split();

@@ -20,12 +20,27 @@ public final class EventLoops {
 
   /** Returns {@code threadCount} event loops on daemon threads. */
   public static EventLoopGroup createGroup(String name, int threadCount) {
-    IoHandlerFactory factory =
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    return createGroup(name, threadCount, createHandlerFactory());
+  }
+
+  /**
+   * Returns event loops for many S3 connections, which poll while they are busy. The event rate of
+   * a loop that serves batches does not show its load, and polling would only delay it.
+   */
+  public static EventLoopGroup createPollingGroup(String name, int threadCount) {
+    IoHandlerFactory factory = createHandlerFactory();
+    return createGroup(
+        name, threadCount, executor -> new PollingIoHandler(factory.newHandler(executor)));
+  }
+
+  private static EventLoopGroup createGroup(
+      String name, int threadCount, IoHandlerFactory factory) {
     return new MultiThreadIoEventLoopGroup(
-        threadCount,
-        new DefaultThreadFactory(name, true),
-        executor -> new PollingIoHandler(factory.newHandler(executor)));
+        threadCount, new DefaultThreadFactory(name, true), factory);
+  }
+
+  private static IoHandlerFactory createHandlerFactory() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   public static Class<? extends Channel> getChannelType() {

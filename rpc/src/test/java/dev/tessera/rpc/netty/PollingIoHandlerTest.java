@@ -1,0 +1,68 @@
+package dev.tessera.rpc.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoRegistration;
+import org.junit.jupiter.api.Test;
+
+class PollingIoHandlerTest {
+  private int eventCount;
+  private boolean blocked;
+
+  private final IoHandler handler =
+      new PollingIoHandler(
+          new IoHandler() {
+            @Override
+            public int run(IoHandlerContext context) {
+              blocked = context.canBlock();
+              return eventCount;
+            }
+
+            @Override
+            public IoRegistration register(IoHandle handle) {
+              throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public void wakeup() {}
+
+            @Override
+            public boolean isCompatible(Class<? extends IoHandle> handleType) {
+              return false;
+            }
+          });
+
+  private boolean runAndCheckBlocked() {
+    handler.run(
+        new IoHandlerContext() {
+          @Override
+          public boolean canBlock() {
+            return true;
+          }
+
+          @Override
+          public long delayNanos(long currentTimeNanos) {
+            return Long.MAX_VALUE;
+          }
+
+          @Override
+          public long deadlineNanos() {
+            return Long.MAX_VALUE;
+          }
+        });
+    return blocked;
+  }
+
+  @Test
+  void pollsOnlyWhileEventsAreFrequent() {
+    assertThat(runAndCheckBlocked()).isTrue();
+    eventCount = 1_000_000;
+    await().until(() -> !runAndCheckBlocked());
+    eventCount = 0;
+    await().until(this::runAndCheckBlocked);
+  }
+}
