@@ -41,7 +41,7 @@ class BenchTest {
   private static final String WRITE_HEAVY_MIX =
       "get=30,head=20,conditional-get=20,list=10,put=6,overwrite=10,delete=4";
   private static final ScenarioSettings MAIN_SCENARIO =
-      new ScenarioSettings(Scenario.MAIN, null, null, null, NameOrder.ASCENDING, 0, true);
+      new ScenarioSettings(Scenario.MAIN, null, null, null, null, NameOrder.ASCENDING, 0, true);
   private static final int OBJECT_COUNT = 60;
 
   private FakeS3 store;
@@ -149,11 +149,25 @@ class BenchTest {
     assertThat(runScenario(MAIN_SCENARIO).error()).contains("already has objects");
   }
 
+  @Test
+  void usesTheWarmUpWriteRateOnlyInTheWarmUp() {
+    // The warm-up is a closed loop, and at the measured rate no write is due.
+    ScenarioSettings scenario =
+        new ScenarioSettings(Scenario.VIRAL, 1e-6, 0.0, 0.0, 4, NameOrder.ASCENDING, 0, false);
+    Session session = createSession();
+    BenchReport report =
+        session.run(
+            new Scenarios(session, createSettings(scenario, 3, Duration.ofSeconds(1)))::run);
+
+    assertThat(store.getObjects()).hasSizeGreaterThan(1_000);
+    assertThat(getLoad(report).traffic().getFirst().succeeded()).isLessThanOrEqualTo(4);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"ASCENDING", "RANDOM"})
   void writesViralTrafficIntoOnePrefix(NameOrder order) {
     BenchReport report =
-        runScenario(new ScenarioSettings(Scenario.VIRAL, 0.0, 0.0, 4, order, 0, true));
+        runScenario(new ScenarioSettings(Scenario.VIRAL, 0.0, null, 0.0, 4, order, 0, true));
 
     assertThat(report.error()).isNull();
     assertThat(report.violations()).isZero();
@@ -170,7 +184,8 @@ class BenchTest {
   void completesScenario(Scenario scenario) {
     BenchReport report =
         runScenario(
-            new ScenarioSettings(scenario, 0.0, 0.0, 4, NameOrder.ASCENDING, 20_000_003, false));
+            new ScenarioSettings(
+                scenario, 0.0, null, 0.0, 4, NameOrder.ASCENDING, 20_000_003, false));
 
     assertThat(report.error()).isNull();
     assertThat(report.violations()).isZero();
@@ -217,6 +232,11 @@ class BenchTest {
   }
 
   private static BenchSettings createSettings(ScenarioSettings scenario, int maxAttempts) {
+    return createSettings(scenario, maxAttempts, Duration.ZERO);
+  }
+
+  private static BenchSettings createSettings(
+      ScenarioSettings scenario, int maxAttempts, Duration warmUp) {
     return new BenchSettings(
         new DataSetSpec(
             "run/",
@@ -229,7 +249,7 @@ class BenchTest {
         new Workload(Mix.parse(WRITE_HEAVY_MIX), 0.99, 0.3, 0.5, 5),
         new Pace(2, 16, 0),
         new RetryPolicy(maxAttempts, Duration.ofSeconds(30)),
-        Duration.ZERO,
+        warmUp,
         Duration.ofMillis(500),
         20_000_000,
         scenario);

@@ -27,6 +27,13 @@ final class ScenarioOptions {
   @Nullable Double writeRate;
 
   @Option(
+      names = "--warm-up-write-rate",
+      paramLabel = "N",
+      description =
+          "Viral writes per second during the warm-up. An overload here makes the measured time show the recovery. Default: --write-rate.")
+  @Nullable Double warmUpWriteRate;
+
+  @Option(
       names = "--read-rate",
       paramLabel = "N",
       description =
@@ -66,10 +73,11 @@ final class ScenarioOptions {
 
   BenchSettings.ScenarioSettings createSettings() {
     if ((writeRate != null && !(writeRate >= 0))
+        || (warmUpWriteRate != null && !(warmUpWriteRate >= 0))
         || (readRate != null && !(readRate >= 0))
         || (connections != null && connections < 1)) {
       throw new IllegalArgumentException(
-          "--write-rate and --read-rate must not be negative, and --scenario-connections must be positive");
+          "--write-rate, --warm-up-write-rate and --read-rate must not be negative, and --scenario-connections must be positive");
     }
     if (multipartBytes < 1 || multipartBytes > MultipartObject.MAX_BYTES) {
       throw new IllegalArgumentException(
@@ -78,6 +86,7 @@ final class ScenarioOptions {
     return new BenchSettings.ScenarioSettings(
         scenario,
         writeRate,
+        warmUpWriteRate,
         readRate,
         connections,
         hasRandomNames ? NameOrder.RANDOM : NameOrder.ASCENDING,

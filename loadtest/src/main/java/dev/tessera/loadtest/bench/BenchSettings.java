@@ -29,6 +29,7 @@ public record BenchSettings(
   public record ScenarioSettings(
       Scenario kind,
       @Nullable Double writeRate,
+      @Nullable Double warmUpWriteRate,
       @Nullable Double readRate,
       @Nullable Integer connections,
       DataSetSpec.NameOrder nameOrder,

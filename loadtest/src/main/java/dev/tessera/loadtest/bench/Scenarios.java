@@ -102,10 +102,12 @@ public final class Scenarios {
     DataSet dataSet =
         openDataSet(
             "viral", VIRAL_INITIAL_COUNT, maxCount, maxCount, scenario.nameOrder(), VIRAL_SIZES);
+    Pace pace = createPace(4096, scenario.writeRate(), 60_000);
+    double warmUpRate = requireNonNullElse(scenario.warmUpWriteRate(), pace.rate());
     return List.of(
         createTraffic(
             "viral-writes",
-            createPace(4096, scenario.writeRate(), 60_000),
+            new Pace(pace.threads(), pace.connections(), pace.rate(), warmUpRate),
             dataSet,
             new Workload(Mix.parse("put=85,overwrite=10,delete=5"), 0, 0.5, 0, VIRAL_PAGE_SIZE)),
         createTraffic(

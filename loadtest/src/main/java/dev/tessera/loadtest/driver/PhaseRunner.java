@@ -56,7 +56,7 @@ public final class PhaseRunner {
         specs.stream().map(spec -> new Traffic(spec, target, random, history)).toList();
     try {
       if (warmUp.isPositive()) {
-        traffics.forEach(Traffic::restart);
+        traffics.forEach(traffic -> traffic.restart(Pace::warmUpRate));
         sampleUntil(
             "warm-up",
             traffics,
@@ -66,7 +66,7 @@ public final class PhaseRunner {
       }
       ServerMonitor monitor = new ServerMonitor(servers);
       double initialGeneratorCpuSeconds = readOwnCpuSeconds();
-      traffics.forEach(Traffic::restart);
+      traffics.forEach(traffic -> traffic.restart(Pace::rate));
       long startEpochMillis = System.currentTimeMillis();
       long startNanos = System.nanoTime();
       CompletableFuture.anyOf(interrupted, endSignal.get())

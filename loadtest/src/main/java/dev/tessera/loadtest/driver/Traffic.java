@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -36,16 +37,16 @@ final class Traffic implements AutoCloseable {
               spec.sourceFactory().apply(workloadRandom),
               random.split(),
               connectionLimit,
-              pace.rate() * connectionLimit / pace.connections(),
               history));
     }
   }
 
   /** Starts the traffic, or restarts its schedule, and discards the statistics so far. */
-  void restart() {
+  void restart(ToDoubleFunction<Pace> selectRate) {
+    double ratePerConnection = selectRate.applyAsDouble(spec.pace()) / spec.pace().connections();
     total = new Tally();
     timeline.clear();
-    workers.forEach(worker -> worker.eventLoop.execute(worker::restart));
+    workers.forEach(worker -> worker.eventLoop.execute(() -> worker.restart(ratePerConnection)));
   }
 
   void stop() {

@@ -27,9 +27,10 @@ final class Worker {
   private final RequestSource source;
   private final RandomGenerator random;
   private final int connectionLimit;
-  private final double meanArrivalGapNanos;
+
   private final @Nullable History history;
   private Tally tally = new Tally();
+  private double meanArrivalGapNanos;
   private int inFlightCount;
   private long scheduleStartNanos;
   private long nextArrivalNanos;
@@ -42,19 +43,19 @@ final class Worker {
       RequestSource source,
       RandomGenerator random,
       int connectionLimit,
-      double rate,
       @Nullable History history) {
     this.eventLoop = eventLoop;
     this.client = client;
     this.source = source;
     this.random = random;
     this.connectionLimit = connectionLimit;
-    this.meanArrivalGapNanos = rate == 0 ? 0 : 1e9 / rate;
+
     this.history = history;
   }
 
   /** Starts or restarts the arrival schedule, with no backlog and an empty tally. */
-  void restart() {
+  void restart(double ratePerConnection) {
+    meanArrivalGapNanos = ratePerConnection == 0 ? 0 : 1e9 / (ratePerConnection * connectionLimit);
     tally = new Tally();
     scheduleStartNanos = System.nanoTime();
     nextArrivalNanos = scheduleStartNanos + drawArrivalGapNanos();
