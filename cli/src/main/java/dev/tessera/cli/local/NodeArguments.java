@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +23,14 @@ import picocli.CommandLine.ParameterException;
 final class NodeArguments {
   private static final long MIB = 1 << 20;
   private static final long MIN_PRE_TOUCH_SHARE_MIB = 8192;
-  private static final Predicate<String> IS_COLLECTOR_FLAG =
-      Pattern.compile("-XX:\\+Use\\w+GC").asMatchPredicate();
+
+  /**
+   * The JVM refuses two collectors or inconsistent heap sizes, so a user's flag replaces its group.
+   */
+  private static final List<Pattern> EXCLUSIVE_FLAG_GROUPS =
+      List.of(
+          Pattern.compile("-XX:\\+Use\\w+GC"),
+          Pattern.compile("-Xm[snx].*|-XX:SoftMaxHeapSize=.*"));
 
   /** A witness table, on a witness or on a storage node that stands in for one, and some slack. */
   private static final long HEAP_MIB_PER_GROUP = 48;
@@ -78,9 +83,10 @@ final class NodeArguments {
     arguments.add("-Djava.library.path=" + System.getProperty("java.library.path"));
     arguments.addAll(buildJvmFlags(layout, member.role()));
     List<String> userFlags = selectFlags(jvmFlags, member.role());
-    // The JVM refuses two collectors.
-    if (userFlags.stream().anyMatch(IS_COLLECTOR_FLAG)) {
-      arguments.removeIf(IS_COLLECTOR_FLAG);
+    for (Pattern flagGroup : EXCLUSIVE_FLAG_GROUPS) {
+      if (userFlags.stream().anyMatch(flagGroup.asMatchPredicate())) {
+        arguments.removeIf(flagGroup.asMatchPredicate());
+      }
     }
     arguments.addAll(userFlags);
     arguments.addAll(List.of("-jar", jar.toString(), ClusterLayout.formatRole(member.role())));
