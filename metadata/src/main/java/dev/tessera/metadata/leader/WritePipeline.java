@@ -23,6 +23,11 @@ final class WritePipeline {
   /** Batches grow while these are in flight, so the cost per write falls as the load rises. */
   private static final int MAX_BATCHES_IN_FLIGHT = 2;
 
+  /**
+   * Full batches cannot grow, so more of them must cover the latency of the witness and of Raft.
+   */
+  private static final int MAX_FULL_BATCHES_IN_FLIGHT = 4;
+
   /** A Raft entry costs as much CPU as dozens of writes, so a busy group spaces its entries out. */
   private static final int BUSY_BATCH_MUTATION_COUNT = 16;
 
@@ -84,7 +89,8 @@ final class WritePipeline {
   }
 
   private boolean canStartBatch() {
-    return !stopped && !advancing && batchesInFlight < MAX_BATCHES_IN_FLIGHT && !queue.isEmpty();
+    int limit = queue.hasFullBatch() ? MAX_FULL_BATCHES_IN_FLIGHT : MAX_BATCHES_IN_FLIGHT;
+    return !stopped && !advancing && batchesInFlight < limit && !queue.isEmpty();
   }
 
   private void startBatch() {

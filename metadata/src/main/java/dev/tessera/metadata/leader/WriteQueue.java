@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 final class WriteQueue {
   private static final int MAX_QUEUED_BYTES = 32 << 20;
 
-  /** About 900 small objects. A read of a key with a pending write waits for up to two batches. */
+  /** About 900 small objects. A read of a key with a pending write waits for its whole batch. */
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
   record PendingWrite(WriteRequest request, CompletableFuture<WriteResult> result) {}
