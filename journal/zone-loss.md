@@ -1,0 +1,42 @@
+# Losing a zone
+
+**Problem.** Killing one of three zones of a 1,003-process cluster delayed requests by up to 29 s. The first account blamed overload: the survivors had 8% of headroom.
+
+**How the cause was found.** The gateways' logs have 32,000 lines "Avoiding storage node" in the 7 s after the kill, about 170 for each gateway, and PUTs were
+the slowest requests. `VolumeSelector` prefers a volume with three healthy nodes, and every node counted as healthy until a write to it had failed. With three zones every
+volume has a node in the lost one, so a batch had to fail on each of its 256 nodes, 50 ms apart, before two copies were accepted. The coordinator's
+hint only broke ties. Three more costs followed: each finding sorted 3,072 volumes again; 192 gateways probed those nodes five times a second, about 160,000 connection attempts/s;
+and on their return each probe became a TLS handshake. A small cluster has one node per zone, which is why no local test saw it.
+Elections (all groups had a new epoch within 2 s) and repair (none starts before `replace-after`) were not involved.
+
+`ZoneLossTest` reproduces it in virtual time, with 768 mock nodes and one event loop. The figures are the longest write:
+
+| Fault | One node at a time | With `ZoneHealth` |
+|---|---|---|
+| Zone refuses connections | 3,740 ms; 3,776 failed calls in 5 s | 10 ms; 102 failed calls |
+| Zone drops packets | writes fail after 15 s (256 nodes at 400 ms each) | 1,034 ms |
+| 90% of a zone drops packets | 8,542 ms | 1,036 ms |
+| 24 nodes drop packets | 404 ms | 404 ms, and no write with two copies |
+
+So a partition, which had not been run at that size, would have been far worse than the kill.
+
+| Option | Verdict |
+|---|---|
+| Trust the coordinator's hint | Not built. It comes after 5 s, not at all without coordinators, and says nothing about the path from this gateway. |
+| Accept two copies after a few failed attempts | Not built. Every batch would still pay those attempts, and the probes would still grow with the zone. |
+| Probe every node after a failure | Not built. 49,000 connections at once, for a fault that is usually one node. |
+| **Sample five nodes of the failed node's zone** | Chosen. Time and traffic do not depend on the zone's size. Nodes that answer stay usable, so a zone with survivors still takes third copies. |
+
+The probe is an empty read, not the disk probe, so that busy disks cannot condemn a zone. An avoided node counts as slow and not as down, so if two zones are
+avoided, writes still go to all three replicas.
+
+**A mistake.** The first version ended the avoidance as soon as most of a sample answered, and waited 1 s for a probe. On separate machines, losing 19 of a zone's 27 nodes then cost 3.4 s:
+one sample in six is mostly alive by luck, and writes meet dead nodes one at a time until the next. Recovery now needs a sample without a failure, and a probe waits 600 ms.
+A lucky first sample still costs one more failed write. This case was repeated only in the unit test.
+
+## Repair waited for the dead node
+
+In the same rehearsal each round of volume copies took 11 to 12 s, whatever its size. A replica compares a volume with one peer at a time, the destroyed one
+included, and a machine that is gone drops packets, so that call took its whole timeout of 10 s. A killed process refuses at once, which hid this.
+`SyncSchedule` now skips peers that the map reports dead, unless they have just been heard from. Replacing 19 nodes with 68 volumes went from over 40 s to 10 s
+(one run each; the load was 3,500 and 2,000 requests/s).
