@@ -28,6 +28,7 @@ class WitnessNode extends Node {
         new WitnessService(
             self,
             cluster.getSlotCount(),
+            Long.MAX_VALUE,
             scheduler,
             createClient(scheduler),
             simulator.splitRandom(),

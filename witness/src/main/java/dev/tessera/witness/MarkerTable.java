@@ -30,7 +30,12 @@ final class MarkerTable {
   }
 
   void raiseMarkers(int[] hashes, long version) {
-    for (int hash : hashes) {
+    raiseMarkers(hashes, 0, hashes.length, version);
+  }
+
+  private void raiseMarkers(int[] hashes, int start, int end, long version) {
+    for (int offset = start; offset < end; offset++) {
+      int hash = hashes[offset];
       long[] slots = hash < 0 ? bucketSlots : keySlots;
       int index = hash & (slots.length - 1);
       slots[index] = Math.max(slots[index], version);
@@ -39,7 +44,15 @@ final class MarkerTable {
 
   /** Adds the change record at the floor, and lowers the floor to the record before it. */
   void lowerFloor(ChangeRecord record) {
-    raiseMarkers(record.hashes(), record.version());
+    // A higher version than a batch's own would invalidate the entries that its writers cached.
+    int[] batchEnds = record.batchEnds();
+    int start = 0;
+    for (int batch = 0; batch < batchEnds.length; batch++) {
+      raiseMarkers(
+          record.hashes(), start, batchEnds[batch], record.version() - batchEnds.length + batch);
+      start = batchEnds[batch];
+    }
+    raiseMarkers(record.hashes(), start, record.hashes().length, record.version());
     floor = record.previousVersion();
   }
 

@@ -22,6 +22,7 @@ import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -38,6 +39,9 @@ import org.slf4j.LoggerFactory;
 public final class WitnessService {
   /** 32 MiB for each shard. */
   public static final int DEFAULT_SLOT_COUNT = 1 << 22;
+
+  /** 256 KiB, for a shard beyond the memory limit. Collisions cost only refills. */
+  private static final int SMALL_SLOT_COUNT = 1 << 15;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WitnessService.class);
 
@@ -60,6 +64,7 @@ public final class WitnessService {
 
   private final WitnessIdentity identity;
   private final int slotCount;
+  private final long maxTableCount;
   private final Scheduler scheduler;
   private final RpcClient rpc;
   private final ConfirmationRounds rounds;
@@ -75,17 +80,20 @@ public final class WitnessService {
    * Creates a witness without shards.
    *
    * @param slotCount the slots of each shard, a power of two
+   * @param tableBytes the memory for the tables of all shards and standbys
    * @param rpc a client on {@code scheduler}
    */
   public WitnessService(
       NodeRef self,
       int slotCount,
+      long tableBytes,
       Scheduler scheduler,
       RpcClient rpc,
       RandomGenerator random,
       MeterRegistry metrics) {
     this.identity = new WitnessIdentity(self, random.nextLong());
     this.slotCount = slotCount;
+    this.maxTableCount = tableBytes / Long.BYTES / slotCount;
     this.scheduler = scheduler;
     this.rpc = rpc;
     this.rounds = new ConfirmationRounds(scheduler, rpc);
@@ -121,7 +129,9 @@ public final class WitnessService {
     long nowMillis = scheduler.getMillis();
     StandbyTable standby = standbys.get(groupId);
     if (standby == null) {
-      if (nowMillis < nextStandbyMillis) {
+      // Only a group without a witness process takes the memory of another group's standby.
+      boolean hasStandIn = request.record().witness().node().equals(request.record().leader());
+      if (nowMillis < nextStandbyMillis || !(hasFreeTable() || (hasStandIn && evictStandby()))) {
         return StandbyState.REFUSED;
       }
       nextStandbyMillis = nowMillis + STANDBY_INTERVAL_MILLIS;
@@ -154,6 +164,7 @@ public final class WitnessService {
       shards.put(groupId, previous.continueInNextEpoch(groupId, record, scheduler.getMillis()));
     } else {
       if (previous != null) {
+        shards.remove(groupId);
         previous.close();
       }
       shards.put(groupId, createShard(groupId, record, request.discardTable()));
@@ -165,13 +176,30 @@ public final class WitnessService {
   private WitnessShard createShard(int groupId, EpochRecord record, boolean discardsStandby) {
     StandbyTable standby = standbys.remove(groupId);
     if (standby == null || discardsStandby) {
-      standby = new StandbyTable(rpc, groupId, slotCount);
+      boolean fits = hasFreeTable() || evictStandby();
+      if (!fits) {
+        LOGGER.warn(
+            "groupId={} gets a small table, which lowers the cache hit rate, because the heap holds only tableCount={}. Raise -Xmx, or add witnesses.",
+            groupId,
+            maxTableCount);
+      }
+      standby =
+          new StandbyTable(rpc, groupId, fits ? slotCount : Math.min(slotCount, SMALL_SLOT_COUNT));
     }
     CompletableFuture<Empty> warm = new CompletableFuture<>();
     Runnable releaseValidations = () -> warm.complete(Empty.INSTANCE);
     scheduler.schedule(MAX_REPLAY_HOLD_MILLIS, releaseValidations);
     MarkerTable table = standby.promote(record, releaseValidations);
     return new WitnessShard(groupId, record, table, warm, scheduler.getMillis());
+  }
+
+  private boolean hasFreeTable() {
+    return shards.size() + standbys.size() < maxTableCount;
+  }
+
+  /** Returns whether there was a standby table to free. */
+  private boolean evictStandby() {
+    return !standbys.isEmpty() && standbys.remove(Collections.min(standbys.keySet())) != null;
   }
 
   private AdvanceResponse advanceShard(AdvanceRequest request) {

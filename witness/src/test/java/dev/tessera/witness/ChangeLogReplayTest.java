@@ -114,6 +114,6 @@ class ChangeLogReplayTest implements RpcClient {
   }
 
   private static ChangeRecord createRecord(long version, long previousVersion, int... hashes) {
-    return new ChangeRecord(version, previousVersion, hashes);
+    return ChangeRecord.of(version, previousVersion, hashes);
   }
 }

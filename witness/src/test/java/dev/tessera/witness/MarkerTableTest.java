@@ -34,11 +34,21 @@ class MarkerTableTest {
   void keepsNewerMarkersWhenAReplayedRecordCollides() {
     table.raiseMarkers(new int[] {1}, 110);
 
-    table.lowerFloor(new ChangeRecord(100, 40, new int[] {1 + SLOT_COUNT, 2}));
+    table.lowerFloor(ChangeRecord.of(100, 40, new int[] {1 + SLOT_COUNT, 2}));
 
     assertThat(table.getMarker(1, 1, BUCKET_HASH)).isEqualTo(110);
     assertThat(table.getMarker(2, 2, BUCKET_HASH)).isEqualTo(100);
     assertThat(table.getMarker(3, 3, BUCKET_HASH)).isEqualTo(40);
+  }
+
+  @Test
+  void replaysEachBatchOfAMergedRecordWithItsOwnVersion() {
+    table.lowerFloor(
+        ChangeRecord.of(98, 97, 1, 2).appendBatch(new int[] {2}).appendBatch(new int[] {3}));
+
+    assertThat(
+            IntStream.rangeClosed(1, 4).mapToLong(hash -> table.getMarker(hash, hash, BUCKET_HASH)))
+        .containsExactly(98L, 99L, 100L, 97L);
   }
 
   @Test

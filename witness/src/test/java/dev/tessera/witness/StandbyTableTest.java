@@ -66,9 +66,9 @@ class StandbyTableTest implements RpcClient {
   void readsARecordAgainAfterALaterBatchHasJoinedIt() {
     appendRecord(1, 1);
     followLog(1);
-    log.set(0, new ChangeRecord(3, 0, new int[] {1, 2, 3}));
+    log.set(0, ChangeRecord.of(3, 0, new int[] {1, 2, 3}));
     followLog(2);
-    log.set(0, new ChangeRecord(4, 0, new int[] {1, 2, 3, 4}));
+    log.set(0, ChangeRecord.of(4, 0, new int[] {1, 2, 3, 4}));
 
     assertThat(getMarkers(promoteStandby(), 4, 5)).containsExactly(4L, 0L);
   }
@@ -130,7 +130,7 @@ class StandbyTableTest implements RpcClient {
   }
 
   private void appendRecord(long version, int... hashes) {
-    log.add(new ChangeRecord(version, log.isEmpty() ? 0 : log.getLast().version(), hashes));
+    log.add(ChangeRecord.of(version, log.isEmpty() ? 0 : log.getLast().version(), hashes));
   }
 
   private void followLog(long version) {

@@ -167,11 +167,14 @@ final class Node {
     return client;
   }
 
-  /** Starts a witness service on {@code loop}. */
-  void startWitness(RpcLoop loop, NodeRef self) {
+  /**
+   * Starts a witness service on {@code loop}, whose tables may fill {@code heapShare} of the heap.
+   */
+  void startWitness(RpcLoop loop, NodeRef self, double heapShare) {
     new WitnessService(
             self,
             WitnessService.DEFAULT_SLOT_COUNT,
+            (long) (heapShare * Runtime.getRuntime().maxMemory()),
             loop.scheduler(),
             loop.client(),
             loop.random(),

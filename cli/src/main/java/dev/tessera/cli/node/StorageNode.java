@@ -40,6 +40,7 @@ import picocli.CommandLine.Option;
     name = "storage",
     description = "Run a storage node, which holds replicas of metadata groups and blob volumes.")
 public final class StorageNode extends NodeCommand {
+  private static final double TABLE_HEAP_SHARE = 0.5;
   private static final int MAX_QUEUED_READ_BATCHES = 4096;
 
   /** The services of a storage node. */
@@ -130,7 +131,7 @@ public final class StorageNode extends NodeCommand {
   private void startMetadata(
       Node node, Node.Disk disk, CoordinatorClient coordinator, long rowCacheBytes) {
     RpcLoop loop = node.startLoop("metadata");
-    node.startWitness(node.shareServerLoop(), disk.self());
+    node.startWitness(node.shareServerLoop(), disk.self(), TABLE_HEAP_SHARE);
     MetadataService metadata =
         new MetadataService(
             new NodeContext(

@@ -9,9 +9,7 @@ import dev.tessera.raft.KeyValueView;
 import dev.tessera.raft.WriteSet;
 import dev.tessera.rpc.Codec;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The bounds of the change log, from which a fresh witness rebuilds its table. The rows are
@@ -37,29 +35,24 @@ public record ChangeLog(long startIndex, long endIndex, long weight) {
   private static final Codec<ChangeRecord> CODEC = Codec.of(ChangeRecord.class);
 
   /**
-   * Adds a record and returns the new bounds. A small batch joins a small batch before it, under
-   * the newer version, which is still an upper bound. An {@code Open}, where a replay starts, stays
-   * alone.
+   * Adds a record and returns the new bounds. A small batch joins a small batch before it. An
+   * {@code Open}, where a replay starts, stays alone.
    */
   ChangeLog append(ChangeRecord record, KeyValueView view, WriteSet changes) {
     if (endIndex > startIndex && isMergeable(record)) {
       ChangeRecord last =
           CODEC.decode(
               requireNonNull(view.get(RowKeys.getNumberedRow(RowKeys.CHANGE_LOG, endIndex - 1))));
-      if (isMergeable(last)) {
-        int[] hashes =
-            IntStream.concat(Arrays.stream(last.hashes()), Arrays.stream(record.hashes()))
-                .toArray();
+      if (isMergeable(last) && record.version() == last.version() + 1) {
         return new ChangeLog(startIndex, endIndex - 1, weight - getWeight(last))
-            .writeRecord(
-                new ChangeRecord(record.version(), last.previousVersion(), hashes), view, changes);
+            .writeRecord(last.appendBatch(record.hashes()), view, changes);
       }
     }
     return writeRecord(record, view, changes);
   }
 
   private static boolean isMergeable(ChangeRecord record) {
-    return record.hashes().length < MAX_MERGED_HASH_COUNT
+    return Math.max(record.hashes().length, record.batchEnds().length) < MAX_MERGED_HASH_COUNT
         && record.version() != Versions.getOpenVersion(Versions.getEpoch(record.version()));
   }
 

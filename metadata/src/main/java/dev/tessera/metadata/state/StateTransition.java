@@ -144,7 +144,7 @@ final class StateTransition {
   }
 
   private void advanceVersion(long newVersion, int[] hashes) {
-    changeLog = changeLog.append(new ChangeRecord(newVersion, version, hashes), view, changes);
+    changeLog = changeLog.append(ChangeRecord.of(newVersion, version, hashes), view, changes);
     version = newVersion;
   }
 

@@ -126,7 +126,7 @@ class StateTransitionTest {
   }
 
   @Test
-  void mergesSmallBatchesUnderTheNewestVersionButNotAcrossAnOpen() {
+  void mergesSmallBatchesButNotAcrossAnOpen() {
     long firstOpenVersion = group.getState().version();
     group.apply(group.createBatch(firstOpenVersion + 1, new int[] {1}));
     group.apply(group.createBatch(firstOpenVersion + 2, new int[] {2, 3}));
@@ -138,10 +138,11 @@ class StateTransitionTest {
         .usingRecursiveComparison()
         .isEqualTo(
             List.of(
-                new ChangeRecord(firstOpenVersion, 0, new int[0]),
-                new ChangeRecord(firstOpenVersion + 2, firstOpenVersion, new int[] {1, 2, 3}),
-                new ChangeRecord(secondOpenVersion, firstOpenVersion + 2, new int[0]),
-                new ChangeRecord(secondOpenVersion + 1, secondOpenVersion, new int[] {4})));
+                ChangeRecord.of(firstOpenVersion, 0, new int[0]),
+                new ChangeRecord(
+                    firstOpenVersion + 2, firstOpenVersion, new int[] {1, 2, 3}, new int[] {1}),
+                ChangeRecord.of(secondOpenVersion, firstOpenVersion + 2, new int[0]),
+                ChangeRecord.of(secondOpenVersion + 1, secondOpenVersion, new int[] {4})));
   }
 
   private long startMove() {
