@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +28,9 @@ public final class BlobStore implements AutoCloseable {
   /** The scrubber finds the remaining ones again once these are repaired. */
   private static final int MAX_CORRUPT_BLOBS = 262_144;
 
+  /** One log copies, synchronizes and waits in turn, which leaves the disk idle in between. */
+  private static final int LARGE_LOG_COUNT = 3;
+
   private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
 
   private final SegmentFiles files;
@@ -33,7 +38,8 @@ public final class BlobStore implements AutoCloseable {
   private final BlobIndex index;
   private final DiskSpace space;
   private final SegmentLog smallLog;
-  private final SegmentLog largeLog;
+  private final List<SegmentLog> largeLogs;
+  private final AtomicInteger largeAppendCount = new AtomicInteger();
   private final SegmentLog copyLog;
   private final Counter corruptionCounter;
   private final Set<LocatedBlob> corruptBlobs = ConcurrentHashMap.newKeySet();
@@ -64,7 +70,12 @@ public final class BlobStore implements AutoCloseable {
         new AtomicInteger(
             index.listSegments().stream().mapToInt(SegmentState::id).max().orElse(0) + 1);
     smallLog = new SegmentLog("small", files, index, space, nextId, segmentBytes, metrics);
-    largeLog = new SegmentLog("large", files, index, space, nextId, segmentBytes, metrics);
+    largeLogs =
+        IntStream.range(0, LARGE_LOG_COUNT)
+            .mapToObj(number ->
+                new SegmentLog(
+                    "large-" + number, files, index, space, nextId, segmentBytes, metrics))
+            .toList();
     copyLog = new SegmentLog("copy", files, index, space, nextId, segmentBytes, metrics);
     corruptionCounter = metrics.counter("tessera.blob.corruptions");
   }
@@ -103,7 +114,9 @@ public final class BlobStore implements AutoCloseable {
 
   /** Returns the log for new blobs of one size class. */
   public SegmentLog getWriteLog(boolean small) {
-    return small ? smallLog : largeLog;
+    return small
+        ? smallLog
+        : largeLogs.get(Math.floorMod(largeAppendCount.getAndIncrement(), LARGE_LOG_COUNT));
   }
 
   public SegmentLog getCopyLog() {
@@ -184,8 +197,12 @@ public final class BlobStore implements AutoCloseable {
 
   /** Makes sure that nothing more is appended to a segment, and that all of it is indexed. */
   void sealSegment(int segmentId) {
-    List.of(smallLog, largeLog, copyLog).forEach(log -> log.sealSegment(segmentId));
+    listLogs().forEach(log -> log.sealSegment(segmentId));
     index.indexQueuedCommits();
+  }
+
+  private Stream<SegmentLog> listLogs() {
+    return Stream.concat(Stream.of(smallLog, copyLog), largeLogs.stream());
   }
 
   /** Deletes a sealed segment that has no live records. */
@@ -200,7 +217,7 @@ public final class BlobStore implements AutoCloseable {
   /** Closes the store. No other method may be running. */
   @Override
   public void close() {
-    List.of(smallLog, largeLog, copyLog).forEach(SegmentLog::close);
+    listLogs().forEach(SegmentLog::close);
     channels.close();
     index.close();
   }
