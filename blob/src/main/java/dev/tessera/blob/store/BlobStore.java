@@ -14,8 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,9 +26,6 @@ public final class BlobStore implements AutoCloseable {
   /** The scrubber finds the remaining ones again once these are repaired. */
   private static final int MAX_CORRUPT_BLOBS = 262_144;
 
-  /** One log copies, synchronizes and waits in turn, which leaves the disk idle in between. */
-  private static final int LARGE_LOG_COUNT = 3;
-
   private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
 
   private final SegmentFiles files;
@@ -38,8 +33,7 @@ public final class BlobStore implements AutoCloseable {
   private final BlobIndex index;
   private final DiskSpace space;
   private final SegmentLog smallLog;
-  private final List<SegmentLog> largeLogs;
-  private final AtomicInteger largeAppendCount = new AtomicInteger();
+  private final SegmentLog largeLog;
   private final SegmentLog copyLog;
   private final Counter corruptionCounter;
   private final Set<LocatedBlob> corruptBlobs = ConcurrentHashMap.newKeySet();
@@ -70,12 +64,7 @@ public final class BlobStore implements AutoCloseable {
         new AtomicInteger(
             index.listSegments().stream().mapToInt(SegmentState::id).max().orElse(0) + 1);
     smallLog = new SegmentLog("small", files, index, space, nextId, segmentBytes, metrics);
-    largeLogs =
-        IntStream.range(0, LARGE_LOG_COUNT)
-            .mapToObj(number ->
-                new SegmentLog(
-                    "large-" + number, files, index, space, nextId, segmentBytes, metrics))
-            .toList();
+    largeLog = new SegmentLog("large", files, index, space, nextId, segmentBytes, metrics);
     copyLog = new SegmentLog("copy", files, index, space, nextId, segmentBytes, metrics);
     corruptionCounter = metrics.counter("tessera.blob.corruptions");
   }
@@ -114,9 +103,7 @@ public final class BlobStore implements AutoCloseable {
 
   /** Returns the log for new blobs of one size class. */
   public SegmentLog getWriteLog(boolean small) {
-    return small
-        ? smallLog
-        : largeLogs.get(Math.floorMod(largeAppendCount.getAndIncrement(), LARGE_LOG_COUNT));
+    return small ? smallLog : largeLog;
   }
 
   public SegmentLog getCopyLog() {
@@ -197,12 +184,8 @@ public final class BlobStore implements AutoCloseable {
 
   /** Makes sure that nothing more is appended to a segment, and that all of it is indexed. */
   void sealSegment(int segmentId) {
-    listLogs().forEach(log -> log.sealSegment(segmentId));
+    List.of(smallLog, largeLog, copyLog).forEach(log -> log.sealSegment(segmentId));
     index.indexQueuedCommits();
-  }
-
-  private Stream<SegmentLog> listLogs() {
-    return Stream.concat(Stream.of(smallLog, copyLog), largeLogs.stream());
   }
 
   /** Deletes a sealed segment that has no live records. */
@@ -217,7 +200,7 @@ public final class BlobStore implements AutoCloseable {
   /** Closes the store. No other method may be running. */
   @Override
   public void close() {
-    listLogs().forEach(SegmentLog::close);
+    List.of(smallLog, largeLog, copyLog).forEach(SegmentLog::close);
     channels.close();
     index.close();
   }
