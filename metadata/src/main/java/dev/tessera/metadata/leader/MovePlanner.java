@@ -6,6 +6,7 @@ import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.OwnedRange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +20,11 @@ final class MovePlanner {
   static final int MIN_SATURATED_WRITES_PER_SECOND = 5_000;
 
   static final long SATURATED_WRITE_MILLIS = 30;
+
+  /**
+   * Below this, queueing means that the nodes are overloaded, and a second group there adds load.
+   */
+  static final int MIN_COLOCATED_SPLIT_WRITES_PER_SECOND = 35_000;
 
   /** Sizes are balanced only when they differ by this much. */
   static final long MIN_SIZE_GAP_BYTES = 1L << 30;
@@ -64,6 +70,9 @@ final class MovePlanner {
     return peers.stream()
         .filter(
             peer -> !peer.moving() && peer.writesPerSecond() < writesPerSecond * MIN_MOVED_SHARE)
+        .filter(peer ->
+            writesPerSecond >= MIN_COLOCATED_SPLIT_WRITES_PER_SECOND
+                || Collections.disjoint(source.fenceSet(), peer.record().fenceSet()))
         .min(
             Comparator.<GroupStatus>comparingLong(peer -> countSharedNodes(source, peer.record()))
                 .thenComparingInt(GroupStatus::writesPerSecond));

@@ -80,6 +80,10 @@ class MovePlannerTest {
     GroupStatus disjoint = createStatus(3, createRecord(UPPER, nodes.subList(3, 6)), 0, 10);
     assertThat(MovePlanner.findLoadDestination(source, BUSY, List.of(overlapping, disjoint)))
         .contains(disjoint);
+    int rate = MovePlanner.MIN_COLOCATED_SPLIT_WRITES_PER_SECOND;
+    assertThat(MovePlanner.findLoadDestination(source, rate, List.of(overlapping))).isPresent();
+    assertThat(MovePlanner.findLoadDestination(source, rate - 1, List.of(overlapping))).isEmpty();
+    assertThat(MovePlanner.findLoadDestination(source, rate - 1, List.of(disjoint))).isPresent();
   }
 
   @Test
