@@ -1,13 +1,10 @@
 package dev.tessera.loadtest.check;
 
 import dev.tessera.loadtest.data.Catalog;
-import dev.tessera.loadtest.data.Content;
 import dev.tessera.loadtest.data.Etag;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks each read of a data set against the writes of the same key. Thread-safe.
@@ -26,14 +23,7 @@ public final class Checker {
   /** How far below the acknowledged version a stale ETag is still told from a corrupt one. */
   private static final int MAX_STALE_VERSION_DISTANCE = 512;
 
-  private static final int ETAG_CACHE_SIZE = 1 << 16;
-
-  private record CachedEtag(int key, int version, Etag etag) {}
-
-  /** Saves the MD5 of pending and just replaced versions, which reads of popular keys often see. */
-  private final AtomicReferenceArray<@Nullable CachedEtag> etagCache =
-      new AtomicReferenceArray<>(ETAG_CACHE_SIZE);
-
+  private final EtagCache etagCache = new EtagCache();
   private final Catalog catalog;
   private final KeyTable table;
   private final UnresolvedWrites unresolvedWrites = new UnresolvedWrites();
@@ -62,21 +52,17 @@ public final class Checker {
     if (etag != null) {
       return etag;
     }
-    CachedEtag cached = etagCache.get(getCacheIndex(key, version));
-    return cached != null && cached.key == key && cached.version == version
-        ? cached.etag
+    Etag cached = etagCache.get(key, version);
+    return cached != null
+        ? cached
         : computeEtag(key, version, catalog.getContent(key, version).generate());
   }
 
   /** Returns the ETag of a version whose body is at hand, and caches it. */
   public Etag computeEtag(int key, int version, byte[] body) {
     Etag etag = Etag.compute(body);
-    etagCache.set(getCacheIndex(key, version), new CachedEtag(key, version, etag));
+    etagCache.put(key, version, etag);
     return etag;
-  }
-
-  private static int getCacheIndex(int key, int version) {
-    return Math.floorMod(Content.hash(key, version), ETAG_CACHE_SIZE);
   }
 
   /** Returns the version with this ETag and size, or {@link #UNKNOWN_VERSION}. */
