@@ -1,5 +1,7 @@
 package dev.tessera.metadata;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.tessera.metadata.leader.NodeContext;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.protocol.cluster.ClusterMap;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -25,6 +28,9 @@ public final class GroupHost {
   private static final long CHECK_PERIOD_MILLIS = 1_000;
   private static final long DESCRIBE_TIMEOUT_MILLIS = 500;
 
+  /** Time for the commit of an addition for which the replica had caught up before it closed. */
+  private static final long SECOND_CHECK_DELAY_MILLIS = 1_000;
+
   private final MetadataService service;
   private final NodeContext node;
   private final RaftHost raftHost;
@@ -35,6 +41,9 @@ public final class GroupHost {
 
   /** Confined to {@link #executor}. */
   private final Set<String> groupsOnDisk;
+
+  /** The closed replicas that await their second check. Confined to {@link #executor}. */
+  private final Set<Integer> leavingGroupIds = new HashSet<>();
 
   /** {@code executor} has one thread, which may block. */
   public GroupHost(MetadataService service, RaftHost raftHost, Executor executor) {
@@ -57,6 +66,7 @@ public final class GroupHost {
     executor.execute(() -> {
       for (GroupPlacement group : map.groups()) {
         if (!openReplicas.containsKey(group.id())
+            && !leavingGroupIds.contains(group.id())
             && (group.replicas().contains(node.self())
                 || groupsOnDisk.contains(NAME_PREFIX + group.id()))) {
           openReplica(group);
@@ -95,18 +105,26 @@ public final class GroupHost {
             executor);
   }
 
-  /** Destroys a replica once a leader that is not behind it has committed its removal. */
   private void destroyIfRemoved(GroupStatus local) {
-    GroupPlacement placement = node.findPlacement(local.groupId());
-    if (placement == null || placement.replicas().contains(node.self())) {
-      return;
-    }
-    GroupSurvey.describeGroups(node.rpc(), placement.replicas().stream(), DESCRIBE_TIMEOUT_MILLIS)
-        .thenAccept(statuses -> {
-          if (statuses.stream().anyMatch(remote -> hasRemovedSelf(remote, local))) {
-            executor.execute(() -> destroyReplica(local.groupId()));
+    checkRemoval(local)
+        .thenAccept(removed -> {
+          if (removed) {
+            executor.execute(() -> closeRemovedReplica(local));
           }
         });
+  }
+
+  /**
+   * Returns whether a leader that is not behind {@code local} has committed this node's removal.
+   */
+  private CompletableFuture<Boolean> checkRemoval(GroupStatus local) {
+    GroupPlacement placement = node.findPlacement(local.groupId());
+    if (placement == null || placement.replicas().contains(node.self())) {
+      return completedFuture(false);
+    }
+    return GroupSurvey.describeGroups(
+            node.rpc(), placement.replicas().stream(), DESCRIBE_TIMEOUT_MILLIS)
+        .thenApply(statuses -> statuses.stream().anyMatch(remote -> hasRemovedSelf(remote, local)));
   }
 
   private boolean hasRemovedSelf(GroupStatus remote, GroupStatus local) {
@@ -117,17 +135,40 @@ public final class GroupHost {
             .noneMatch(replica -> replica.id() == node.self().id());
   }
 
-  private void destroyReplica(int groupId) {
-    GroupPlacement placement = node.findPlacement(groupId);
+  /**
+   * A leader with a newer map may be adding this replica again. It cannot add a closed one, so only
+   * a second check, after the close, permits the deletion.
+   */
+  private void closeRemovedReplica(GroupStatus local) {
     RaftReplica<ApplyResult> raftReplica =
-        placement == null || placement.replicas().contains(node.self())
-            ? null
-            : openReplicas.remove(groupId);
-    if (raftReplica != null) {
+        isPlacedElsewhere(local.groupId()) ? openReplicas.remove(local.groupId()) : null;
+    if (raftReplica == null) {
+      return;
+    }
+    leavingGroupIds.add(local.groupId());
+    service.removeReplica(local.groupId());
+    raftReplica.close();
+    node.scheduler()
+        .schedule(
+            SECOND_CHECK_DELAY_MILLIS,
+            () ->
+                checkRemoval(local)
+                    .thenAcceptAsync(
+                        removed -> finishRemoval(local.groupId(), raftReplica, removed), executor));
+  }
+
+  /** The next periodic check opens the replica again, unless it is destroyed here. */
+  private void finishRemoval(int groupId, RaftReplica<ApplyResult> closedReplica, boolean removed) {
+    leavingGroupIds.remove(groupId);
+    if (removed && isPlacedElsewhere(groupId)) {
       LOGGER.info("Destroying the replica of groupId={}, which has moved to other nodes", groupId);
-      service.removeReplica(groupId);
-      raftReplica.destroy();
+      closedReplica.destroy();
       groupsOnDisk.remove(NAME_PREFIX + groupId);
     }
+  }
+
+  private boolean isPlacedElsewhere(int groupId) {
+    GroupPlacement placement = node.findPlacement(groupId);
+    return placement != null && !placement.replicas().contains(node.self());
   }
 }
