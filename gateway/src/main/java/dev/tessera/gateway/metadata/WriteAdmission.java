@@ -12,17 +12,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sheds the writes of a hot prefix that exceed the cluster's capacity, on one event loop. It limits
  * each prefix's writes in flight, from admission to verdict, so it covers the blob and metadata
- * stages alike. The limit falls while even the quickest write is slow for several windows, which
- * means a standing queue and not a burst or a pause. A prefix with a low request rate is never
- * shed, however slow its uploads are.
+ * stages alike. The limit falls while three quarters of the hot writes are slow for several
+ * windows, which means a standing queue and not a burst or a pause. A prefix with a low request
+ * rate is never shed, however slow its uploads are.
  */
 final class WriteAdmission {
   static final long WINDOW_MILLIS = 100;
-  static final long TARGET_LATENCY_MILLIS = 40;
+  static final long TARGET_LATENCY_MILLIS = 50;
   static final int HOT_WRITES_PER_WINDOW = 50;
 
   /** Fewer writes in flight make smaller batches, which lowers the capacity itself. */
-  static final int MIN_LIMIT = 160;
+  static final int MIN_LIMIT = 256;
 
   static final int MAX_LIMIT = 1_024;
   private static final int MIN_SLOW_WINDOW_COUNT = 3;
@@ -49,7 +49,8 @@ final class WriteAdmission {
   private int limit = MAX_LIMIT;
   private int peakInFlightCount;
   private int slowWindowCount;
-  private long minLatencyMillis = Long.MAX_VALUE;
+  private int finishedCount;
+  private int quickCount;
   private long windowStartMillis;
 
   WriteAdmission(Scheduler scheduler, MeterRegistry metrics) {
@@ -74,13 +75,17 @@ final class WriteAdmission {
     load.inFlightCount++;
     return () -> {
       load.inFlightCount--;
-      minLatencyMillis = Math.min(minLatencyMillis, scheduler.getMillis() - startMillis);
+      if (hot) {
+        finishedCount++;
+        quickCount += scheduler.getMillis() - startMillis <= TARGET_LATENCY_MILLIS ? 1 : 0;
+      }
     };
   }
 
   private void startWindow(long nowMillis) {
     // A window in which nothing finished is a failover, which should delay writes, not shed them.
-    boolean slow = minLatencyMillis > TARGET_LATENCY_MILLIS && minLatencyMillis != Long.MAX_VALUE;
+    // The quickest write alone would not do: a DELETE passes a queue of blob writes.
+    boolean slow = 4 * quickCount < finishedCount;
     slowWindowCount = slow ? slowWindowCount + 1 : 0;
     if (nowMillis - windowStartMillis >= 2 * WINDOW_MILLIS) {
       limit = MAX_LIMIT;
@@ -91,7 +96,8 @@ final class WriteAdmission {
     }
     loadsByHash.values().removeIf(load -> !load.startWindow());
     peakInFlightCount = 0;
-    minLatencyMillis = Long.MAX_VALUE;
+    finishedCount = 0;
+    quickCount = 0;
     windowStartMillis = nowMillis;
   }
 }

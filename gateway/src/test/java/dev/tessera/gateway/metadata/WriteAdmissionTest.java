@@ -6,6 +6,7 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +57,16 @@ class WriteAdmissionTest {
       assertThat(admission.admitWrite(ObjectKey.of(1, "album-" + number + "/IMG_1.jpg")))
           .isNotNull();
     }
+  }
+
+  @Test
+  void detectsAQueueThatSomeWritesBypass() {
+    for (int step = 0; step < 200; step++) {
+      offerWrites(10, 3 * CAPACITY_PER_MILLI, CAPACITY_PER_MILLI);
+      backlog.remove().run();
+      Optional.ofNullable(admission.admitWrite(HOT)).ifPresent(Runnable::run);
+    }
+    assertThat(backlog.size()).isLessThan(WriteAdmission.MAX_LIMIT / 2);
   }
 
   @Test

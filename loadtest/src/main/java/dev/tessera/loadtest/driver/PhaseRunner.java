@@ -134,6 +134,7 @@ public final class PhaseRunner {
       CompletableFuture<?> end,
       Runnable onSample) {
     double previousSeconds = 0;
+    int printedExampleCount = findings.summarize().examples().size();
     for (int index = 1; ; index++) {
       Duration remaining =
           SAMPLE_INTERVAL.multipliedBy(index).minusNanos(System.nanoTime() - startNanos);
@@ -159,7 +160,14 @@ public final class PhaseRunner {
       if (isLast) {
         return seconds;
       }
-      progress.println(line + " | violations " + findings.summarize().countViolations());
+      Findings.Summary summary = findings.summarize();
+      progress.println(line + " | violations " + summary.countViolations());
+      // The report would lose these if the run were killed.
+      summary.examples().stream()
+          .skip(printedExampleCount)
+          .filter(example -> example.anomaly().isViolation())
+          .forEach(progress::println);
+      printedExampleCount = summary.examples().size();
       progress.flush();
       onSample.run();
       previousSeconds = seconds;
