@@ -90,7 +90,8 @@ public final class S3Client {
       if (result.isSuccess()) {
         connection.onConnected(connected.channel());
       } else {
-        connection.abort("connection failed");
+        // If no socket could be created, Netty calls this listener on a thread of its own.
+        eventLoop.execute(() -> connection.abort("connection failed"));
       }
     });
   }
