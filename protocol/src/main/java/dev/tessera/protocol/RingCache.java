@@ -35,7 +35,8 @@ public final class RingCache {
   private final Shard[] shards;
 
   /**
-   * Creates an empty cache. It ignores an entry above 1 MiB or an eighth of {@code capacityBytes}.
+   * Creates an empty cache. It does not keep an entry above 1 MiB or an eighth of {@code
+   * capacityBytes}.
    *
    * @param bytesPerSlot the mean entry size below which the index, not the capacity, is the limit
    * @param arena accessible from any thread
@@ -48,11 +49,8 @@ public final class RingCache {
     Arrays.setAll(shards, _ -> new Shard((int) (chunkCount / shards.length), bytesPerSlot));
   }
 
-  /** Stores a copy of the remaining bytes of {@code value}. */
+  /** Stores a copy of the remaining bytes of {@code value}. No later read sees an earlier value. */
   public void put(byte[] key, ByteBuffer value) {
-    if (KEY_OFFSET + key.length + value.remaining() > chunkLength) {
-      return;
-    }
     long hash = computeHash(key);
     Shard shard = lockShard(hash);
     try {
@@ -130,6 +128,12 @@ public final class RingCache {
     void put(byte[] key, long hash, ByteBuffer value) {
       int slot = findSlot(key, hash);
       int length = KEY_OFFSET + key.length + value.remaining();
+      if (length > chunkLength) {
+        if (slot != NO_SLOT) {
+          slots[slot + 1] = 0;
+        }
+        return;
+      }
       boolean fitsInPlace =
           slot != NO_SLOT
               && !isNearEviction(slots[slot + 1])

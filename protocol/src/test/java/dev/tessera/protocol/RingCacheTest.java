@@ -64,8 +64,9 @@ class RingCacheTest {
   }
 
   @Test
-  void ignoresAnEntryAboveTheLimit() {
+  void keepsNoValueAfterOneAboveTheLimit() {
     byte[] key = {1};
+    cache.put(key, ByteBuffer.allocate(1));
     cache.put(key, ByteBuffer.allocate(CAPACITY_BYTES / 8));
     assertThat(getValue(key)).isNull();
   }
