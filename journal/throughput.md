@@ -84,7 +84,6 @@ Two code changes were made from the profile: pacing of every internal queue (b91
   alternating pairs of 6 s, on a busy host.
 - **That the allocator mattered.** The run that suggested it also had one group and a quiet host.
 
-## Not tried
+## Next
 
-In order of expected gain: event loops that sleep on a fixed tick when busy, so that senders wake nobody;  blob reads and index updates without a thread hand-off; io_uring; reads that do not wait for a pending write of
-their key, which is what ties the read p99 to the commit latency; per-loop counters.
+[gateway-cpu.md](gateway-cpu.md) continues with polling event loops, a cache outside the heap, and other collectors. It replaces the choices above.

@@ -6,6 +6,8 @@ A p99 is that of the slowest operation of its class. Latencies are in ms.
 
 ## Design choices
 
+The collector and the pacing have changed since: see [gateway-cpu.md](gateway-cpu.md).
+
 dc23228, 200,000 objects, a fresh cluster per row: a closed loop with 2,048 connections (15 s + 7 s), then 80,000 requests/s
 (5 s + 5 s). Three rounds were planned. Time allowed two, and the host disturbed most of the first, so **each variant has one usable
 run**. The two runs of the 4 KiB threshold differ by 15%; smaller differences in peak rate show nothing.

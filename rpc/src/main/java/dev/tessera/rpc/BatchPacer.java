@@ -7,7 +7,7 @@ package dev.tessera.rpc;
 public final class BatchPacer {
   /**
    * After a batch of {@code busyBatchSize} entries, the next waits for {@code intervalMillis}. That
-   * pays where a batch costs an fsync, and not for reads (journal/throughput.md).
+   * pays where a batch costs an fsync, and not for reads (journal/gateway-cpu.md).
    */
   public record Pacing(int busyBatchSize, long intervalMillis) {
     public static final Pacing NONE = new Pacing(Integer.MAX_VALUE, 0);

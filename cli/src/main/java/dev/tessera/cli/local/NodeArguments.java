@@ -135,7 +135,7 @@ final class NodeArguments {
               "-XX:+AlwaysPreTouch",
               "-XX:+UseTransparentHugePages"));
     }
-    // Its pauses are half of G1's, and they set the read p99 (journal/throughput.md).
+    // Its pauses are half of G1's, and they set the read p99 (journal/gateway-cpu.md).
     if (role == Role.GATEWAY) {
       flags.addAll(List.of("-XX:+UseParallelGC", "-XX:MaxTenuringThreshold=1"));
     }
