@@ -44,8 +44,7 @@ class WriteAdmissionTest {
     int acceptedCount = offerWrites(1_000, 3 * CAPACITY_PER_MILLI, CAPACITY_PER_MILLI);
 
     assertThat(acceptedCount).isBetween(900 * CAPACITY_PER_MILLI, 1_100 * CAPACITY_PER_MILLI);
-    assertThat(backlog.size())
-        .isLessThan(2 * (int) WriteAdmission.TARGET_LATENCY_MILLIS * CAPACITY_PER_MILLI);
+    assertThat(backlog.size()).isLessThan(80 * CAPACITY_PER_MILLI);
     assertThat(admission.admitWrite(OTHER)).isNotNull();
   }
 
