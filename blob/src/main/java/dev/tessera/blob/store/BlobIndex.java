@@ -232,14 +232,15 @@ public final class BlobIndex implements AutoCloseable {
 
   /** Indexes the commits that have been added so far. Call it periodically. */
   public void indexQueuedCommits() {
-    List<Commit> commits = new ArrayList<>();
-    applyUpdate(update -> {
-      for (Commit commit = queuedCommits.poll(); commit != null; commit = queuedCommits.poll()) {
-        commits.add(commit);
-      }
-      update.addCommits(commits);
-    });
-    commits.forEach(commit -> countQueuedCommit(commit, -1));
+    lock.lock();
+    try {
+      // The commits are acknowledged, so they stay queued if the update fails.
+      List<Commit> commits = List.copyOf(queuedCommits);
+      applyUpdate(update -> update.addCommits(commits));
+      commits.forEach(_ -> countQueuedCommit(queuedCommits.remove(), -1));
+    } finally {
+      lock.unlock();
+    }
   }
 
   private void countQueuedCommit(Commit commit, int sign) {
