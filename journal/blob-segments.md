@@ -38,7 +38,7 @@ not separate the two causes. Reads of 8 KiB: 2.6 us from the page cache; 33 us o
 An in-memory table needs about 3 GB for 100 million blobs, and a rebuild at each start. I chose RocksDB, with one row for
 each batch: the blobs of a write have consecutive IDs, so one get and two puts cover up to 64 of them. It is not
 synchronized on the write path. Each update carries the segment's indexed length, so recovery replays the rest; deletes and
-the removal of a segment do synchronize it.
+the removal of a segment do synchronize it. Later it left the write path altogether ([storage-cpu.md](storage-cpu.md)).
 
 With 100 million one-byte blobs in batches of 8, the index took 1.1 GB of disk. After a kill the store opened in 1.3 s, with
 5 MB of heap and 260 MB resident, and a random lookup took 22 us. Single-blob batches were not measured and need more.

@@ -2,7 +2,7 @@
 
 The aim was to halve it in the main mix. **It fell by about a sixth**: 6.3 to 5.2 cores at 60,000 requests/s with 1 million objects (37d95b5 against 13ee313, one run each,
 22 + 12 s, steal 1.6 and 5.5 cores). That includes the event loop changes of [gateway-cpu.md](gateway-cpu.md), and the JIT, which still took about 0.3 cores a node in other runs of this age. The old build also split
-its bucket, and had a backlog of 2 s. No comparison was made at the peak, or with the data set at its size limit.
+its bucket, which costs CPU and may explain much of the difference, and had a backlog of 2 s. No comparison was made at the peak, or with the data set at its size limit.
 
 The host was too unsteady for alternating runs, so each change's own gain comes from profiles of different runs, and is rough.
 
@@ -42,7 +42,7 @@ starts a new generation. The simulation runs it with 8 KiB, so that it evicts.
 
 **The bulk index had a defect that could lose a replica's blobs.** It took commits off its queue before RocksDB had them. If that write failed on a pool thread, only one request failed,
 and the next commit moved the segment's indexed length past the lost ones. Before, the same failure halted the node ahead of the acknowledgement. The independent check found it by reading
-([independent-check.md](independent-check.md)); my tests never made the index fail.
+and reproduced it; my tests never made the index fail. Since 8b0a8e0 commits leave the queue only after the write.
 
 Skipping `statvfs` in busy commits would save 0.7%. A test rightly expects a full disk to refuse the very next write, so it stayed.
 
