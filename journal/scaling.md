@@ -1,7 +1,8 @@
 # Scaling out
 
-The figures are in [docs/scaling.md](../docs/scaling.md). They are from d160b9a, except those for 10 and 100 million objects (94f9b0c with
-BoringSSL). All work on separate machines, faults included, took 744 core-hours.
+The figures are in [docs/scaling.md](../docs/scaling.md). Throughput is from d160b9a, and was not measured again. The figures for 10 and 100 million objects are from 94f9b0c with
+BoringSSL, the faults of the large cluster from fbd7b41, those of the small one from a66e3fc, and the repair table from 13ee313. The first round on separate machines took 744
+core-hours, and the second 134, of a project limit of 900. That did not cover a run on 1,000 machines.
 
 ## Goals
 
@@ -9,11 +10,14 @@ BoringSSL). All work on separate machines, faults included, took 744 core-hours.
 |---|---|
 | 80% of linear over 16 times the cores | Missed: 77% with bucket affinity (91% at 8 times), and 31% without |
 | 1,000,000 requests/s | Missed: 965,000, twice |
-| 1,000 processes form in 2 minutes and serve 400,000/s | Met with affinity: 65 s and 657,000/s. Without it, 235,000/s. |
+| 1,000 processes form in 2 minutes and serve 400,000/s | Met with affinity: 65 s and 657,000/s. Without it, 235,000/s. On 228 cores, 86 s to form and 141 s to be healthy. |
 | Coordinator under one core | Met: 0.22 |
-| Idle node under 2% of a core per group | Missed: 5.9%, measured 50 s after forming. Not profiled; each node answers 768 gateway polls/s. |
-| Outage never over 5 s at that size | Met for single faults; missed when all witnesses return (15 s) and for a zone (29 s) |
-| Not run | 1,000 machines; F1 and F2 at that size; partitions at that size; reading back all 100 million objects |
+| Idle node under 2% of a core per group | Narrowly missed: median 2.2% and mean 2.5%, from 5.9%. Met with 12 gateways: 1.4%. |
+| No violation under faults at that size | Met |
+| Outage never over 5 s | Met for witnesses, coordinators, storage machines and the loss of a zone. Missed for one client of 31 when the zone reconnected (5.07 s), and during F1 (6.4 s beside it, 17 s in it). |
+| The same outage as on a small cluster | Not shown. Between faults the large cluster's worst requests took about 2 s, and the small one's 0.1 s. |
+| Repair gets faster with size | From 4 to 12 nodes, 27 s to 18 s (medians); no further at 24 (19 s). The busiest destination sets the time, and the planner gives one up to four volumes while others get none. |
+| Not run | 1,000 machines; killing and restarting a zone at that size again; 20 million keys on one shard; reading back the small objects of the large runs |
 
 ## Fixed before the large run
 
@@ -48,14 +52,51 @@ follows its heap and ignores the limit on open files. A balancer with `leastconn
 Options that were not built: one validation message for each witness instead of each group; longer batch intervals as the peers grow;
 gateways that forward to an owner. Affinity in the balancer needs no code and also restores the hit rate, so the manual recommends it.
 
+## Faults, first round
+
+At 403,000 requests/s on the 115 large machines (d160b9a; 117 million requests, none failed), the longest request took 0.8 s for one witness killed, 2.6 s for all, 1.4 s for one paused, and 1.6 and 0.8 s for two
+storage machines. Killing all coordinators had no visible effect. Two faults were far over 5 s:
+
+- **All witnesses return: 15 s.** The planner gave nearly all shards to the first one that registered. In the second round the nine had 5 to 12 each.
+- **A zone killed and restarted: 29 s.** I blamed overload, which was only a part of it. See [zone-loss.md](zone-loss.md).
+
+## Balancing that never settled
+
+About 5 of 3,072 volumes were always moving. A gateway writes to 16 volumes for a minute, so nodes that hold tens of MiB differ by far more than 15% by chance.
+A larger weight for every volume, or a minimum difference alone, would also have kept a small data set from spreading to new nodes. So a move now needs either a
+difference of 1% of the capacity, or must also even out the volume counts, which writes do not change. `movesNoVolumeForTheNoiseOfWrites` fails without the rule. In the large run no volume moved
+from its start until the machines were destroyed. During F1 up to 9 did: 1% of those 8 GiB disks is only 80 MiB.
+
+## Idle cost
+
+I suspected the Raft and witness heartbeats. A local node with 6 groups and 2 gateways uses 0.95% of a core per group, plus 0.65% for the JIT in its first minutes, and its profile is flat: no thread
+has over 17%. So most of the 5.9% had to be the 768 polls/s of 192 gateways. A gateway now polls 6 nodes per 250 ms, or a quarter of them if that is more. Clusters of up to 6 metadata nodes
+are unchanged, a slow call still triggers an immediate poll, and no timer that detects failures was touched. The result, 2.2%, is from a warmer JVM than the 5.9%, and from other machines, so the
+poll change does not deserve all of the credit. Polling each node less than once a second would close the gap, but would use up the margin of the 3 s pause detector.
+
+## Accepting connections
+
+`NettyRpcServer` accepted one connection per pass of a busy loop, as the S3 server once did ([chaos.md](chaos.md)). `rpc` cannot use that module's allocator, so it got a thread for accepting. A test then showed a race
+that the slow accept had hidden: a server that resumes can authenticate a replacement connection before it answers on the old one, and the client dropped its calls. It now waits 100 ms before it switches. The gain was not measured by itself.
+
+## The second large run
+
+The plan was 120 machines with 378 cores. The farm had no capacity, and the refused start cost 33 core-hours, a quarter of the allowance. The run that remained had 264 cores with its generators, and 285 s of load. What that cost:
+
+- Gateway machines had 2 cores for 8 JVMs. An unbatched request costs about 3 ms of CPU over all machines, tunnel included, so 16,000/s kept them half busy, and the two slowest were saturated. Slow blob nodes were avoided
+  over 1,000 times a minute, and in the first minute overloaded gateways wrongly avoided a zone 116 times, each of which can mean writes with two copies.
+- The first fault came 35 s after the load began, before its backlog had drained, so the row for one witness overstates that fault.
+- Five of twelve preloads missed their time limit. Their keys were stored but not read.
+- Killing and restarting the zone was dropped. On the small cluster the kill cost 0.5 s, the return of storage 1.0 s, and that of its cold gateways 4.4 s (6.9 s in an earlier rehearsal, at 3,500/s with all roles restarting at once).
+
+The two 8-core generator machines then ran `chaos` and the simulation. The first `chaos` run ended after 8 minutes and 34 faults, without a violation, because a restarted gateway could not bind its port. Those machines
+take ephemeral ports from 16,384 to 32,767, where `PortAllocator` assumes 32,768 and up, and the generator had read its own requests as responses, so it had connected to itself. The allowance then covered only 21 minutes.
+
 ## Open defects
 
-- **Witnesses that return together.** `WitnessPlanner` gives every shard without a witness to whichever have registered. One JIT-cold
-  process received most of the 48 shards, and one bucket queued for 15 s. Balancing by count moves one shard per source and second, and the
-  coordinators were killed 15 s later, so it still had 35 shards when it was paused. It should wait a few seconds for more witnesses
-  while storage nodes host the shards, and move several shards per round.
-- **A lost zone.** 28 epochs opened in the first second, each in at most 143 ms, so failover was not the cause. Throughput fell to 231,000/s
-  for 5 s, and again to 160,000/s when the zone's cold gateways returned. The surviving two thirds had 8% of headroom, and 23,809
-  attempts reached the client's 15 s timeout. I did not repeat it at a lower rate, so overload is the likely cause and not a proven one.
-- **Volumes never stop moving under write load.** About 5 of 3,072 were moving at any time. With 20 MiB in a volume, byte
-  balancing reacts to noise; it should ignore differences that are small against the capacity.
+- **Retries without a coordinator.** `CoordinatorConnection` tries every address again after 100 to 200 ms, for ever. With all coordinators down, the median machine went from 49% to 67% busy. When a third of the nodes
+  reconnected, the leader lost its majority, and 20 s later still missed a status request. The delay should grow to the heartbeat period.
+- **Repeated disconnection after a gap.** A gateway that returns from a partition sees each group's clock jump separately, and closed all client connections about 17 times in 2 s. That is the likely cause of the 5.07 s.
+  Closing once is enough only if no second pause can hide in the other groups' steps, which needs a proof and a simulation run.
+- **Cold gateways** take a full share of traffic at once. They need a warm-up before they listen, or slow start in the balancer.
+- **`PortAllocator`** should read `ip_local_port_range`.
