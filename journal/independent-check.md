@@ -43,10 +43,11 @@ history, it reported 27 of 27 reads that were replaced with the preceding versio
 | 1 | `94f9b0c` | 222,945 | 19 phases; 44 SIGKILL, 17 SIGSTOP, 12 SIGTERM, 411 range moves | 9 of finding 1, 1 of finding 2 |
 | 1, follow-up | `8e25fd3` | 23,325 | The late-write phases, and two new ones for findings 2 and 3 | 3 of finding 3 |
 | 2 | `a62981c` | 164,857 | 21 phases; 35 SIGKILL, 17 SIGSTOP, 12 SIGTERM, 319 range moves | None of consistency; one delay over 5 s, of finding 5 |
+| 3 | | | See [Round 3](#round-3) | |
 
 ## Promises
 
-Verdicts cover both rounds. Counts are those of round 2.
+Verdicts cover rounds 1 and 2. Counts are those of round 2.
 
 | Promise | Source | Verdict |
 |---|---|---|
@@ -107,3 +108,90 @@ requests in flight at a gateway that is killed or paused are now excluded from t
 The early readiness of a restarted storage node is fixed as proposed; the independent check was not repeated after that change. `RestartIT` now has a test that fails without the fix.
 The slow leadership transfer is traced and fixed ([leadership-transfer.md](leadership-transfer.md)), and idle replicas return their logs' space
 ([raft-log-space.md](raft-log-space.md)).
+
+## Round 3
+
+A second model, which also wrote none of Tessera, checked the changes since `37d95b5`: the caches outside the heap, the response
+encoder, standby witness tables, the bulk blob index, leadership transfer, readiness, idle logs, replica destruction and write admission.
+It read the product diff and the test diff, reviewed the first model's scripts, and extended them.
+
+### Gaps in the earlier check
+
+| Gap | Change |
+|---|---|
+| A 503 on a read was never a violation, so a permanently unreadable object would have passed | Each read of a read-back must return 200 or 404. Any 500 is a violation. |
+| A request that outlasted its phase did not count toward the 5 s limit | It counts until the next fault. The limit also covers restarts and decommissioning. |
+| A driver timeout, an unexpected node exit or a dead client thread was only logged | Each is a violation. |
+| The HTTP client dropped a connection with surplus bytes, which hides framing errors | A strict parser reads pipelines of 15 or 16 requests to the end of the stream: `Expect: 100-continue`, 200, 204, 206, 304, 404, 412, 416, 501, HEAD, CRLF in a header override, and bodies around the encoder's 16,000-byte limit. |
+| All rows were short, and no cache ever evicted | Each object has a stored header of 1 to 7,900 bytes, which reads verify. One cluster has the smallest caches. |
+| No client had received a `SlowDown` | A phase provokes it. |
+
+The checker reported 27 of 27 kinds of planted violation and accepted their legal counterparts, reported 5 of 5 planted framing errors,
+and reported 27 of 27 stale reads planted in this round's history.
+
+### Method
+
+Two clusters, as in round 2, ran at once on 10 cores that they shared with their clients, while CI ran on the same machine (load average
+up to 92 on 32 cores). Latencies are therefore rough. Cluster A had the 21 phases of round 2. Cluster B had `--cache-size=16MiB`, the
+minimum, and further clients that cycle 7 MB of rows through a gateway's 4 MiB ring and 8 MB through a storage node's 2.7 MiB row cache.
+
+| Phase of cluster B | What it does |
+|---|---|
+| Standby promotion, 7 times | Cached objects, 404s and a page change just before the witness is killed or paused, also with its standby paused meanwhile, with both witnesses, and with the leader |
+| Snapshot installation | A follower caches 60 rows, is paused while they change and the log is truncated, and installs a snapshot without a restart. It is then to lead, and to serve reads and conditional writes of those rows. |
+| Shedding | 1,500 concurrent PUTs to one prefix on one event loop, and 20 to other prefixes, while storage is paused for 0.3 s |
+| Blob index, twice | SIGKILL of all storage nodes and gateways under 32 blob writers, then a read of each acknowledged key; once with only two nodes back |
+| Readiness and transfer | The next leader gets SIGKILL (4 times) or SIGTERM (4 times) as soon as the previous one reports ready, polled every 30 ms |
+| Range moves | Random moves, with two witness failovers |
+| Replica destruction | Decommissioning is started and cancelled four times between two nodes; then a third is killed, and one is drained |
+| Idle logs | The clients stop; after the logs have shrunk, SIGKILL of every process and a read of every key |
+
+### Runs
+
+| Run | Commit | Requests | Faults | Violations |
+|---|---|--:|---|---|
+| A1 | `13ee313` | 213,596 | 21 phases; 46 SIGKILL, 17 SIGSTOP, 12 SIGTERM, 393 range moves | None |
+| B1 | `13ee313` | 274,257 | 10 phases; 50 SIGKILL, 7 SIGSTOP, 10 SIGTERM, 30 range moves | None of consistency; the idle logs missed their limit (see below) |
+
+Signals are counted per process, and include the final stop. The pipelines add 71,089 responses, of which only the PUTs and DELETEs count as requests.
+
+### Promises
+
+| Promise | Source | Verdict |
+|---|---|---|
+| P1 to P3, P5, F2, F3, and the S3, bucket, key, disk and coordinator promises of the table above | as above | Held. All 15,142 remaining objects were read back. |
+| P4, and "the failure of one witness or storage node delays requests by up to about 2 s" | requirements, README | Held. No request failed; the slowest took 0.8 s for a witness and 1.9 s for a leader. |
+| A promoted standby table validates no stale entry | architecture | Held in 87 promotions of a ready table |
+| Caches that evict return no wrong or stale answer | architecture | Held in cluster B |
+| The row cache is correct after a snapshot installation | architecture | Not shown in B1: the follower installed the snapshot, but each handover chose the other node. |
+| An acknowledged blob survives a crash before it is indexed | blob-storage | Held for 804 keys; recovery replayed 184 records. **Broken on one replica after an index error**: finding 6. |
+| F1; a shed write is not applied, and other prefixes are not refused | requirements, architecture | Held. Exactly 1,024 PUTs were admitted; the 476 with `SlowDown` stayed absent, and the 20 others succeeded. |
+| Responses are well-formed HTTP/1.1 | s3-compatibility | Held in 4,464 complete pipelines. The 24 incomplete ones overlapped a gateway fault, a quorum loss or exhausted transfer buffers. |
+| Leadership goes only to a replica that can serve (finding 4) | architecture | Held. 44 transfers took at most 1.25 s from their start to the new epoch, and about 0.3 s in the median. |
+| A ready storage node has caught up (finding 5) | operations | Held. No request failed, and the slowest took 1.9 s (7.0 s in round 2). |
+| Replica moves and decommissioning lose nothing, and a removed replica is destroyed | cluster-management | Held in 24 destructions. No request failed; the slowest took 1.5 s (6.4 s in round 2). The last drain of B1 had no load. |
+| A log is at most 4 MiB about two minutes after the writes stop | operations | Not shown in B1: 7.4 MiB after 171 s, because leaders were still merging the ranges that the check had split, and each merge writes to a log. |
+| Deleted objects free their space | blob-storage | Held. In A1, segments went from 1,749 MiB to 0, and Raft directories from 992 MiB to 32, in 69 s. |
+
+Not checked: everything that rounds 1 and 2 left out; rates above about 700 requests/s outside the floods, so neither event loop
+polling, the adaptive refill timeout, a falling admission limit nor splits by load; eviction from the blob index's row cache; witnesses
+short of heap; the detection of a lost zone; and the JVM flags of large machines. No run forced the race that `GroupHost`'s second check prevents.
+
+### Findings
+
+6. **An index error dropped acknowledged blobs from a replica. Fixed in `8b0a8e0`.** Found by reading. `indexQueuedCommits` took
+   commits off its queue before it wrote them. On a read or delete thread, an exception only failed that RPC, and the next commit
+   moved the segment's indexed length past the dropped ones, so recovery skipped them too. With one flipped bit in an index table,
+   an unrelated acknowledged blob read as `ABSENT`, also after a restart with the table intact. With the fix, that read fails, and
+   the blob is found after the restart. No fault run showed it: signals cause no index error, and other replicas would mask one.
+7. **A test was loosened through a constant. Fixed in `885aea8`.** `WriteAdmissionTest` derived its backlog limit from
+   `TARGET_LATENCY_MILLIS`, which rose from 40 to 50 ms. The test has the old limit again.
+8. **`ChangeLogRequest` gained a component in the middle under the same wire version,** against `docs/formats.md`. Mixed
+   versions would only read an empty page and keep a cold table. Not changed, because no version is released.
+
+**Other changes to tests** are as strict as before. The simulation no longer starts a transfer to an unreachable node, as the real
+replica does not; one transfer in five still fails. Its caches now evict, and it has one more mutant. Its witnesses have unlimited
+memory, so it never evicts a standby table.
+
+**Errors of the check itself.** Its new rule against `SlowDown` on other prefixes first reported an upload that had waited 10 s for
+transfer buffers, which is documented; the rule now excludes that message.
