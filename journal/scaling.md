@@ -90,7 +90,8 @@ The plan was 120 machines with 378 cores. The farm had no capacity, and the refu
 - Killing and restarting the zone was dropped. On the small cluster the kill cost 0.5 s, the return of storage 1.0 s, and that of its cold gateways 4.4 s (6.9 s in an earlier rehearsal, at 3,500/s with all roles restarting at once).
 
 The two 8-core generator machines then ran `chaos` and the simulation. The first `chaos` run ended after 8 minutes and 34 faults, without a violation, because a restarted gateway could not bind its port. Those machines
-take ephemeral ports from 16,384 to 32,767, where `PortAllocator` assumes 32,768 and up, and the generator had read its own requests as responses, so it had connected to itself. The allowance then covered only 21 minutes.
+take ephemeral ports from 16,384 to 32,767, where `PortAllocator` assumes 32,768 and up, and the generator had read its own requests as responses, so it had connected to itself. The allowance then covered only 21 minutes, with Linux's default range.
+Seeds 7 and 8 both passed P1 to P5 at 13ee313 (166 faults, 5,765 range moves, 7.6 million requests), and so did 100,000 simulation seeds.
 
 ## Open defects
 
@@ -100,3 +101,4 @@ take ephemeral ports from 16,384 to 32,767, where `PortAllocator` assumes 32,768
   Closing once is enough only if no second pause can hide in the other groups' steps, which needs a proof and a simulation run.
 - **Cold gateways** take a full share of traffic at once. They need a warm-up before they listen, or slow start in the balancer.
 - **`PortAllocator`** should read `ip_local_port_range`.
+- **One wiped disk of 12 cost 8.4 s** in those runs, against at most 1.1 s for the others. A few percent of the requests, and a range move, stalled while the node rejoined. The cause is unknown.
