@@ -46,6 +46,21 @@ Each replay covered 4.0 million hashes. After a kill, the extra reads lasted one
 Without any fault, storage reads rose from 6,000 to 9,200/s during those 420 s. Presumably more and more entries had been written or
 shared a slot with a written key; I did not separate the two. An entry that is older than 4 million hashes is not saved by the replay.
 
+## With standby tables (8d574eb)
+
+See [standby-witness.md](standby-witness.md). `bin/measure-cold-witness` on one quiet machine of 32 vCPUs: one group, 50,000 requests/s, and a baseline from the 4 s before each event.
+
+| Event | 20 million: baseline reads/s | Extra, worst second | Outage | 5 million, two rounds: extra | Outage |
+|---|--:|--:|--:|---|---|
+| None | 6,389 | 0.1% | 21 ms | 0.2% | 23 ms |
+| One witness killed | 6,416 | 0.2% | 73 ms | 0.4%, 0.5% | 89, 45 ms |
+| It returns | 6,507 | 0.4% | 22 ms | 0.3%, 0.6% | 24, 61 ms |
+| Both killed | 6,596 | 0.3% | 52 ms | 0.5%, 0.8% | 60, 46 ms |
+| Both return | 6,760 | 0.6% | 62 ms | 0.5%, 1.1% | 71, 65 ms |
+
+No request failed, and there was no violation. The bound is met. The extra reads are mostly the drift of the baseline. With one group, a single returning witness takes no shard. This set-up has no network delay or TLS,
+the comparison is with 5 million keys and not 1 million, and the floor-only witness and the cold gateways were not run again.
+
 ## Cold gateways
 
 Both gateways were killed at once and restarted 1.5 s later, with 20 million keys. Storage reads peaked at 77,000/s while the

@@ -1,7 +1,7 @@
 # Outages on one machine
 
-`chaos` with the main mix on 100,000 objects, open loop, cluster and generator on 26 (series 3: 20) of the 32 vCPUs of a shared virtual machine. No series had a
-violation or a failed request. [real-machine-faults.md](real-machine-faults.md) has the runs on separate machines.
+`chaos` with the main mix on 100,000 objects, open loop, cluster and generator on 26 (series 3: 20) of the 32 vCPUs of a shared virtual machine. Series 1 to 3 had no
+violation or failed request. Series 4 has its own set-up, and is the current one. [real-machine-faults.md](real-machine-faults.md) has the runs on separate machines.
 
 ## Series 1 (96e9667): 105,000/s, 70% of a peak of 150,000
 
@@ -43,3 +43,39 @@ That was 70% of the ten-minute mean. The host then took 22% of the CPU time, cap
 paused witness cost about 1.0 s. Through nine minutes of overload, every epoch change followed an injected fault or its recovery.
 
 **Lesson.** On a machine whose speed varies by a factor of two, "70% of peak" needs the peak measured between the faults, not before the run.
+
+## The backlog again, with the host measured
+
+A local run with standby tables at 80,000/s fell to 42,000/s four seconds after a witness kill that had cost 189 ms, and was 30 s behind two minutes later. Then, with the backlog at its largest, it rose to
+138,000/s by itself. The host took 1,303 CPU-seconds in those 200 s, against 69 in the run before, which kept up through ten faults. Every epoch change had an injected cause. So this backlog did not sustain
+itself. `chaos` now prints the stolen cores for each fault. For series 2 they were not recorded, so its cause stays unproved. The search did find a real collapse elsewhere: [overload-collapse.md](overload-collapse.md).
+
+## Series 4 (1833320, [standby tables](standby-witness.md)): 162,912/s, 70% of a peak of 232,731
+
+A machine of 32 vCPUs that ran nothing else; 500,000 objects. The peak is one run of 45 s; a run of 10 s before it, the first on the fresh machine, gave 189,420. Stolen cores are in parentheses where they exceed 0.2.
+
+| Run | Fault | Held | Outage of each injection, ms |
+|---|---|--:|---|
+| A | One witness killed | 3 s | 160, 179, **274** (0.4), 122, 94 |
+| A | All witnesses killed | 3 s | 118 (0.7), **1,369** (5.8), **1,480** (4.3), 440, 144 |
+| A | One witness cut off | 3 s | **1,111**, **1,007**, 662 (0.5), 824, 659 |
+| A | All coordinators killed | 3 s | 124, 265, 629, 859, 118 |
+| A | None | | 85, 96 |
+| B | The leader's disk slow | 5 s | 713, 500, 509, 491, 506 |
+| B | The leader cut off | 5 s | 848, 1,021, 887, 783, 781 |
+| B | The leader killed | 5 s | 765, 1,553, 793, 846, 828 |
+| B | A follower's disk slow | 5 s | 497, 517 |
+| C | One witness paused | 30 s | 630, 602, 616, 604, 605 |
+| C | The leader paused | 30 s | 941, 725, 877, 948, 758 |
+
+122 million requests, none failed and no attempt retried. Every backlog drained, at 200,000 to 240,000/s once the host allowed it. The misses were not rerun.
+
+- **1,369 and 1,480** are one backlog. It began three seconds after a failover of about 130 ms, when throughput fell to 117,000/s, and the host was taking 4 to 6 cores.
+- **1,111** is a second stall of about 500 ms just after the witness was reconnected, on top of the first one's backlog, which also ran into the next injection (1,007). My guess is that the shard moved back while the
+  gateways' connections to that witness were still in TCP's retransmission backoff. I did not verify or fix it. Leaving a witness unused for a few seconds after it answers again would test the guess.
+- **274** is unexplained. So are the two stalls of 629 and 859 ms while coordinators were down or returning; no request waits for a coordinator.
+- The slow disk is simulated: only fsync is slow, while reads and buffered writes are not. The 1,964 ms of a throttled disk on separate machines was not reproduced or traced.
+
+**Runs A and B failed P1 and P2,** with 631,614 and 609,644 violations, and C passed. My summary had printed only the totals, so I feared lost data and spent three more runs on it, whose outages I did not extract. Two passed. In the third,
+all 639,354 final GETs were right, and the final recursive LIST ended after 42 pages, so every later key counted as omitted. The generator's parser dropped a body that arrived whole after its head (006a4f5, fixed with a
+unit test in e8ab41d). A and B fit that, but their details were lost and the series was not repeated with the fix. That detour took the time for the ten minutes at peak, and for a closed-loop series.

@@ -22,4 +22,4 @@ finish at all; the second keeps the abandoned attempts from using the capacity.
 
 **What remains.** A gateway does not cancel a read whose client has disconnected. Clients whose timeout is shorter than the queue waste work: the third row had 10,777 such timeouts.
 
-This was probably not the cause of the two series. It needs refills to queue for 400 ms, and there the whole cluster answered 4,096 connections in about 80 ms.
+This was probably not the cause of the two series. It needs refills to queue for 400 ms, and there the cluster served 55,000 requests/s or more on 4,096 connections, which is 75 ms each.

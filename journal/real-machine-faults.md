@@ -53,7 +53,7 @@ The longest request in ms, retries included, over all injections. The count is p
    problem: its JVM had compiled nothing, and each JDK TLS handshake took 100 to 200 ms of its only event loop. BoringSSL halved the
    typical outage. It did not change throughput (three pairs: +8%, +2%, -8%).
 2. **The replay outlasts the hold.** Reading the change log took 0.9 to 1.3 s in small sequential pages, and 0.6 s with pages
-   of 1 MiB. After 150 ms, reads refill instead. See [cold-witness.md](cold-witness.md). This and the cold JVM are why the witness targets are still missed.
+   of 1 MiB. After 150 ms, reads refill instead. See [cold-witness.md](cold-witness.md). This and the cold JVM are why these runs missed the witness targets. [Standby tables](standby-witness.md) came later.
 3. **A leader that gateways cannot reach stays the leader,** because its followers still hear it. Writes stalled for the whole
    partition and took every client connection with them. Gateways now relay writes through another replica.
 4. **Gateways retried an unreachable witness with real reads** every 2 s, and each try stalled all reads. They now probe in the background.
