@@ -70,6 +70,30 @@ From the profile we expect 5 to 7% of a gateway. **We could not measure that**: 
 | Reads that do not wait for a pending write of their key | To bound the gain, a patch capped markers at the last version known to be committed. The checker reported 37,161 violations and the witness processes went idle, presumably replaced by the audit, so the run measured nothing. A safe form needs the leader in every confirmation round, and followers that report to a peer before they serve a refill. Not built. |
 | io_uring | Not run: we could not fetch its native library for our Netty version. Before the project it measured the same as epoll. |
 
+## A bug of ours that looked like data loss
+
+006a4f5 also saved two copies of a LIST body in the generator. If the head of a response arrived alone and the body whole, the body was then replaced by an
+empty one. Two chaos runs failed P1 and P2 with 620,000 "omitted" keys each. A reproduction had every GET right and a listing that ended after 42 of 640 pages.
+e8ab41d fixes it, with a test that splits a response at every byte. The four full listings of 1.6 million keys since then were complete.
+
+## Result
+
+37d95b5 against e8ab41d, alternating on one machine, with 1 million objects, 4,096 connections and 30 s after 20 s of warm-up. This includes the storage
+changes, and each commit uses its own generator. *Italics* mark a run that the host disturbed.
+
+| Commit | Requests/s | Per CPU-second | Gateway + storage + witness cores | Read / write p99 | SeaweedFS just after |
+|---|--:|--:|---|---|--:|
+| Old | *110,072* | *8,375* | *8.7 + 4.1 + 0.3* | *96 / 196* | *11,498* |
+| New | *219,750* | *12,642* | *11.4 + 5.3 + 0.6* | *75 / 319* | |
+| Old | 205,591 | 10,224 | 12.6 + 7.2 + 0.3 | 61 / 221 | 21,350 |
+| New | 269,117 | 13,811 | 13.0 + 6.1 + 0.4 | 41 / 236 | |
+| Old | 217,564 | 10,721 | 12.9 + 7.0 + 0.3 | 52 / 147 | 23,463 |
+| New | 254,296 | 13,228 | 12.7 + 6.0 + 0.5 | 51 / 246 | |
+
+The undisturbed runs gain 24% in throughput and 29% per CPU-second. The rest of the step from 177,000 comes from the connection count. The write p99 at the peak is worse.
+The first 15 s of the two quiet new runs held about 285,000/s; later seconds dip as low as 116,000. We suspect the disk, which gave 1.1 GB/s to `dd` and gets about 0.5 from
+the load plus compaction. The same may explain the two fixed-rate runs that ended in a backlog. **Trace that first.**
+
 ## What remains
 
 At the peak with 1 million objects, a request costs about 51 µs in a gateway, 24 in storage, 1 in the witness and 30 in the generator; the goal allows
