@@ -152,26 +152,29 @@ minimum, and further clients that cycle 7 MB of rows through a gateway's 4 MiB r
 |---|---|--:|---|---|
 | A1 | `13ee313` | 213,596 | 21 phases; 46 SIGKILL, 17 SIGSTOP, 12 SIGTERM, 393 range moves | None |
 | B1 | `13ee313` | 274,257 | 10 phases; 50 SIGKILL, 7 SIGSTOP, 10 SIGTERM, 30 range moves | None of consistency; the idle logs missed their limit (see below) |
+| A2 | `2dec5d5` | 215,768 | 21 phases; 46 SIGKILL, 17 SIGSTOP, 12 SIGTERM, 354 range moves | None |
+| B2 | `2dec5d5` | 258,390 | 9 phases, without range moves; 49 SIGKILL, 7 SIGSTOP, 4 SIGTERM | None |
 
-Signals are counted per process, and include the final stop. The pipelines add 71,089 responses, of which only the PUTs and DELETEs count as requests.
+A2 and B2 have the fix of finding 6, and fewer large objects, to save disk space. Signals are counted per process, and include the final
+stop. Of a pipeline, only the PUT and the DELETE count as requests. The verdicts below cover all four runs.
 
 ### Promises
 
 | Promise | Source | Verdict |
 |---|---|---|
-| P1 to P3, P5, F2, F3, and the S3, bucket, key, disk and coordinator promises of the table above | as above | Held. All 15,142 remaining objects were read back. |
-| P4, and "the failure of one witness or storage node delays requests by up to about 2 s" | requirements, README | Held. No request failed; the slowest took 0.8 s for a witness and 1.9 s for a leader. |
-| A promoted standby table validates no stale entry | architecture | Held in 87 promotions of a ready table |
+| P1 to P3, P5, F2, F3, and the S3, bucket, key, disk and coordinator promises of the table above | as above | Held. All 29,829 objects that remained at the ends were read back. |
+| P4, and "the failure of one witness or storage node delays requests by up to about 2 s" | requirements, README | Held. No request failed; the slowest took 1.2 s for a witness and 1.9 s for a leader. |
+| A promoted standby table validates no stale entry | architecture | Held in 161 promotions of a ready table |
 | Caches that evict return no wrong or stale answer | architecture | Held in cluster B |
-| The row cache is correct after a snapshot installation | architecture | Not shown in B1: the follower installed the snapshot, but each handover chose the other node. |
-| An acknowledged blob survives a crash before it is indexed | blob-storage | Held for 804 keys; recovery replayed 184 records. **Broken on one replica after an index error**: finding 6. |
-| F1; a shed write is not applied, and other prefixes are not refused | requirements, architecture | Held. Exactly 1,024 PUTs were admitted; the 476 with `SlowDown` stayed absent, and the 20 others succeeded. |
-| Responses are well-formed HTTP/1.1 | s3-compatibility | Held in 4,464 complete pipelines. The 24 incomplete ones overlapped a gateway fault, a quorum loss or exhausted transfer buffers. |
-| Leadership goes only to a replica that can serve (finding 4) | architecture | Held. 44 transfers took at most 1.25 s from their start to the new epoch, and about 0.3 s in the median. |
+| The row cache is correct after a snapshot installation | architecture | Held in B2. In B1 the follower never led, because each handover chose the other node; B2 used SIGKILL. |
+| An acknowledged blob survives a crash before it is indexed | blob-storage | Held for 1,980 keys; recovery replayed 448 records. **Broken on one replica after an index error**: finding 6. |
+| F1; a shed write is not applied, and other prefixes are not refused | requirements, architecture | Held. Both times, exactly 1,024 PUTs were admitted; the 476 with `SlowDown` stayed absent, and the 20 others succeeded. |
+| Responses are well-formed HTTP/1.1 | s3-compatibility | Held in 8,501 complete pipelines, and in the received part of 42 incomplete ones. The 24 of those in A1 and B1 were traced to a gateway fault, a quorum loss or exhausted transfer buffers. |
+| Leadership goes only to a replica that can serve (finding 4) | architecture | Held. 68 transfers took at most 1.25 s from their start to the new epoch. |
 | A ready storage node has caught up (finding 5) | operations | Held. No request failed, and the slowest took 1.9 s (7.0 s in round 2). |
-| Replica moves and decommissioning lose nothing, and a removed replica is destroyed | cluster-management | Held in 24 destructions. No request failed; the slowest took 1.5 s (6.4 s in round 2). The last drain of B1 had no load. |
-| A log is at most 4 MiB about two minutes after the writes stop | operations | Not shown in B1: 7.4 MiB after 171 s, because leaders were still merging the ranges that the check had split, and each merge writes to a log. |
-| Deleted objects free their space | blob-storage | Held. In A1, segments went from 1,749 MiB to 0, and Raft directories from 992 MiB to 32, in 69 s. |
+| Replica moves and decommissioning lose nothing, and a removed replica is destroyed | cluster-management | Held in 40 destructions. No request failed; the slowest took 1.5 s (6.4 s in round 2). The last drain of B1 had no load. |
+| A log is at most 4 MiB about two minutes after the writes stop | operations | Held in B2: from 80.2 MiB to 2.2 in 61 s. B1 had 7.4 MiB after 171 s, while leaders were still merging the ranges that the check had split. A merge writes to a log, so the two minutes start after the last one. |
+| Deleted objects free their space | blob-storage | Held. Segments went from up to 1,749 MiB to under 10 within 69 s. |
 
 Not checked: everything that rounds 1 and 2 left out; rates above about 700 requests/s outside the floods, so neither event loop
 polling, the adaptive refill timeout, a falling admission limit nor splits by load; eviction from the blob index's row cache; witnesses
@@ -192,6 +195,10 @@ short of heap; the detection of a lost zone; and the JVM flags of large machines
 **Other changes to tests** are as strict as before. The simulation no longer starts a transfer to an unreachable node, as the real
 replica does not; one transfer in five still fails. Its caches now evict, and it has one more mutant. Its witnesses have unlimited
 memory, so it never evicts a standby table.
+
+**Not reproduced.** In a separate `chaos` run at `13ee313`, with range moves at 3,000 requests/s, one of 12 wiped disks delayed some
+requests by 8.4 s. Its logs show no range move for 8 s while the wiped node rejoined, and no leader change; the cause is not traced.
+The two wiped disks of this check delayed requests by at most 1.1 s, which does not refute it.
 
 **Errors of the check itself.** Its new rule against `SlowDown` on other prefixes first reported an upload that had waited 10 s for
 transfer buffers, which is documented; the rule now excludes that message.
