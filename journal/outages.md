@@ -79,3 +79,9 @@ A machine of 32 vCPUs that ran nothing else; 500,000 objects. The peak is one ru
 **Runs A and B failed P1 and P2,** with 631,614 and 609,644 violations, and C passed. My summary had printed only the totals, so I feared lost data and spent three more runs on it, whose outages I did not extract. Two passed. In the third,
 all 639,354 final GETs were right, and the final recursive LIST ended after 42 pages, so every later key counted as omitted. The generator's parser dropped a body that arrived whole after its head (006a4f5, fixed with a
 unit test in e8ab41d). A and B fit that, but their details were lost and the series was not repeated with the fix. That detour took the time for the ten minutes at peak, and for a closed-loop series.
+
+## Long runs after these changes
+
+- **Saturation (e8ab41d).** The 30-minute run of [docs/performance.md](../docs/performance.md) had a backlog from its third to its fifteenth minute. No epoch opened after the first ones.
+- **`chaos --duration 30m --seed 7 --move-ranges --rate 3000` (e8ab41d, 8 cores).** 92 faults, 3,921 moves, 5.4 million requests, none failed; P1 to P5 passed. Worst outages in ms: witness killed 189, paused 730;
+  all witnesses 779; leader killed 1,344, paused 1,393; wiped disk 2,229; old disk 1,660; paused gateway 3,404, of which 3,000 are the client's timeout; everything killed 29,032.
