@@ -85,3 +85,5 @@ unit test in e8ab41d). A and B fit that, but their details were lost and the ser
 - **Saturation (e8ab41d).** The 30-minute run of [docs/performance.md](../docs/performance.md) had a backlog from its third to its fifteenth minute. No epoch opened after the first ones.
 - **`chaos --duration 30m --seed 7 --move-ranges --rate 3000` (e8ab41d, 8 cores).** 92 faults, 3,921 moves, 5.4 million requests, none failed; P1 to P5 passed. Worst outages in ms: witness killed 189, paused 730;
   all witnesses 779; leader killed 1,344, paused 1,393; wiped disk 2,229; old disk 1,660; paused gateway 3,404, of which 3,000 are the client's timeout; everything killed 29,032.
+- **Power loss with the bulk blob index (e8ab41d).** A whole cluster on one machine lost power just after 10 s of writes at 4,200 requests/s. An unsynced file was gone afterwards, and all 26,070 keys
+  read and listed correctly. No checked write was in flight at the cut.
