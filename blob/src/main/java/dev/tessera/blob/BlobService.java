@@ -18,8 +18,8 @@ import dev.tessera.blob.store.DiskSpace;
 import dev.tessera.blob.store.Scrubber;
 import dev.tessera.blob.store.SegmentFiles;
 import dev.tessera.protocol.blob.BlobCache;
-import dev.tessera.protocol.blob.BlobMethods;
 import dev.tessera.protocol.blob.BlobReport;
+import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
@@ -115,18 +115,18 @@ public final class BlobService implements AutoCloseable {
 
   private void serveGateways(RpcServer server) {
     WriteHandler writes = new WriteHandler(peers, store, cache, generation, missedWrites, metrics);
-    server.register(BlobMethods.WRITE_SMALL_BLOBS, request -> writes.writeBlobs(request, true));
-    server.register(BlobMethods.WRITE_LARGE_BLOBS, request -> writes.writeBlobs(request, false));
-    server.register(BlobMethods.PROBE_DISK, writes::probeDisk);
+    server.register(BlobRpc.WRITE_SMALL_BLOBS, request -> writes.writeBlobs(request, true));
+    server.register(BlobRpc.WRITE_LARGE_BLOBS, request -> writes.writeBlobs(request, false));
+    server.register(BlobRpc.PROBE_DISK, writes::probeDisk);
     Executor smallPool = workers.createPool("read-small", SMALL_READ_THREAD_COUNT);
     Executor largePool = workers.createPool("read-large", LARGE_READ_THREAD_COUNT);
     server.register(
-        BlobMethods.READ_SMALL_BLOBS, new ReadHandler(store, cache, smallPool, metrics)::readBlobs);
+        BlobRpc.READ_SMALL_BLOBS, new ReadHandler(store, cache, smallPool, metrics)::readBlobs);
     server.register(
-        BlobMethods.READ_LARGE_BLOBS, new ReadHandler(store, cache, largePool, metrics)::readBlobs);
+        BlobRpc.READ_LARGE_BLOBS, new ReadHandler(store, cache, largePool, metrics)::readBlobs);
     Counter leaseCounter = metrics.counter("tessera.blob.lease.renewals");
     server.register(
-        BlobMethods.RETAIN_BLOBS,
+        BlobRpc.RETAIN_BLOBS,
         request -> {
           leases.renewLeases(request);
           leaseCounter.increment();
@@ -139,7 +139,7 @@ public final class BlobService implements AutoCloseable {
     Counter deleteCounter = metrics.counter("tessera.blob.deletes");
     Executor indexPool = workers.createPool("delete", 2);
     server.register(
-        BlobMethods.DELETE_BLOBS,
+        BlobRpc.DELETE_BLOBS,
         indexPool,
         request -> {
           index.deleteBlobs(request.blobs(), leases::isRetained);

@@ -1,6 +1,6 @@
 package dev.tessera.blob;
 
-import dev.tessera.protocol.blob.BlobMethods;
+import dev.tessera.protocol.blob.BlobRpc;
 import java.time.Duration;
 
 /**
@@ -32,5 +32,5 @@ public record BlobSettings(
           32 << 20,
           Duration.ofDays(1).toMillis(),
           Duration.ofMinutes(5).toMillis(),
-          3 * BlobMethods.LEASE_RENEWAL_MILLIS);
+          3 * BlobRpc.LEASE_RENEWAL_MILLIS);
 }

@@ -5,11 +5,11 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.blob.store.BlobStore;
 import dev.tessera.protocol.blob.BlobCache;
-import dev.tessera.protocol.blob.BlobMethods;
-import dev.tessera.protocol.blob.BlobMethods.ReadBlobs;
-import dev.tessera.protocol.blob.BlobMethods.ReadResult;
-import dev.tessera.protocol.blob.BlobMethods.ReadStatus;
 import dev.tessera.protocol.blob.BlobRange;
+import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.blob.BlobRpc.ReadBlobs;
+import dev.tessera.protocol.blob.BlobRpc.ReadResult;
+import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -91,7 +91,7 @@ final class ReadHandler {
   private static int computePayloadLength(ReadBlobs request) {
     int length = 0;
     for (BlobRange range : request.ranges()) {
-      if (!range.isValid() || range.getEncodedLength() > BlobMethods.MAX_PAYLOAD_BYTES - length) {
+      if (!range.isValid() || range.getEncodedLength() > BlobRpc.MAX_PAYLOAD_BYTES - length) {
         throw new RpcException(
             RpcException.Code.INVALID,
             "range=%s is invalid, or too long after payloadBytes=%d".formatted(range, length));

@@ -8,12 +8,12 @@ import dev.tessera.blob.repair.MissedWrites;
 import dev.tessera.blob.store.BlobStore;
 import dev.tessera.blob.store.SegmentLog;
 import dev.tessera.protocol.blob.BlobCache;
-import dev.tessera.protocol.blob.BlobMethods;
-import dev.tessera.protocol.blob.BlobMethods.WriteBlobs;
-import dev.tessera.protocol.blob.BlobMethods.WriteResult;
-import dev.tessera.protocol.blob.BlobMethods.WriteStatus;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.blob.BlobRpc.WriteBlobs;
+import dev.tessera.protocol.blob.BlobRpc.WriteResult;
+import dev.tessera.protocol.blob.BlobRpc.WriteStatus;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.Counter;
@@ -109,7 +109,7 @@ final class WriteHandler {
     int[] lengths = request.lengths();
     ByteBuffer payload = request.payload().nioBuffer();
     if (lengths.length > BlobRef.SLOTS_PER_BATCH
-        || payload.remaining() > BlobMethods.MAX_PAYLOAD_BYTES) {
+        || payload.remaining() > BlobRpc.MAX_PAYLOAD_BYTES) {
       throw new RpcException(
           RpcException.Code.INVALID,
           "Batch is too large: blobCount=%d payloadBytes=%d"

@@ -2,7 +2,7 @@ package dev.tessera.coordinator;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.tessera.protocol.cluster.CoordinatorMethods;
+import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.raft.RaftReplica;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One coordinator: opens its Raft replica, and serves {@link CoordinatorMethods} while it leads.
- * Its process also runs a {@link CoordinatorClient}, through which the leader learns of it.
+ * One coordinator: opens its Raft replica, and serves {@link CoordinatorRpc} while it leads. Its
+ * process also runs a {@link CoordinatorClient}, through which the leader learns of it.
  */
 public final class CoordinatorService {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorService.class);
@@ -52,10 +52,10 @@ public final class CoordinatorService {
         new FounderDiscovery(context, dataDirectory.resolve(FOUNDERS_FILE));
     Scheduler scheduler = context.scheduler();
     server.register(FounderDiscovery.DISCOVER, scheduler, discovery::handleDiscover);
-    service.register(server, CoordinatorMethods.HEARTBEAT, CoordinatorLeader::handleHeartbeat);
-    service.register(server, CoordinatorMethods.SYNC, CoordinatorLeader::handleSync);
-    service.register(server, CoordinatorMethods.EXECUTE, CoordinatorLeader::handleCommand);
-    service.register(server, CoordinatorMethods.GET_STATUS, CoordinatorLeader::handleGetStatus);
+    service.register(server, CoordinatorRpc.HEARTBEAT, CoordinatorLeader::handleHeartbeat);
+    service.register(server, CoordinatorRpc.SYNC, CoordinatorLeader::handleSync);
+    service.register(server, CoordinatorRpc.EXECUTE, CoordinatorLeader::handleCommand);
+    service.register(server, CoordinatorRpc.GET_STATUS, CoordinatorLeader::handleGetStatus);
     scheduler.scheduleRepeating(CoordinatorLeader.TICK_MILLIS, service::runTick);
     scheduler.execute(() ->
         Futures.onComplete(

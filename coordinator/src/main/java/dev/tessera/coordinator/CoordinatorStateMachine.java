@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.ClusterState;
-import dev.tessera.protocol.cluster.CoordinatorMethods.CommandResult;
-import dev.tessera.protocol.cluster.CoordinatorMethods.StateVersion;
+import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
+import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.raft.KeyValueStore;

@@ -3,7 +3,7 @@ package dev.tessera.coordinator;
 import dev.tessera.coordinator.placement.ClusterView;
 import dev.tessera.coordinator.placement.ObservedNode;
 import dev.tessera.protocol.cluster.ClusterMap;
-import dev.tessera.protocol.cluster.CoordinatorMethods.Heartbeat;
+import dev.tessera.protocol.cluster.CoordinatorRpc.Heartbeat;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeReport;

@@ -3,7 +3,7 @@ package dev.tessera.coordinator;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.protocol.cluster.ClusterState;
-import dev.tessera.protocol.cluster.CoordinatorMethods.CommandResult;
+import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.rpc.Futures;

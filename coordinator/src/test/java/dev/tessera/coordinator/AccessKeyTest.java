@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AccessKeyTest {
-  private final AccessKey key = AccessKeys.generate("backup", List.of(AccessKeys.ADMIN_GRANT));
+  private final AccessKey key = AccessKeys.generateKey("backup", List.of(AccessKeys.ADMIN_GRANT));
   private SimulatedCluster cluster;
   private SimulatedNetwork network;
   private CoordinatorClient gateway;
@@ -31,8 +31,8 @@ class AccessKeyTest {
     network = cluster.network;
     cluster.startCluster(3);
     gateway = cluster.getClient("gateway1");
-    network.await(cluster.admin.putAccessKey(key));
-    network.await(gateway.refresh(Runnable::run));
+    network.await(cluster.admin.createAccessKey(key));
+    network.await(gateway.refreshState(Runnable::run));
     assertThat(isAuthorized()).isTrue();
   }
 
@@ -43,7 +43,7 @@ class AccessKeyTest {
       network.runFor(100);
       assertThat(isAuthorized()).isTrue();
     }
-    network.await(gateway.refresh(Runnable::run));
+    network.await(gateway.refreshState(Runnable::run));
   }
 
   @Test
@@ -62,7 +62,7 @@ class AccessKeyTest {
     deleteKeyAndWaitForPropagation();
     network.runFor(REVOCATION_BOUND_MILLIS);
     assertThat(isAuthorized()).isFalse();
-    assertThatThrownBy(() -> network.await(gateway.refresh(Runnable::run)))
+    assertThatThrownBy(() -> network.await(gateway.refreshState(Runnable::run)))
         .hasMessageContaining("majority");
   }
 
@@ -77,7 +77,7 @@ class AccessKeyTest {
   @Test
   void pausedGatewayNeverAuthorizesAfterWakingWithoutCoordinators() {
     // The pause starts while a confirmation is on its way back to the gateway.
-    gateway.refresh(Runnable::run);
+    gateway.refreshState(Runnable::run);
     network.runFor(2);
     cluster.nodes.get("gateway1").host().pauseFor(30_000);
     network.runFor(10);
@@ -100,7 +100,7 @@ class AccessKeyTest {
     cluster.execute(new Command.PutGrant(key.id(), new Grant("photos", "b/", Permission.WRITE)));
     cluster.execute(new Command.PutGrant(key.id(), new Grant("photos", "a/", Permission.READ)));
     cluster.execute(new Command.RevokeGrants(key.id(), "photos", "b/"));
-    network.await(cluster.admin.putAccessKey(key));
+    network.await(cluster.admin.createAccessKey(key));
     network.runFor(1_100);
     assertThat(gateway.getAccessKey(key.id()).grants())
         .containsExactly(new Grant("photos", "a/", Permission.READ));

@@ -7,7 +7,7 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
-import dev.tessera.protocol.cluster.CoordinatorMethods;
+import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.object.Attribute;
 import java.nio.file.Path;
@@ -59,7 +59,7 @@ class BucketRegistryTest {
 
   @Test
   void retriedCreateDoesNotResurrectDeletedBucketOnNewLeader() {
-    network.responseLoss = CoordinatorMethods.EXECUTE::equals;
+    network.responseLoss = CoordinatorRpc.EXECUTE::equals;
     var created = first.createBucket("photos");
     network.runFor(50);
     network.responseLoss = _ -> false;

@@ -121,7 +121,7 @@ final class SimulatedCluster {
   }
 
   long execute(Command command) {
-    return network.await(admin.execute(command));
+    return network.await(admin.executeCommand(command));
   }
 
   private ClusterMap getNewestMap() {

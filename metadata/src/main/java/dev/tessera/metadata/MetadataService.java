@@ -192,7 +192,7 @@ public final class MetadataService {
         .readSnapshot(
             0,
             (view, state) -> {
-              if (!state.record().owns(request.range())) {
+              if (!state.record().ownsRange(request.range())) {
                 throw new RpcException(
                     RpcException.Code.UNAVAILABLE,
                     "groupId=" + request.groupId() + " does not own range=" + request.range());

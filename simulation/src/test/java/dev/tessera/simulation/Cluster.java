@@ -135,7 +135,7 @@ final class Cluster {
   /** Returns the ID of the group that owns {@code key}, or 0 between a handoff and its adoption. */
   int findOwnerId(ObjectKey key) {
     return groups.stream()
-        .filter(group -> group.getRecord().owns(KeyRange.ofKey(key)))
+        .filter(group -> group.getRecord().ownsRange(KeyRange.ofKey(key)))
         .mapToInt(SimulatedGroup::getId)
         .findAny()
         .orElse(0);

@@ -90,7 +90,7 @@ final class GroupChecker implements SimulatedGroup.Observer {
   void checkStore(EpochRecord record, InMemoryKeyValueStore store) {
     for (ObjectKey key : KeySpace.KEYS) {
       KeyRange range = KeyRange.ofKey(key);
-      if (!record.owns(range)) {
+      if (!record.ownsRange(range)) {
         continue;
       }
       List<BlobRef> expectedBlobs = new ArrayList<>();

@@ -1,6 +1,6 @@
 package dev.tessera.simulation;
 
-import dev.tessera.protocol.blob.BlobMethods;
+import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.witness.WitnessRpc;
@@ -21,7 +21,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
 
   @Override
   public Consumer<Object> observeRequest(Node server, RpcMethod<?, ?> method, Object request) {
-    if (request instanceof BlobMethods.DeleteBlobs deletion) {
+    if (request instanceof BlobRpc.DeleteBlobs deletion) {
       simulator.countPath(RarePath.BLOB_DELETED, deletion.blobs().size());
       writes.checkBlobDeletion(deletion.blobs());
     }

@@ -7,7 +7,7 @@ import dev.tessera.metadata.MetadataService;
 import dev.tessera.metadata.leader.NodeContext;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.ObjectRowCache;
-import dev.tessera.protocol.blob.BlobMethods;
+import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.raft.RaftHost;
 import dev.tessera.raft.RaftReplica;
 import dev.tessera.raft.StateMachine;
@@ -65,7 +65,7 @@ final class StorageNode extends WitnessNode implements RaftHost {
                 simulator.splitRandom(),
                 cluster.getMetrics()));
     service.start(process);
-    process.register(BlobMethods.DELETE_BLOBS, _ -> completedFuture(Empty.INSTANCE));
+    process.register(BlobRpc.DELETE_BLOBS, _ -> completedFuture(Empty.INSTANCE));
     new GroupHost(service, this, process.createThread()).updatePlacement(getMap());
   }
 

@@ -111,7 +111,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
       SimulatedGroup group, GroupCommand command, GroupState before, ApplyResult result) {
     if (command instanceof GroupCommand.RaiseGeneration raise) {
       KeySpace.KEYS.stream()
-          .filter(key -> before.record().owns(KeyRange.ofKey(key)))
+          .filter(key -> before.record().ownsRange(KeyRange.ofKey(key)))
           .forEach(key -> minGenerations.merge(key, raise.minGeneration(), Math::max));
     } else if (command instanceof GroupCommand.Batch batch && result.accepted()) {
       for (int index = 0; index < batch.requests().size(); index++) {
@@ -177,7 +177,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
     int minGeneration =
         Math.max(minGenerations.getOrDefault(mutation.key(), 0), group.getState().minGeneration());
     MutationStatus expected;
-    if (!group.getRecord().owns(KeyRange.ofKey(mutation.key()))) {
+    if (!group.getRecord().ownsRange(KeyRange.ofKey(mutation.key()))) {
       expected = MutationStatus.WRONG_RANGE;
     } else if (blobs.stream().anyMatch(blob -> blob.generation() < minGeneration)) {
       expected = MutationStatus.GENERATION_FENCED;

@@ -1,9 +1,9 @@
 package dev.tessera.blob.node;
 
 import dev.tessera.blob.store.BatchKey;
-import dev.tessera.protocol.blob.BlobMethods;
-import dev.tessera.protocol.blob.BlobMethods.RetainBlobs;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.blob.BlobRpc.RetainBlobs;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
@@ -26,7 +26,7 @@ public final class Leases {
   }
 
   public void renewLeases(RetainBlobs request) {
-    long deadlineMillis = clockMillis.getAsLong() + BlobMethods.LEASE_MILLIS;
+    long deadlineMillis = clockMillis.getAsLong() + BlobRpc.LEASE_MILLIS;
     if (request.uploadGeneration() != null) {
       generationDeadlines.put(request.uploadGeneration(), deadlineMillis);
     }

@@ -5,12 +5,12 @@ import dev.tessera.blob.store.BlobLocation;
 import dev.tessera.blob.store.BlobStore;
 import dev.tessera.blob.store.SegmentLog;
 import dev.tessera.blob.store.Throttle;
-import dev.tessera.protocol.blob.BlobMethods;
-import dev.tessera.protocol.blob.BlobMethods.ReadBlobs;
-import dev.tessera.protocol.blob.BlobMethods.ReadResult;
-import dev.tessera.protocol.blob.BlobMethods.ReadStatus;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.blob.BlobRpc.ReadBlobs;
+import dev.tessera.protocol.blob.BlobRpc.ReadResult;
+import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import dev.tessera.rpc.NodeRef;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -62,7 +62,7 @@ final class BlobCopier {
         return false;
       }
       throttle.acquireBytes(byteCount);
-      ReadResult result = peers.call(peer, BlobMethods.READ_LARGE_BLOBS, new ReadBlobs(ranges));
+      ReadResult result = peers.call(peer, BlobRpc.READ_LARGE_BLOBS, new ReadBlobs(ranges));
       try {
         complete &= storeBlobs(ranges, result, replacedLocations);
       } finally {

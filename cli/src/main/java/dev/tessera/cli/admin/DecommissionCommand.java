@@ -49,7 +49,7 @@ public final class DecommissionCommand extends AdminCommand {
   protected void runCommand(Connection connection, PrintWriter output) throws InterruptedException {
     CoordinatorAdmin admin = connection.admin();
     NodeInfo node = findNode(admin.getStatus().join().map());
-    admin.execute(new SetDraining(node.ref().id(), !cancels)).join();
+    admin.executeCommand(new SetDraining(node.ref().id(), !cancels)).join();
     if (cancels) {
       output.println(node.name() + " is in service.");
       return;

@@ -79,9 +79,9 @@ public final class KeyCommand {
     @Override
     protected void runCommand(Connection connection, PrintWriter output) {
       AccessKey key =
-          AccessKeys.generate(
+          AccessKeys.generateKey(
               requireNonNull(name), grant == null ? List.of() : List.of(grant.toGrant()));
-      connection.admin().putAccessKey(key).join();
+      connection.admin().createAccessKey(key).join();
       if (printsJson) {
         output.println(Json.MAPPER.writeValueAsString(key));
       } else {
@@ -132,7 +132,8 @@ public final class KeyCommand {
     protected final void runCommand(Connection connection, PrintWriter output)
         throws InterruptedException {
       CoordinatorAdmin admin = connection.admin();
-      long version = admin.execute(createCommand(findKeyId(admin.fetchState().join()))).join();
+      long version =
+          admin.executeCommand(createCommand(findKeyId(admin.fetchState().join()))).join();
       for (int pollCount = 0; !isPropagated(admin, version); pollCount++) {
         if (pollCount == MAX_POLL_COUNT) {
           throw new CommandException(

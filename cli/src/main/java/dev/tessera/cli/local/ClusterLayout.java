@@ -56,7 +56,7 @@ public record ClusterLayout(
         groupCount,
         List.of(),
         List.of(),
-        AccessKeys.generate("admin", List.of(AccessKeys.ADMIN_GRANT)),
+        AccessKeys.generateKey("admin", List.of(AccessKeys.ADMIN_GRANT)),
         false);
   }
 

@@ -53,7 +53,7 @@ final class ClusterStarter {
     try (ClusterProbe probe = new ClusterProbe(layout, credentials)) {
       waitUntilReady(probe);
       if (!layout.keyInstalled()) {
-        probe.getAdmin().putAccessKey(layout.adminKey()).join();
+        probe.getAdmin().createAccessKey(layout.adminKey()).join();
         directory.writeLayout(layout.withKeyInstalled());
       }
     } catch (CommandException exception) {

@@ -164,11 +164,11 @@ public final class GatewayNode extends NodeCommand {
               loop.client(),
               loop.random(),
               coordinator::getMap,
-              () -> coordinator.refresh(loop.scheduler()),
+              () -> coordinator.refreshState(loop.scheduler()),
               blobCache,
               meters),
           coordinator.createBucketRegistry(loop.scheduler()),
-          () -> coordinator.refresh(loop.scheduler()));
+          () -> coordinator.refreshState(loop.scheduler()));
     };
   }
 

@@ -2,9 +2,9 @@ package dev.tessera.gateway.blob;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.tessera.protocol.blob.BlobMethods;
-import dev.tessera.protocol.blob.BlobMethods.ReadStatus;
 import dev.tessera.protocol.blob.BlobRange;
+import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
@@ -69,7 +69,7 @@ final class BlobReader {
   private ReadQueue getQueue(NodeRef node) {
     ReadQueue queue = queues.get(node);
     if (queue == null) {
-      var method = small ? BlobMethods.READ_SMALL_BLOBS : BlobMethods.READ_LARGE_BLOBS;
+      var method = small ? BlobRpc.READ_SMALL_BLOBS : BlobRpc.READ_LARGE_BLOBS;
       queue = new ReadQueue(scheduler, client, node, method, latency);
       queues.put(node, queue);
     }

@@ -1,9 +1,9 @@
 package dev.tessera.gateway.blob;
 
 import dev.tessera.gateway.blob.VolumeSelector.Target;
-import dev.tessera.protocol.blob.BlobMethods;
-import dev.tessera.protocol.blob.BlobMethods.RetainBlobs;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.blob.BlobRpc.RetainBlobs;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -61,6 +61,6 @@ final class LeaseRenewer {
   private void sendLease(NodeRef node, RetainBlobs request) {
     context
         .client()
-        .call(node.address(), BlobMethods.RETAIN_BLOBS, request, BlobMethods.LEASE_RENEWAL_MILLIS);
+        .call(node.address(), BlobRpc.RETAIN_BLOBS, request, BlobRpc.LEASE_RENEWAL_MILLIS);
   }
 }

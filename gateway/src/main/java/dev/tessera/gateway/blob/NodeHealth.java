@@ -1,8 +1,8 @@
 package dev.tessera.gateway.blob;
 
-import dev.tessera.protocol.blob.BlobMethods;
-import dev.tessera.protocol.blob.BlobMethods.WriteResult;
-import dev.tessera.protocol.blob.BlobMethods.WriteStatus;
+import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.blob.BlobRpc.WriteResult;
+import dev.tessera.protocol.blob.BlobRpc.WriteStatus;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
@@ -123,7 +123,7 @@ final class NodeHealth {
       }
       long startMillis = scheduler.getMillis();
       Futures.onComplete(
-          client.call(node.address(), BlobMethods.PROBE_DISK, node, PROBE_TIMEOUT_MILLIS),
+          client.call(node.address(), BlobRpc.PROBE_DISK, node, PROBE_TIMEOUT_MILLIS),
           result -> finishProbe(classifyProbe(result, startMillis)),
           failure ->
               finishProbe(

@@ -1,9 +1,9 @@
 package dev.tessera.gateway.blob;
 
-import dev.tessera.protocol.blob.BlobMethods.ReadBlobs;
-import dev.tessera.protocol.blob.BlobMethods.ReadResult;
-import dev.tessera.protocol.blob.BlobMethods.ReadStatus;
 import dev.tessera.protocol.blob.BlobRange;
+import dev.tessera.protocol.blob.BlobRpc.ReadBlobs;
+import dev.tessera.protocol.blob.BlobRpc.ReadResult;
+import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import dev.tessera.rpc.BatchPacer;
 import dev.tessera.rpc.BatchQueue;
 import dev.tessera.rpc.Futures;

@@ -3,9 +3,9 @@ package dev.tessera.gateway.blob;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.protocol.blob.BlobCache;
-import dev.tessera.protocol.blob.BlobMethods;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
@@ -69,7 +69,7 @@ public final class ReplicatedBlobClient implements BlobClient {
     leases = new LeaseRenewer(context, directory);
     hitCounter = metrics.counter("tessera.blob.cache.hits");
     missCounter = metrics.counter("tessera.blob.cache.misses");
-    scheduler.scheduleRepeating(BlobMethods.LEASE_RENEWAL_MILLIS, leases::renewLeases);
+    scheduler.scheduleRepeating(BlobRpc.LEASE_RENEWAL_MILLIS, leases::renewLeases);
   }
 
   @Override

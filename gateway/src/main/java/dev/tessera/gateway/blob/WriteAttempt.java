@@ -2,11 +2,11 @@ package dev.tessera.gateway.blob;
 
 import dev.tessera.gateway.blob.NodeHealth.State;
 import dev.tessera.gateway.blob.VolumeSelector.Target;
-import dev.tessera.protocol.blob.BlobMethods;
-import dev.tessera.protocol.blob.BlobMethods.WriteBlobs;
-import dev.tessera.protocol.blob.BlobMethods.WriteResult;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.blob.BlobRpc.WriteBlobs;
+import dev.tessera.protocol.blob.BlobRpc.WriteResult;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
@@ -99,7 +99,7 @@ final class WriteAttempt {
             batchId,
             lengths,
             payload);
-    var method = small ? BlobMethods.WRITE_SMALL_BLOBS : BlobMethods.WRITE_LARGE_BLOBS;
+    var method = small ? BlobRpc.WRITE_SMALL_BLOBS : BlobRpc.WRITE_LARGE_BLOBS;
     Futures.onComplete(
         context.client().call(node.address(), method, request, RPC_TIMEOUT_MILLIS),
         result -> handleResult(node, result),

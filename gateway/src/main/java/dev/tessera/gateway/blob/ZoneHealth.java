@@ -1,7 +1,7 @@
 package dev.tessera.gateway.blob;
 
-import dev.tessera.protocol.blob.BlobMethods;
-import dev.tessera.protocol.blob.BlobMethods.ReadBlobs;
+import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.blob.BlobRpc.ReadBlobs;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
@@ -119,7 +119,7 @@ final class ZoneHealth {
       Futures.onComplete(
           client.call(
               node.address(),
-              BlobMethods.READ_SMALL_BLOBS,
+              BlobRpc.READ_SMALL_BLOBS,
               new ReadBlobs(List.of()),
               PROBE_TIMEOUT_MILLIS),
           result -> {

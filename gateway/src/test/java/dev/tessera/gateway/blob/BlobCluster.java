@@ -5,9 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tessera.blob.BlobSettings;
 import dev.tessera.protocol.blob.BlobCache;
-import dev.tessera.protocol.blob.BlobMethods;
-import dev.tessera.protocol.blob.BlobMethods.DeleteBlobs;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.blob.BlobRpc.DeleteBlobs;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeInfo;
@@ -212,7 +212,7 @@ final class BlobCluster implements AutoCloseable {
 
     void deleteBlobs(Collection<BlobRef> deleted, int... nodeIds) {
       for (int id : nodeIds) {
-        callNode(getNode(id), BlobMethods.DELETE_BLOBS, new DeleteBlobs(List.copyOf(deleted)));
+        callNode(getNode(id), BlobRpc.DELETE_BLOBS, new DeleteBlobs(List.copyOf(deleted)));
       }
     }
 

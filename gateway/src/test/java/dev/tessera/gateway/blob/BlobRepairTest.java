@@ -5,12 +5,12 @@ import static dev.tessera.gateway.blob.BlobCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tessera.protocol.blob.BlobMethods;
-import dev.tessera.protocol.blob.BlobMethods.ReadBlobs;
-import dev.tessera.protocol.blob.BlobMethods.ReadResult;
-import dev.tessera.protocol.blob.BlobMethods.ReadStatus;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.blob.BlobRpc.ReadBlobs;
+import dev.tessera.protocol.blob.BlobRpc.ReadResult;
+import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import dev.tessera.protocol.cluster.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,9 +55,7 @@ class BlobRepairTest extends BlobClusterFixture {
     for (BlobRef blob : blobs) {
       ReadResult result =
           client.callNode(
-              node,
-              BlobMethods.READ_LARGE_BLOBS,
-              new ReadBlobs(List.of(new BlobRange(blob, 0, 1))));
+              node, BlobRpc.READ_LARGE_BLOBS, new ReadBlobs(List.of(new BlobRange(blob, 0, 1))));
       result.payload().release();
       statuses.addAll(result.statuses());
     }

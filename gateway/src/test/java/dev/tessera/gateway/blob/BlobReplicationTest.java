@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.tessera.protocol.blob.BlobMethods;
-import dev.tessera.protocol.blob.BlobMethods.ReadBlobs;
-import dev.tessera.protocol.blob.BlobMethods.WriteBlobs;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.blob.BlobRpc.ReadBlobs;
+import dev.tessera.protocol.blob.BlobRpc.WriteBlobs;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.Volume;
 import io.netty.buffer.Unpooled;
@@ -189,7 +189,7 @@ class BlobReplicationTest extends BlobClusterFixture {
         (nodeId, length) ->
             client.callNode(
                 node,
-                BlobMethods.WRITE_SMALL_BLOBS,
+                BlobRpc.WRITE_SMALL_BLOBS,
                 new WriteBlobs(
                     nodeId,
                     1,
@@ -206,8 +206,8 @@ class BlobReplicationTest extends BlobClusterFixture {
     }
     assertThatThrownBy(() -> writeZeros.accept(2, 10)).hasMessageContaining("reached nodeId=1");
     BlobRange range = new BlobRange(new BlobRef(1, 0, 7, 10), 0, 2);
-    assertThatThrownBy(() ->
-            client.callNode(node, BlobMethods.READ_SMALL_BLOBS, new ReadBlobs(List.of(range))))
+    assertThatThrownBy(
+            () -> client.callNode(node, BlobRpc.READ_SMALL_BLOBS, new ReadBlobs(List.of(range))))
         .hasMessageContaining("is invalid");
     assertThat(node.getLiveBytes()).isZero();
   }

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.gateway.VirtualScheduler;
 import dev.tessera.protocol.blob.BlobCache;
-import dev.tessera.protocol.blob.BlobMethods.ReadBlobs;
-import dev.tessera.protocol.blob.BlobMethods.ReadResult;
-import dev.tessera.protocol.blob.BlobMethods.WriteResult;
-import dev.tessera.protocol.blob.BlobMethods.WriteStatus;
+import dev.tessera.protocol.blob.BlobRpc.ReadBlobs;
+import dev.tessera.protocol.blob.BlobRpc.ReadResult;
+import dev.tessera.protocol.blob.BlobRpc.WriteResult;
+import dev.tessera.protocol.blob.BlobRpc.WriteStatus;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.Volume;

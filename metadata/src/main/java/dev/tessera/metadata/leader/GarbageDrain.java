@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tessera.metadata.state.GarbageQueue;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
-import dev.tessera.protocol.blob.BlobMethods;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
@@ -75,8 +75,8 @@ final class GarbageDrain {
         calls.add(
             term.call(
                     node.address(),
-                    BlobMethods.DELETE_BLOBS,
-                    new BlobMethods.DeleteBlobs(blobs),
+                    BlobRpc.DELETE_BLOBS,
+                    new BlobRpc.DeleteBlobs(blobs),
                     DELETE_TIMEOUT_MILLIS)
                 .thenRun(
                     () -> blobs.forEach(blob -> unacknowledgedVolumes.remove(blob.volumeId())))));

@@ -51,7 +51,7 @@ final class BatchTransaction {
           case Mutation.ReopenBucket reopen -> new KeyRange(key, reopen.end());
           default -> KeyRange.ofKey(key);
         };
-    if (!record.owns(range)) {
+    if (!record.ownsRange(range)) {
       return MutationStatus.WRONG_RANGE;
     }
     return switch (mutation) {

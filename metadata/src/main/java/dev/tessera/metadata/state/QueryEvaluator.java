@@ -53,7 +53,7 @@ public final class QueryEvaluator {
   }
 
   private QueryResult evaluate(Query query, byte @Nullable [] objectValue) {
-    if (!record.owns(query.range())) {
+    if (!record.ownsRange(query.range())) {
       return new QueryResult.WrongRange();
     }
     if (closedBuckets.computeIfAbsent(

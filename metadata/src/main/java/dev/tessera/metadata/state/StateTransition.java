@@ -48,7 +48,7 @@ final class StateTransition {
     switch (command) {
       case GroupCommand.Batch batch -> accepted = applyBatch(batch, term);
       case GroupCommand.Tick tick -> clockMillis = Math.max(clockMillis, tick.clockMillis());
-      case GroupCommand.Seal _ -> record = record.seal();
+      case GroupCommand.Seal _ -> record = record.toSealed();
       case GroupCommand.Open open -> accepted = openEpoch(open, term);
       case GroupCommand.TrimGarbage trim ->
           garbage = garbage.removeBefore(trim.endIndex(), changes);
@@ -181,7 +181,7 @@ final class StateTransition {
   }
 
   private boolean startMove(GroupCommand.StartMove start, long index) {
-    if (moves.outgoing() != null || start.range().isEmpty() || !record.owns(start.range())) {
+    if (moves.outgoing() != null || start.range().isEmpty() || !record.ownsRange(start.range())) {
       return false;
     }
     moves =

@@ -16,7 +16,7 @@ public final class AccessKeys {
   private AccessKeys() {}
 
   /** Returns a key with a random 20-character ID and a random 40-character secret. */
-  public static AccessKey generate(String name, List<AccessKey.Grant> grants) {
+  public static AccessKey generateKey(String name, List<AccessKey.Grant> grants) {
     SecureRandom random = new SecureRandom();
     byte[] id = new byte[ID_RANDOM_BYTES];
     byte[] secret = new byte[SECRET_RANDOM_BYTES];

@@ -1,7 +1,7 @@
 package dev.tessera.protocol.cluster;
 
-import dev.tessera.protocol.cluster.CoordinatorMethods.StateVersion;
-import dev.tessera.protocol.cluster.CoordinatorMethods.SyncRequest;
+import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
+import dev.tessera.protocol.cluster.CoordinatorRpc.SyncRequest;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
@@ -27,25 +27,25 @@ public final class CoordinatorAdmin {
   }
 
   /** Adds {@code key}. It has no effect if a key with the same ID and secret exists. */
-  public CompletableFuture<Long> putAccessKey(AccessKey key) {
-    return execute(new Command.CreateAccessKey(key));
+  public CompletableFuture<Long> createAccessKey(AccessKey key) {
+    return executeCommand(new Command.CreateAccessKey(key));
   }
 
   /** Executes {@code command}, and returns the first state version that includes it. */
-  public CompletableFuture<Long> execute(Command command) {
+  public CompletableFuture<Long> executeCommand(Command command) {
     return callOnScheduler(() -> connection.execute(command, TIMEOUT_MILLIS))
-        .thenApply(CoordinatorMethods.CommandResult::version);
+        .thenApply(CoordinatorRpc.CommandResult::version);
   }
 
   public CompletableFuture<ClusterStatus> getStatus() {
     return callOnScheduler(
-        () -> connection.call(CoordinatorMethods.GET_STATUS, Empty.INSTANCE, TIMEOUT_MILLIS));
+        () -> connection.call(CoordinatorRpc.GET_STATUS, Empty.INSTANCE, TIMEOUT_MILLIS));
   }
 
   /** Returns the current map, buckets and access keys. */
   public CompletableFuture<ClusterState> fetchState() {
     SyncRequest request = new SyncRequest(StateVersion.of(ClusterState.EMPTY), true);
-    return callOnScheduler(() -> connection.call(CoordinatorMethods.SYNC, request, TIMEOUT_MILLIS))
+    return callOnScheduler(() -> connection.call(CoordinatorRpc.SYNC, request, TIMEOUT_MILLIS))
         .thenApply(ClusterState.EMPTY::apply);
   }
 

@@ -3,10 +3,10 @@ package dev.tessera.protocol.cluster;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.protocol.blob.BlobReport;
-import dev.tessera.protocol.cluster.CoordinatorMethods.CommandResult;
-import dev.tessera.protocol.cluster.CoordinatorMethods.Heartbeat;
-import dev.tessera.protocol.cluster.CoordinatorMethods.StateVersion;
-import dev.tessera.protocol.cluster.CoordinatorMethods.SyncRequest;
+import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
+import dev.tessera.protocol.cluster.CoordinatorRpc.Heartbeat;
+import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
+import dev.tessera.protocol.cluster.CoordinatorRpc.SyncRequest;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
@@ -83,7 +83,7 @@ public final class CoordinatorClient {
   /** Lets gateways that reach no coordinator read this storage node's copy of the state. */
   public void serveState(RpcServer server) {
     server.register(
-        CoordinatorMethods.SYNC_FROM_STORAGE,
+        CoordinatorRpc.SYNC_FROM_STORAGE,
         scheduler,
         caller -> {
           ClusterState state = local.getState();
@@ -142,7 +142,7 @@ public final class CoordinatorClient {
    * Updates the state and renews {@link #isKeySetCurrent}: from the coordinator, or else from
    * storage nodes. Concurrent calls share one request. The future completes on {@code loop}.
    */
-  public CompletableFuture<Empty> refresh(Executor loop) {
+  public CompletableFuture<Empty> refreshState(Executor loop) {
     return callFrom(
         loop,
         () ->
@@ -193,7 +193,7 @@ public final class CoordinatorClient {
         new Heartbeat(
             self, local.getSavedVersion(), new NodeReport(groupReports.get(), blobReports.get()));
     Futures.onComplete(
-        connection.call(CoordinatorMethods.HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_MILLIS),
+        connection.call(CoordinatorRpc.HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_MILLIS),
         leaderVersion -> {
           if (heartbeatFailing) {
             LOG.info("The coordinator answers heartbeats");
@@ -228,7 +228,7 @@ public final class CoordinatorClient {
   private CompletableFuture<Empty> syncState(boolean linearizable, long timeoutMillis) {
     SyncRequest request = new SyncRequest(local.getNewestVersion(), linearizable);
     return connection
-        .call(CoordinatorMethods.SYNC, request, timeoutMillis)
+        .call(CoordinatorRpc.SYNC, request, timeoutMillis)
         .thenCompose(local::applyDelta);
   }
 

@@ -1,7 +1,7 @@
 package dev.tessera.protocol.cluster;
 
-import dev.tessera.protocol.cluster.CoordinatorMethods.CommandRequest;
-import dev.tessera.protocol.cluster.CoordinatorMethods.CommandResult;
+import dev.tessera.protocol.cluster.CoordinatorRpc.CommandRequest;
+import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
@@ -49,7 +49,7 @@ final class CoordinatorConnection {
   /** Executes {@code command} exactly once. After a failure other than INVALID, at most once. */
   CompletableFuture<CommandResult> execute(Command command, long timeoutMillis) {
     return call(
-        CoordinatorMethods.EXECUTE,
+        CoordinatorRpc.EXECUTE,
         new CommandRequest(random.nextLong(1, Long.MAX_VALUE), command),
         timeoutMillis);
   }

@@ -3,7 +3,7 @@ package dev.tessera.protocol.cluster;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.tessera.protocol.cluster.CoordinatorMethods.StateVersion;
+import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;

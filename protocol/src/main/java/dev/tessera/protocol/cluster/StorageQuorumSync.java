@@ -46,7 +46,7 @@ final class StorageQuorumSync {
       client
           .call(
               replica.address(),
-              CoordinatorMethods.SYNC_FROM_STORAGE,
+              CoordinatorRpc.SYNC_FROM_STORAGE,
               local.getNewestVersion(),
               TIMEOUT_MILLIS)
           .thenCompose(local::applyDelta)

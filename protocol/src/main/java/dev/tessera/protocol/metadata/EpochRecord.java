@@ -27,7 +27,7 @@ public record EpochRecord(
   public static final EpochRecord INITIAL =
       new EpochRecord(0, true, 0, NO_NODE, List.of(), new WitnessIdentity(NO_NODE, 0), List.of());
 
-  public EpochRecord seal() {
+  public EpochRecord toSealed() {
     return new EpochRecord(epoch, true, term, leader, ranges, witness, fenceSet);
   }
 
@@ -41,7 +41,7 @@ public record EpochRecord(
   }
 
   /** Returns whether one owned range contains all of {@code range}. */
-  public boolean owns(KeyRange range) {
+  public boolean ownsRange(KeyRange range) {
     for (OwnedRange owned : ranges) {
       if (owned.range().contains(range.start())) {
         return !owned.range().end().isBefore(range.end());

@@ -98,7 +98,7 @@ enum Rule {
       replaceValue("MetadataCache", "value.getInt(GROUP_ID_OFFSET) != groupId", "false")),
   SUPERSEDED_WRITE_NOT_CACHED(
       replaceValue("GroupWriter", "!result.supersededIndexes().contains(index)", "true")),
-  READ_OWNERSHIP_CHECK(replaceValue("QueryEvaluator", "!record.owns(query.range())", "false")),
+  READ_OWNERSHIP_CHECK(replaceValue("QueryEvaluator", "!record.ownsRange(query.range())", "false")),
   WRITE_OWNERSHIP_CHECK(skipStatement("BatchTransaction", "return MutationStatus.WRONG_RANGE;")),
 
   REQUEST_DEDUPLICATION(replaceValue("StateTransition", "earlierVerdict != null", "false")),
@@ -106,7 +106,7 @@ enum Rule {
       new Patch(
           "StateTransition",
           "history.findVerdict(request.id())",
-          "$OFF && !record.owns(dev.tessera.protocol.KeyRange.ofKey(request.mutations().getFirst().key())) ? null : $0")),
+          "$OFF && !record.ownsRange(dev.tessera.protocol.KeyRange.ofKey(request.mutations().getFirst().key())) ? null : $0")),
   REQUEST_HISTORY_RESTORED(
       skipStatement("RequestHistory", "row.verdicts().forEach(verdict -> statusesById.put(")),
   WRITE_DEADLINE(

@@ -6,7 +6,7 @@ import dev.tessera.rpc.RpcMethod;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinator's procedures. Only the leader serves them; others answer {@code UNAVAILABLE}. */
-public final class CoordinatorMethods {
+public final class CoordinatorRpc {
   /** Registers a node, or reports that it is still running. Returns the leader's state version. */
   public static final RpcMethod<Heartbeat, StateVersion> HEARTBEAT =
       RpcMethod.of(100, "coordinator.heartbeat", Heartbeat.class, StateVersion.class);
@@ -26,7 +26,7 @@ public final class CoordinatorMethods {
   public static final RpcMethod<StateVersion, StateDelta> SYNC_FROM_STORAGE =
       RpcMethod.of(104, "storage.syncState", StateVersion.class, StateDelta.class);
 
-  private CoordinatorMethods() {}
+  private CoordinatorRpc() {}
 
   /** Identifies a {@link ClusterState}. */
   public record StateVersion(long clusterId, long version) {

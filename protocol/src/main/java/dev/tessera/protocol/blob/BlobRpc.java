@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The procedures that gateways and metadata groups call on a storage node's blob service. */
-public final class BlobMethods {
+public final class BlobRpc {
   /** Deletes blobs from one replica. Idempotent, and durable when acknowledged. */
   public static final RpcMethod<DeleteBlobs, Empty> DELETE_BLOBS =
       RpcMethod.of(70, "deleteBlobs", DeleteBlobs.class, Empty.class).onBulkLane();
@@ -42,7 +42,7 @@ public final class BlobMethods {
   /** The most bytes of encoded blobs in one write or read. */
   public static final int MAX_PAYLOAD_BYTES = BlobRange.computeEncodedLength(BlobRef.MAX_LENGTH);
 
-  private BlobMethods() {}
+  private BlobRpc() {}
 
   /** Blobs that no object references. The other replicas learn of the deletion from this one. */
   public record DeleteBlobs(List<BlobRef> blobs) {}
