@@ -53,8 +53,6 @@ final class ResponseParser {
     int length = (int) Math.min(remainingBytes, input.readableBytes());
     if (bodyConsumer != null) {
       bodyConsumer.accept(input.nioBuffer(input.readerIndex(), length));
-    } else if (text == null && length == response.contentLength && !response.isChunked) {
-      response.body = input.toString(input.readerIndex(), length, ISO_8859_1);
     } else {
       if (text == null) {
         text = new StringBuilder(length);
