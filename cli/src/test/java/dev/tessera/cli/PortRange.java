@@ -1,9 +1,15 @@
 package dev.tessera.cli;
 
+import dev.tessera.cli.local.PortAllocator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The ports of this JVM's clusters. A port that is free may belong to a stopped node of another
@@ -23,11 +29,16 @@ final class PortRange {
   }
 
   private static ServerSocket claimRange() {
-    int startIndex = ThreadLocalRandom.current().nextInt(RANGE_COUNT);
-    for (int index = startIndex; index < startIndex + RANGE_COUNT; index++) {
+    PortAllocator allocator = PortAllocator.create();
+    List<Integer> firstPorts =
+        IntStream.range(0, RANGE_COUNT)
+            .mapToObj(index -> FIRST_PORT + index * RANGE_SIZE)
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(firstPorts);
+    firstPorts.sort(Comparator.comparing(port -> allocator.hasEphemeralPort(port, RANGE_SIZE)));
+    for (int port : firstPorts) {
       try {
-        return new ServerSocket(
-            FIRST_PORT + index % RANGE_COUNT * RANGE_SIZE, 1, InetAddress.getLoopbackAddress());
+        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
       } catch (IOException _) {
         // Another JVM has this range.
       }

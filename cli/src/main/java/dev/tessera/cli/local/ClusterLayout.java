@@ -95,7 +95,8 @@ public record ClusterLayout(
     for (String name : newNames) {
       int startPort = extended.isEmpty() ? firstPort : extended.getLast().firstPort();
       Set<Integer> ownPorts = extended.stream().map(Member::firstPort).collect(Collectors.toSet());
-      extended.add(new Member(name, role, PortAllocator.findFreeBlock(startPort, ownPorts)));
+      extended.add(
+          new Member(name, role, PortAllocator.create().findFreeBlock(startPort, ownPorts)));
     }
     return new ClusterLayout(
         formatVersion, groupCount, extended, removedNames, adminKey, keyInstalled);

@@ -2,48 +2,102 @@ package dev.tessera.cli.local;
 
 import dev.tessera.cli.support.CommandException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Finds blocks of free loopback ports below the ephemeral range, where no outgoing connection can
- * take the port of a node that is down.
+ * Finds blocks of free loopback ports. It avoids the ephemeral range, where an outgoing connection
+ * can take the port of a node that is down.
  */
-final class PortAllocator {
+public final class PortAllocator {
+  private static final Logger LOG = LoggerFactory.getLogger(PortAllocator.class);
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final int BLOCK_SIZE = ClusterLayout.Member.PORT_COUNT;
   private static final int FIRST_PORT = 12_000;
 
-  /** Ends at port 30,000, where Kubernetes node ports begin; ephemeral ports begin at 32,768. */
-  private static final int BLOCK_COUNT = 6_000;
+  /** Kubernetes node ports begin here. */
+  private static final int END_PORT = 30_000;
 
-  private PortAllocator() {}
+  private final int firstEphemeralPort;
+  private final int lastEphemeralPort;
+
+  PortAllocator(int firstEphemeralPort, int lastEphemeralPort) {
+    this.firstEphemeralPort = firstEphemeralPort;
+    this.lastEphemeralPort = lastEphemeralPort;
+  }
+
+  /** Returns an allocator for the kernel's current ephemeral range. */
+  public static PortAllocator create() {
+    try {
+      // Files.readString would read one byte first, after which a sysctl file reports its end.
+      String[] bounds = Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\\s+", -1);
+      return new PortAllocator(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[1]));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
 
   static boolean isInRange(int port) {
-    return port >= FIRST_PORT && port < FIRST_PORT + BLOCK_COUNT * BLOCK_SIZE;
+    return port >= FIRST_PORT && port < END_PORT;
+  }
+
+  /** Returns whether any of the {@code portCount} ports from {@code firstPort} is ephemeral. */
+  public boolean hasEphemeralPort(int firstPort, int portCount) {
+    return firstPort <= lastEphemeralPort && firstPort + portCount > firstEphemeralPort;
   }
 
   /**
-   * Returns the first port of a free block.
+   * Returns the first port of a free block, which is ephemeral only if no other block is free.
    *
    * @param startPort a port of the first block to try, or 0 to start at a random one
    * @param ownBlocks the cluster's blocks, which may be unbound now
    */
-  static int findFreeBlock(int startPort, Set<Integer> ownBlocks) {
+  int findFreeBlock(int startPort, Set<Integer> ownBlocks) {
+    int port =
+        Stream.concat(listBlocks(startPort, false).stream(), listBlocks(startPort, true).stream())
+            .filter(block ->
+                !ownBlocks.contains(block)
+                    && IntStream.range(block, block + BLOCK_SIZE).allMatch(PortAllocator::isFree))
+            .findFirst()
+            .orElseThrow(
+                () -> new CommandException("No free loopback port from " + FIRST_PORT + " on"));
+    if (ownBlocks.isEmpty() && hasEphemeralPort(port, BLOCK_SIZE)) {
+      LOG.warn(
+          "The cluster's ports from {} on are in net.ipv4.ip_local_port_range={}-{}. Add them to net.ipv4.ip_local_reserved_ports, or a restarted node may find its port in use.",
+          port,
+          firstEphemeralPort,
+          lastEphemeralPort);
+    }
+    return port;
+  }
+
+  /** Returns the first ports of the ephemeral blocks or of the others, in the order of search. */
+  private List<Integer> listBlocks(int startPort, boolean isEphemeral) {
+    List<Integer> blocks =
+        IntStream.iterate(FIRST_PORT, block -> block < END_PORT, block -> block + BLOCK_SIZE)
+            .filter(block -> hasEphemeralPort(block, BLOCK_SIZE) == isEphemeral)
+            .boxed()
+            .collect(Collectors.toCollection(ArrayList::new));
     int startIndex =
         startPort == 0
-            ? ThreadLocalRandom.current().nextInt(BLOCK_COUNT)
-            : (startPort - FIRST_PORT) / BLOCK_SIZE;
-    return IntStream.range(startIndex, startIndex + BLOCK_COUNT)
-        .map(index -> FIRST_PORT + Math.floorMod(index, BLOCK_COUNT) * BLOCK_SIZE)
-        .filter(block ->
-            !ownBlocks.contains(block)
-                && IntStream.range(block, block + BLOCK_SIZE).allMatch(PortAllocator::isFree))
-        .findFirst()
-        .orElseThrow(
-            () -> new CommandException("No free loopback port from " + FIRST_PORT + " on"));
+            ? ThreadLocalRandom.current().nextInt(Math.max(1, blocks.size()))
+            : (int) blocks.stream().filter(block -> block + BLOCK_SIZE <= startPort).count();
+    Collections.rotate(blocks, -startIndex);
+    return blocks;
   }
 
   private static boolean isFree(int port) {
