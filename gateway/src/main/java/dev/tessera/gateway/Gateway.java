@@ -92,7 +92,7 @@ public final class Gateway implements AutoCloseable {
   /** Stops accepting connections, and completes when the requests in progress have finished. */
   public CompletableFuture<?> drain() {
     S3Server current = server;
-    return current == null ? completedFuture(true) : current.drain();
+    return current == null ? completedFuture(true) : current.drainConnections();
   }
 
   @Override

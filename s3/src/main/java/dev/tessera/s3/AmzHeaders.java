@@ -45,7 +45,7 @@ public final class AmzHeaders {
    * Returns the headers that start with {@code prefix}, by lowercase name, with repeated values
    * joined.
    */
-  public static NavigableMap<String, String> collect(S3Request request, String prefix) {
+  public static NavigableMap<String, String> collectHeaders(S3Request request, String prefix) {
     NavigableMap<String, String> values = new TreeMap<>();
     for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
       var header = headers.next();

@@ -27,7 +27,7 @@ public record Preconditions(
   }
 
   /** Returns false if the client's copy is current. Throws if a required match fails. */
-  public boolean evaluate(String etag, long lastModifiedMillis) {
+  public boolean checkModified(String etag, long lastModifiedMillis) {
     long modifiedSeconds = Math.floorDiv(lastModifiedMillis, 1000);
     if (ifMatch != null) {
       if (!containsTag(ifMatch, etag, false)) {

@@ -36,7 +36,7 @@ public final class Router {
   private Router() {}
 
   /** Returns the operation, or throws if it or one of its parameters is not supported. */
-  public static Operation route(S3Request request) {
+  public static Operation selectOperation(S3Request request) {
     Target target =
         !request.key().isEmpty()
             ? Target.OBJECT

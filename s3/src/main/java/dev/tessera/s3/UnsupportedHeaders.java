@@ -32,7 +32,7 @@ public final class UnsupportedHeaders {
   private UnsupportedHeaders() {}
 
   /** Throws if {@code request} has a header that {@code operation} would have to ignore. */
-  public static void check(S3Request request, Operation operation) {
+  public static void checkRequest(S3Request request, Operation operation) {
     for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
       var header = headers.next();
       CharSequence name = header.getKey();
@@ -68,17 +68,17 @@ public final class UnsupportedHeaders {
         operation == Operation.PUT_OBJECT
             || operation == Operation.COPY_OBJECT
             || operation == Operation.COMPLETE_MULTIPART_UPLOAD;
-    refuse(request, HttpHeaderNames.IF_UNMODIFIED_SINCE);
-    refuse(request, HttpHeaderNames.CONTENT_RANGE);
+    refuseHeader(request, HttpHeaderNames.IF_UNMODIFIED_SINCE);
+    refuseHeader(request, HttpHeaderNames.CONTENT_RANGE);
     if (!createsObject) {
-      refuse(request, HttpHeaderNames.IF_NONE_MATCH);
+      refuseHeader(request, HttpHeaderNames.IF_NONE_MATCH);
       if (operation != Operation.DELETE_OBJECT) {
-        refuse(request, HttpHeaderNames.IF_MATCH);
+        refuseHeader(request, HttpHeaderNames.IF_MATCH);
       }
     }
   }
 
-  private static void refuse(S3Request request, CharSequence name) {
+  private static void refuseHeader(S3Request request, CharSequence name) {
     if (request.headers().contains(name)) {
       throw createUnsupported(name.toString());
     }

@@ -74,15 +74,16 @@ class ParserFuzzTest {
         .forEach(pair -> http.headers().add(pair[0], pair[1]));
     allowRefusal(() -> {
       S3Request request = S3Request.parse(http, "s3.test");
-      allowRefusal(() -> UnsupportedHeaders.check(request, Router.route(request)));
-      allowRefusal(() -> DeclaredChecksum.find(request));
-      allowRefusal(() -> Preconditions.ofRead(request).evaluate("tag", 0));
+      allowRefusal(() -> UnsupportedHeaders.checkRequest(request, Router.selectOperation(request)));
+      allowRefusal(() -> DeclaredChecksum.findChecksum(request));
+      allowRefusal(() -> Preconditions.ofRead(request).checkModified("tag", 0));
       allowRefusal(() -> {
         LegacySignature.verifyUrl(request, UUID.randomUUID().toString(), NOW_SECONDS);
         fail("A Version 2 URL was accepted without knowledge of the secret");
       });
       SignatureVerifier verifier = new SignatureVerifier();
-      verifier.verify(request, verifier.parse(request, NOW_SECONDS), UUID.randomUUID().toString());
+      verifier.verifyClaim(
+          request, verifier.parseClaim(request, NOW_SECONDS), UUID.randomUUID().toString());
       fail("A request was accepted without knowledge of the secret");
     });
   }
@@ -142,7 +143,7 @@ class ParserFuzzTest {
     } catch (S3Exception refusal) {
       return;
     }
-    byte[] stored = configuration.toXml().finish().toString(UTF_8).getBytes(UTF_8);
+    byte[] stored = configuration.toXml().finishDocument().toString(UTF_8).getBytes(UTF_8);
     assertThat(CorsConfiguration.parse(XmlElement.parse(stored, CorsConfiguration.ROOT)))
         .isEqualTo(configuration);
   }

@@ -82,7 +82,7 @@ class ParserPropertyTest {
     String text =
         anyText.replaceAll("[\\x00-\\x08\\x0b\\x0c\\x0e-\\x1f\\ufffe\\uffff]", "\r") + "]]><&";
     byte[] document =
-        ByteBufUtil.getBytes(new XmlWriter("Root", 1).writeElement("Key", text).finish());
+        ByteBufUtil.getBytes(new XmlWriter("Root", 1).writeElement("Key", text).finishDocument());
     assertThat(XmlElement.parse(document, "Root").getText("Key")).isEqualTo(text);
   }
 

@@ -36,10 +36,10 @@ final class Authenticator {
             request.accessKey = key;
           });
     }
-    SignatureVerifier.Claim claim = verifier.parse(request.head, nowSeconds);
+    SignatureVerifier.Claim claim = verifier.parseClaim(request.head, nowSeconds);
     return findKey(claim.getAccessKeyId())
         .thenAccept(key -> {
-          request.signing = verifier.verify(request.head, claim, key.secret());
+          request.signing = verifier.verifyClaim(request.head, claim, key.secret());
           request.accessKey = key;
           request.exchange.getBody().setSigning(request.signing);
         });

@@ -54,19 +54,19 @@ record BucketOperations(Store store, BucketRegistry registry, String region) {
                   .toList();
           XmlWriter xml =
               new XmlWriter("ListAllMyBucketsResult")
-                  .open("Owner")
+                  .openElement("Owner")
                   .writeMarkup(ListingQuery.OWNER_DETAILS)
-                  .close("Owner")
-                  .open("Buckets");
+                  .closeElement("Owner")
+                  .openElement("Buckets");
           for (Bucket bucket : buckets.subList(0, Math.min(maxBuckets, buckets.size()))) {
-            xml.open("Bucket")
+            xml.openElement("Bucket")
                 .writeElement("Name", bucket.name())
                 .writeTimestamp("CreationDate", bucket.createdMillis())
                 .writeElement("BucketRegion", region)
-                .close("Bucket");
+                .closeElement("Bucket");
           }
           return S3Response.ofXml(
-              xml.close("Buckets")
+              xml.closeElement("Buckets")
                   .writeElement(
                       "ContinuationToken",
                       buckets.size() > maxBuckets ? buckets.get(maxBuckets - 1).name() : null)

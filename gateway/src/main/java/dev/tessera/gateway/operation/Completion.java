@@ -132,7 +132,7 @@ record Completion(List<ListedPart> listedParts) {
 
   private static @Nullable ObjectChecksum computeChecksum(
       UploadRecord upload, List<PartRecord> parts, S3Request head) {
-    DeclaredChecksum declared = DeclaredChecksum.find(head);
+    DeclaredChecksum declared = DeclaredChecksum.findChecksum(head);
     String declaredType = head.getHeader(AmzHeaders.CHECKSUM_TYPE);
     ChecksumAlgorithm algorithm;
     String type;

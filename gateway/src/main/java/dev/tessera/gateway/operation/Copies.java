@@ -120,7 +120,7 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
                     .thenCompose(object -> {
                       ObjectSummary summary = object.summary();
                       if (!Preconditions.ofCopySource(request.head)
-                          .evaluate(summary.etag(), summary.lastModifiedMillis())) {
+                          .checkModified(summary.etag(), summary.lastModifiedMillis())) {
                         throw Preconditions.createFailure();
                       }
                       return write.apply(object);

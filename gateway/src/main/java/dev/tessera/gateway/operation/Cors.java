@@ -58,7 +58,9 @@ final class Cors {
         .readXml(request, CorsConfiguration.MAX_DOCUMENT_BYTES, CorsConfiguration.ROOT)
         .thenCompose(document ->
             configure(
-                request, CorsConfiguration.parse(document).toXml().finish().toString(UTF_8), 200));
+                request,
+                CorsConfiguration.parse(document).toXml().finishDocument().toString(UTF_8),
+                200));
   }
 
   CompletableFuture<S3Response> deleteConfiguration(Request request) {
@@ -75,7 +77,7 @@ final class Cors {
     }
     // Only the local copy is used, so that anonymous requests put no load on the coordinators.
     CorsConfiguration configuration = findConfiguration(registry.getCachedBucket(head.bucket()));
-    if (configuration == null || configuration.match(head).isEmpty()) {
+    if (configuration == null || configuration.createResponseHeaders(head).isEmpty()) {
       throw S3Error.ACCESS_FORBIDDEN.withMessage(
           "No CORS rule allows this origin, method and headers.");
     }
@@ -93,7 +95,7 @@ final class Cors {
           HttpHeaderNames.VARY,
           "Origin, Access-Control-Request-Headers, Access-Control-Request-Method");
       if (head.headers().contains(HttpHeaderNames.ORIGIN)) {
-        configuration.match(head).forEach(response::setHeader);
+        configuration.createResponseHeaders(head).forEach(response::setHeader);
       }
     }
   }

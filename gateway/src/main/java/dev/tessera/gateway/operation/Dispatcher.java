@@ -72,7 +72,7 @@ public final class Dispatcher implements RequestHandler {
   }
 
   @Override
-  public void handle(Exchange exchange) {
+  public void handleRequest(Exchange exchange) {
     long startNanos = System.nanoTime();
     Request request;
     try {
@@ -124,9 +124,9 @@ public final class Dispatcher implements RequestHandler {
   }
 
   private static Operation route(Request request) {
-    Operation operation = Router.route(request.head);
+    Operation operation = Router.selectOperation(request.head);
     request.operation = operation;
-    UnsupportedHeaders.check(request.head, operation);
+    UnsupportedHeaders.checkRequest(request.head, operation);
     return operation;
   }
 
@@ -171,6 +171,6 @@ public final class Dispatcher implements RequestHandler {
       cors.addHeaders(request.head, response);
     }
     recorder.record(exchange, request, response, System.nanoTime() - startNanos);
-    exchange.respond(response);
+    exchange.sendResponse(response);
   }
 }

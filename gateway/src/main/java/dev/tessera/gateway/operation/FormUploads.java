@@ -50,11 +50,11 @@ record FormUploads(Store store, Authenticator authenticator, ObjectWrites object
     }
     fields.put("key", name);
     fields.put("bucket", request.head.bucket());
-    PostPolicy policy = PostPolicy.verify(fields, key.secret(), Instant.now());
+    PostPolicy policy = PostPolicy.verifyForm(fields, key.secret(), Instant.now());
     request.accessKey = key;
     S3Request put = toPutRequest(request.head, name, fields);
     Authorizer.authorize(key, Operation.POST_OBJECT, put);
-    UnsupportedHeaders.check(put, Operation.POST_OBJECT);
+    UnsupportedHeaders.checkRequest(put, Operation.POST_OBJECT);
     String tagging = fields.get("tagging");
     List<Attribute> tags =
         tagging == null
@@ -71,7 +71,7 @@ record FormUploads(Store store, Authenticator authenticator, ObjectWrites object
             PayloadDigests.create(
                 put,
                 null,
-                DeclaredChecksum.find(put),
+                DeclaredChecksum.findChecksum(put),
                 DeclaredChecksum.findRequestedAlgorithm(put)),
             new ContentWriter.Limits(
                 policy.minFileBytes(),

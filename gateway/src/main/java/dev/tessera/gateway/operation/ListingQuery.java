@@ -56,8 +56,10 @@ record ListingQuery(String prefix, String delimiter, int maxEntries, boolean url
 
   XmlWriter writeName(XmlWriter xml, String element, byte[] name) {
     return urlEncoded
-        ? xml.open(element).writeMarkup(encode(new String(name, UTF_8))).close(element)
-        : xml.open(element).writeText(name).close(element);
+        ? xml.openElement(element)
+            .writeMarkup(encode(new String(name, UTF_8)))
+            .closeElement(element)
+        : xml.openElement(element).writeText(name).closeElement(element);
   }
 
   XmlWriter writeDelimiterAndEncoding(XmlWriter xml) {

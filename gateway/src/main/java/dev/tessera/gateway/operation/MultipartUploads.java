@@ -172,12 +172,12 @@ record MultipartUploads(Store store) {
               .writeElement("MaxParts", maxParts)
               .writeElement("IsTruncated", maxParts > 0 && page.size() < remaining.size());
           for (PartRecord part : page) {
-            xml.open("Part")
+            xml.openElement("Part")
                 .writeElement("PartNumber", part.number())
                 .writeTimestamp("LastModified", part.summary().lastModifiedMillis())
                 .writeEtag(part.summary().etag())
                 .writeElement("Size", part.summary().size());
-            Checksums.writeValue(xml, part.checksum()).close("Part");
+            Checksums.writeValue(xml, part.checksum()).closeElement("Part");
           }
           return S3Response.ofXml(xml);
         });

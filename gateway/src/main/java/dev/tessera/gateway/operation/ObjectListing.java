@@ -157,7 +157,9 @@ record ObjectListing(Store store) {
     }
     for (Entry entry : page.entries()) {
       if (entry.summary() == null) {
-        query.writeName(xml.open("CommonPrefixes"), "Prefix", entry.name()).close("CommonPrefixes");
+        query
+            .writeName(xml.openElement("CommonPrefixes"), "Prefix", entry.name())
+            .closeElement("CommonPrefixes");
       }
     }
     return S3Response.ofXml(xml);

@@ -81,7 +81,8 @@ record ObjectReads(Store store) {
         .getObject(head.bucket(), head.key())
         .thenApply(object -> {
           ObjectSummary summary = object.summary();
-          if (!Preconditions.ofRead(head).evaluate(summary.etag(), summary.lastModifiedMillis())) {
+          if (!Preconditions.ofRead(head)
+              .checkModified(summary.etag(), summary.lastModifiedMillis())) {
             return createResponse(304, summary);
           }
           XmlWriter xml =
@@ -89,12 +90,12 @@ record ObjectReads(Store store) {
                   .writeElement("ETag", names.contains("ETag") ? summary.etag() : null);
           ObjectChecksum checksum = object.checksum();
           if (names.contains("Checksum") && checksum != null) {
-            xml.open("Checksum")
+            xml.openElement("Checksum")
                 .writeElement(
                     Checksums.getAlgorithm(checksum).getElementName(),
                     ChecksumAlgorithm.removePartCount(checksum.value()))
                 .writeElement("ChecksumType", ChecksumAlgorithm.getType(checksum.value()))
-                .close("Checksum");
+                .closeElement("Checksum");
           }
           if (names.contains("ObjectParts") && object.multipart() != null) {
             writeParts(xml, head, object.multipart().parts());
@@ -111,7 +112,7 @@ record ObjectReads(Store store) {
       Request request, ReadOptions options, ObjectRecord object) {
     S3Request head = request.head;
     ObjectSummary summary = object.summary();
-    if (!options.preconditions().evaluate(summary.etag(), summary.lastModifiedMillis())) {
+    if (!options.preconditions().checkModified(summary.etag(), summary.lastModifiedMillis())) {
       S3Response response = createResponse(304, summary);
       StoredHeaders.apply(object.headers(), head, response);
       return completedFuture(response);
@@ -208,18 +209,18 @@ record ObjectReads(Store store) {
             S3Request.parseInt("x-amz-max-parts", head.headers().get("x-amz-max-parts", "1000")));
     int start = Math.min(marker, parts.size());
     int end = Math.min(start + maxParts, parts.size());
-    xml.open("ObjectParts")
+    xml.openElement("ObjectParts")
         .writeElement("PartsCount", parts.size())
         .writeElement("PartNumberMarker", marker)
         .writeElement("NextPartNumberMarker", end)
         .writeElement("MaxParts", maxParts)
         .writeElement("IsTruncated", end < parts.size());
     for (int index = start; index < end; index++) {
-      xml.open("Part")
+      xml.openElement("Part")
           .writeElement("PartNumber", index + 1L)
           .writeElement("Size", parts.get(index).size());
-      Checksums.writeValue(xml, parts.get(index).checksum()).close("Part");
+      Checksums.writeValue(xml, parts.get(index).checksum()).closeElement("Part");
     }
-    xml.close("ObjectParts");
+    xml.closeElement("ObjectParts");
   }
 }

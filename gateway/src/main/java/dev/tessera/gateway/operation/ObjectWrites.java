@@ -39,7 +39,7 @@ record ObjectWrites(Store store) {
         && !head.headers().contains(HttpHeaderNames.TRANSFER_ENCODING)) {
       throw S3Error.MISSING_CONTENT_LENGTH.withMessage("An upload requires Content-Length.");
     }
-    DeclaredChecksum declared = DeclaredChecksum.find(head);
+    DeclaredChecksum declared = DeclaredChecksum.findChecksum(head);
     return PayloadDigests.create(
         head,
         request.signing.sha256(),
@@ -171,14 +171,14 @@ record ObjectWrites(Store store) {
       }
       if (error != null || !quiet) {
         String element = error == null ? "Deleted" : "Error";
-        xml.open(element)
+        xml.openElement(element)
             .writeElement("Key", object.getText("Key"))
             .writeElement("VersionId", object.findText("VersionId"));
         if (error != null) {
           xml.writeElement("Code", error.getError().getCode())
               .writeElement("Message", error.getDetail());
         }
-        xml.close(element);
+        xml.closeElement(element);
       }
     }
     return S3Response.ofXml(xml);

@@ -109,7 +109,7 @@ record Store(
     DeclaredChecksum checksum =
         request.operation == Operation.COMPLETE_MULTIPART_UPLOAD
             ? null
-            : DeclaredChecksum.find(request.head);
+            : DeclaredChecksum.findChecksum(request.head);
     PayloadDigests digests =
         PayloadDigests.create(request.head, request.signing.sha256(), checksum, null);
     int bufferBytes = (body.getLength() < 0 ? maxBytes : (int) body.getLength()) + 1;
@@ -126,8 +126,8 @@ record Store(
                   return transfers.compute(
                       bytes.length,
                       () -> {
-                        digests.update(Unpooled.wrappedBuffer(bytes));
-                        digests.finish(body.getTrailers());
+                        digests.addBytes(Unpooled.wrappedBuffer(bytes));
+                        digests.verifyDigests(body.getTrailers());
                         return parser.apply(bytes);
                       });
                 })

@@ -50,7 +50,7 @@ final class StoredHeaders {
         }
       }
     }
-    Map<String, String> metadata = AmzHeaders.collect(request, AmzHeaders.METADATA_PREFIX);
+    Map<String, String> metadata = AmzHeaders.collectHeaders(request, AmzHeaders.METADATA_PREFIX);
     int metadataBytes = 0;
     for (Map.Entry<String, String> entry : metadata.entrySet()) {
       metadataBytes +=

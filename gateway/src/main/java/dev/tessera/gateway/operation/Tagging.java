@@ -46,14 +46,14 @@ record Tagging(Store store) {
     return store
         .getObject(request.head.bucket(), request.head.key())
         .thenApply(object -> {
-          XmlWriter xml = new XmlWriter(ROOT).open("TagSet");
+          XmlWriter xml = new XmlWriter(ROOT).openElement("TagSet");
           for (Attribute tag : object.tags()) {
-            xml.open("Tag")
+            xml.openElement("Tag")
                 .writeElement("Key", tag.name())
                 .writeElement("Value", tag.value())
-                .close("Tag");
+                .closeElement("Tag");
           }
-          return S3Response.ofXml(xml.close("TagSet"));
+          return S3Response.ofXml(xml.closeElement("TagSet"));
         });
   }
 

@@ -25,12 +25,12 @@ record UploadListing(Store store) {
 
   static void writeUploadDetails(XmlWriter xml, UploadRecord upload) {
     xml.writeElement("UploadId", upload.uploadId())
-        .open("Initiator")
+        .openElement("Initiator")
         .writeMarkup(ListingQuery.OWNER_DETAILS)
-        .close("Initiator")
-        .open("Owner")
+        .closeElement("Initiator")
+        .openElement("Owner")
         .writeMarkup(ListingQuery.OWNER_DETAILS)
-        .close("Owner")
+        .closeElement("Owner")
         .writeElement("StorageClass", "STANDARD")
         .writeElement("ChecksumAlgorithm", upload.checksumAlgorithm())
         .writeElement("ChecksumType", upload.checksumType());
@@ -105,18 +105,18 @@ record UploadListing(Store store) {
     }
     for (Entry entry : page) {
       if (entry.upload != null) {
-        xml.open("Upload")
+        xml.openElement("Upload")
             .writeElement("Key", query.encode(entry.name))
             .writeTimestamp("Initiated", entry.upload.initiatedMillis());
         writeUploadDetails(xml, entry.upload);
-        xml.close("Upload");
+        xml.closeElement("Upload");
       }
     }
     for (Entry entry : page) {
       if (entry.upload == null) {
-        xml.open("CommonPrefixes")
+        xml.openElement("CommonPrefixes")
             .writeElement("Prefix", query.encode(entry.name))
-            .close("CommonPrefixes");
+            .closeElement("CommonPrefixes");
       }
     }
     return xml;

@@ -161,8 +161,8 @@ public final class ContentWriter {
             resources.compute(
                 block.readableBytes(),
                 () -> {
-                  digests.update(block);
-                  return finalTrailers.map(digests::finish);
+                  digests.addBytes(block);
+                  return finalTrailers.map(digests::verifyDigests);
                 }));
     hashing.whenComplete((_, failure) -> {
       if (failure != null) {

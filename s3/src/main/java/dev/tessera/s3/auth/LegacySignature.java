@@ -78,7 +78,7 @@ public final class LegacySignature {
       text.append(String.join(",", request.headers().getAll(name))).append('\n');
     }
     text.append(expires).append('\n');
-    AmzHeaders.collect(request, AmzHeaders.PREFIX)
+    AmzHeaders.collectHeaders(request, AmzHeaders.PREFIX)
         .forEach((name, value) -> text.append(name).append(':').append(value).append('\n'));
     text.append(request.virtualHosted() ? "/" + request.bucket() : "").append(request.rawPath());
     char separator = '?';

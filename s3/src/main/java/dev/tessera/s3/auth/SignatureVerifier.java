@@ -92,7 +92,7 @@ public final class SignatureVerifier {
   }
 
   /** Reads the signature of {@code request} and checks its time against {@code nowSeconds}. */
-  public Claim parse(S3Request request, long nowSeconds) {
+  public Claim parseClaim(S3Request request, long nowSeconds) {
     String authorization = request.getHeader(HttpHeaderNames.AUTHORIZATION);
     String querySignature = request.getParameter(SIGNATURE_PARAMETER);
     if (authorization != null && querySignature != null) {
@@ -110,7 +110,7 @@ public final class SignatureVerifier {
    * Verifies {@code claim} against {@code secret}. Afterwards the signed {@code x-amz-*} parameters
    * of a presigned URL are also headers of {@code request}.
    */
-  public PayloadSigning verify(S3Request request, Claim claim, String secret) {
+  public PayloadSigning verifyClaim(S3Request request, Claim claim, String secret) {
     Signer signer = claim.signer;
     SigningKey cachedKey = signer.key;
     boolean cached = cachedKey != null && cachedKey.isDerivedFrom(secret);

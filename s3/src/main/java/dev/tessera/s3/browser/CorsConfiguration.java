@@ -44,18 +44,18 @@ public record CorsConfiguration(List<Rule> rules) {
   public XmlWriter toXml() {
     XmlWriter xml = new XmlWriter(ROOT);
     for (Rule rule : rules) {
-      xml.open("CORSRule").writeElement("ID", rule.id);
+      xml.openElement("CORSRule").writeElement("ID", rule.id);
       rule.origins.forEach(origin -> xml.writeElement("AllowedOrigin", origin));
       rule.methods.forEach(method -> xml.writeElement("AllowedMethod", method));
       rule.allowedHeaders.forEach(header -> xml.writeElement("AllowedHeader", header));
       rule.exposedHeaders.forEach(header -> xml.writeElement("ExposeHeader", header));
-      xml.writeElement("MaxAgeSeconds", rule.maxAgeSeconds).close("CORSRule");
+      xml.writeElement("MaxAgeSeconds", rule.maxAgeSeconds).closeElement("CORSRule");
     }
     return xml;
   }
 
   /** Returns the response headers for a request or its preflight; none if no rule matches. */
-  public Map<AsciiString, String> match(S3Request request) {
+  public Map<AsciiString, String> createResponseHeaders(S3Request request) {
     String origin = request.getHeader(HttpHeaderNames.ORIGIN);
     String method =
         request

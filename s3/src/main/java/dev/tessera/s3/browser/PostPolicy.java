@@ -56,7 +56,7 @@ public record PostPolicy(long minFileBytes, long maxFileBytes) {
    *
    * @param fields the form's fields and {@code bucket}
    */
-  public static PostPolicy verify(Map<String, String> fields, String secret, Instant now) {
+  public static PostPolicy verifyForm(Map<String, String> fields, String secret, Instant now) {
     String encodedPolicy = getField(fields, "policy");
     if (fields.containsKey(LEGACY_KEY_FIELD)) {
       LegacySignature.verify(encodedPolicy, getField(fields, "signature"), secret);

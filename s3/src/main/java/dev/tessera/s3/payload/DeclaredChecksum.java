@@ -16,7 +16,7 @@ public record DeclaredChecksum(ChecksumAlgorithm algorithm, @Nullable String val
   private static final Set<String> OTHER_HEADER_SUFFIXES = Set.of("algorithm", "mode", "type");
 
   /** Returns the request's only checksum, or null. */
-  public static @Nullable DeclaredChecksum find(S3Request request) {
+  public static @Nullable DeclaredChecksum findChecksum(S3Request request) {
     DeclaredChecksum checksum = null;
     String trailer = request.getHeader(AmzHeaders.TRAILER);
     if (trailer != null) {

@@ -74,7 +74,7 @@ public final class PayloadDigests {
   }
 
   /** Adds the readable bytes of {@code data} without consuming them. */
-  public void update(ByteBuf data) {
+  public void addBytes(ByteBuf data) {
     for (ByteBuffer buffer : data.nioBuffers()) {
       if (sha256 != null) {
         sha256.update(buffer.duplicate());
@@ -87,7 +87,7 @@ public final class PayloadDigests {
   }
 
   /** Verifies the declared digests, one of which may be among {@code trailers}. */
-  public Result finish(Map<String, String> trailers) {
+  public Result verifyDigests(Map<String, String> trailers) {
     if (sha256 != null
         && !HexFormat.of().formatHex(sha256.finish()).equalsIgnoreCase(expectedSha256)) {
       throw S3Error.CONTENT_SHA256_MISMATCH.withMessage(

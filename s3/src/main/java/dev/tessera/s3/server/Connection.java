@@ -310,9 +310,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
             loop.createRequestId());
     exchange = started;
     if (refusal == null) {
-      loop.handler.handle(started);
+      loop.handler.handleRequest(started);
     } else {
-      started.respond(S3Response.ofError(refusal, started.getRequestId()));
+      started.sendResponse(S3Response.ofError(refusal, started.getRequestId()));
     }
   }
 

@@ -45,7 +45,7 @@ public final class Exchange {
     return connection.isConnected();
   }
 
-  public void respond(S3Response response) {
+  public void sendResponse(S3Response response) {
     connection.sendResponse(this, response);
   }
 }

@@ -2,6 +2,8 @@ package dev.tessera.s3.server;
 
 /** Answers the requests of one event loop. */
 public interface RequestHandler {
-  /** Starts a request. The handler must call {@link Exchange#respond} once, on the same loop. */
-  void handle(Exchange exchange);
+  /**
+   * Starts a request. The handler must call {@link Exchange#sendResponse} once, on the same loop.
+   */
+  void handleRequest(Exchange exchange);
 }

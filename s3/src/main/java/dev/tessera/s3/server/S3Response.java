@@ -67,7 +67,7 @@ public final class S3Response {
 
   public S3Response setXml(XmlWriter document) {
     setHeader(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_XML)
-        .setContent(document.finish());
+        .setContent(document.finishDocument());
     documentLength = content.readableBytes();
     return this;
   }

@@ -112,7 +112,7 @@ public final class S3Server implements AutoCloseable {
   }
 
   /** Stops accepting, lets requests in progress finish for a bounded time, and closes the rest. */
-  public synchronized CompletableFuture<?> drain() {
+  public synchronized CompletableFuture<?> drainConnections() {
     listenerState.draining = true;
     Future<?> idleCheck =
         acceptorLoop.scheduleWithFixedDelay(

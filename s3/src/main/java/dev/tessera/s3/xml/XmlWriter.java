@@ -41,25 +41,27 @@ public final class XmlWriter {
     return new XmlWriter(root, 512, "");
   }
 
-  public XmlWriter open(String name) {
+  public XmlWriter openElement(String name) {
     return writeMarkup("<").writeMarkup(name).writeMarkup(">");
   }
 
-  public XmlWriter close(String name) {
+  public XmlWriter closeElement(String name) {
     return writeMarkup("</").writeMarkup(name).writeMarkup(">");
   }
 
   /** Writes an element, unless {@code text} is null. */
   public XmlWriter writeElement(String name, @Nullable String text) {
-    return text == null ? this : open(name).writeText(text.getBytes(UTF_8)).close(name);
+    return text == null
+        ? this
+        : openElement(name).writeText(text.getBytes(UTF_8)).closeElement(name);
   }
 
   public XmlWriter writeElement(String name, long value) {
-    return open(name).writeMarkup(Long.toString(value)).close(name);
+    return openElement(name).writeMarkup(Long.toString(value)).closeElement(name);
   }
 
   public XmlWriter writeElement(String name, boolean value) {
-    return open(name).writeMarkup(Boolean.toString(value)).close(name);
+    return openElement(name).writeMarkup(Boolean.toString(value)).closeElement(name);
   }
 
   /** Writes the quoted {@code ETag} element of an entity tag that this server computed. */
@@ -68,10 +70,10 @@ public final class XmlWriter {
   }
 
   public XmlWriter writeTimestamp(String name, long epochMillis) {
-    open(name).reserve(Timestamps.ISO_LENGTH);
+    openElement(name).reserveBytes(Timestamps.ISO_LENGTH);
     Timestamps.writeIso(bytes, length, epochMillis);
     length += Timestamps.ISO_LENGTH;
-    return close(name);
+    return closeElement(name);
   }
 
   /** Writes UTF-8 text, with references for metacharacters and control characters. */
@@ -98,25 +100,25 @@ public final class XmlWriter {
   /** Writes ASCII {@code markup} without escaping. Never pass it text from a client. */
   @SuppressWarnings("deprecation") // This overload copies ASCII without an intermediate array.
   public XmlWriter writeMarkup(String markup) {
-    reserve(markup.length());
+    reserveBytes(markup.length());
     markup.getBytes(0, markup.length(), bytes, length);
     length += markup.length();
     return this;
   }
 
   /** Closes the root element and returns the document. */
-  public ByteBuf finish() {
-    close(root);
+  public ByteBuf finishDocument() {
+    closeElement(root);
     return Unpooled.wrappedBuffer(bytes, 0, length);
   }
 
   private void writeBytes(byte[] source, int start, int end) {
-    reserve(end - start);
+    reserveBytes(end - start);
     System.arraycopy(source, start, bytes, length, end - start);
     length += end - start;
   }
 
-  private void reserve(int byteCount) {
+  private void reserveBytes(int byteCount) {
     if (length + byteCount > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, length + byteCount));
     }

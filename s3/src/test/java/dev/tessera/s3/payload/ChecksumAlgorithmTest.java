@@ -52,7 +52,7 @@ class ChecksumAlgorithmTest {
 
   private static String compute(ChecksumAlgorithm algorithm, List<byte[]> parts) {
     PayloadDigests digests = PayloadDigests.createUnchecked(algorithm);
-    parts.forEach(part -> digests.update(Unpooled.wrappedBuffer(part)));
-    return digests.finish(Map.of()).checksum();
+    parts.forEach(part -> digests.addBytes(Unpooled.wrappedBuffer(part)));
+    return digests.verifyDigests(Map.of()).checksum();
   }
 }
