@@ -79,6 +79,13 @@
       </dependency>
       <dependency>
         <groupId>dev.tessera</groupId>
+        <artifactId>tessera-raft</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>dev.tessera</groupId>
         <artifactId>tessera-s3</artifactId>
         <version>${project.version}</version>
       </dependency>

@@ -20,5 +20,10 @@
       <groupId>dev.tessera</groupId>
       <artifactId>tessera-raft</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-raft</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 </project>

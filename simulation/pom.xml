@@ -27,6 +27,11 @@
       <artifactId>tessera-gateway</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-raft</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 
   <build>
