@@ -97,7 +97,7 @@ public final class Router {
   private static void checkParameter(Operation operation, QueryParameter parameter) {
     String name = parameter.name();
     if (name.equals("versionId")) {
-      Router.checkVersionId(parameter.value());
+      checkVersionId(parameter.value());
     }
     if (operation.parameters.contains(name) || AmzHeaders.hasPrefix(name, AmzHeaders.PREFIX)) {
       return;

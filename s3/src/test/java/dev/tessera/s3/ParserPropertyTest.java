@@ -101,9 +101,38 @@ class ParserPropertyTest {
             "<a>" + "<b/>".repeat(60_000) + "</a>",
             "<b/>",
             "")) {
-      assertThatThrownBy(() -> XmlElement.parse(document.getBytes(UTF_8), "a"))
-          .hasMessageStartingWith("MalformedXML");
+      assertMalformedXml(document);
     }
+  }
+
+  @Example
+  void xmlRefusesManyNamespaceDeclarations() {
+    // A parser that accepts them compares each with all earlier ones.
+    assertMalformedXml(
+        IntStream.range(0, 1000)
+            .mapToObj(index -> " xmlns:p" + index + "='u'")
+            .collect(Collectors.joining("", "<a", "/>")));
+  }
+
+  @Example
+  void xmlRefusesTextThatVersionOnePointZeroCannotRepresent() {
+    assertMalformedXml("<?xml version='1.1'?><a>&#1;</a>");
+  }
+
+  @Example
+  void xmlRefusesDoctypeWithControlCharacter() {
+    assertMalformedXml("<!DOCTYPE a [\u0001]><a/>");
+  }
+
+  @Example
+  void xmlIgnoresNamespaces() {
+    byte[] document = "<s3:a xmlns:s3='u'><b xmlns='v'>1</b><s3:b>2</s3:b></s3:a>".getBytes(UTF_8);
+    assertThat(XmlElement.parse(document, "a").getTexts("b")).containsExactly("1", "2");
+  }
+
+  private static void assertMalformedXml(String document) {
+    assertThatThrownBy(() -> XmlElement.parse(document.getBytes(UTF_8), "a"))
+        .hasMessageStartingWith("MalformedXML");
   }
 
   private static String decodeChunks(String body, int splitBytes) {

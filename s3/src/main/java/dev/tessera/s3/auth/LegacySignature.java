@@ -14,6 +14,7 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Signature Version 2 for presigned URLs and POST policies, which boto3 and the AWS CLI version 1
@@ -24,6 +25,8 @@ public final class LegacySignature {
   public static final String ACCESS_KEY_PARAMETER = "AWSAccessKeyId";
   private static final Set<String> SIGNING_PARAMETERS =
       Set.of(ACCESS_KEY_PARAMETER, "Expires", "Signature");
+
+  private static final Pattern PARAMETER_IN_VALUE = Pattern.compile("&[\\w-]++(=|$)");
 
   private LegacySignature() {}
 
@@ -43,6 +46,7 @@ public final class LegacySignature {
           AmzHeaders.addAsHeader(request, name, parameter.value());
         }
       } else if (!SIGNING_PARAMETERS.contains(name)) {
+        checkSeparators(parameter);
         query.add(parameter);
       }
     }
@@ -69,6 +73,20 @@ public final class LegacySignature {
         Base64.getEncoder().encode(expected), signature.getBytes(ISO_8859_1))) {
       throw S3Error.SIGNATURE_DOES_NOT_MATCH.withMessage(
           "The Version 2 signature does not match. Check the secret key and Content-Type, or use Version 4.");
+    }
+  }
+
+  /**
+   * The signed text is not percent-encoded, so {@code a=1%26b} has the signature of {@code a=1&b}.
+   */
+  private static void checkSeparators(QueryParameter parameter) {
+    if (parameter.name().contains("&")
+        || parameter.name().contains("=")
+        || PARAMETER_IN_VALUE.matcher(parameter.value()).find()) {
+      throw S3Error.INVALID_ARGUMENT.withMessage(
+          "The query parameter '"
+              + parameter.name()
+              + "' is ambiguous in a Version 2 signature. Use Version 4.");
     }
   }
 

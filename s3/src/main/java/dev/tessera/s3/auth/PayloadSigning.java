@@ -1,5 +1,6 @@
 package dev.tessera.s3.auth;
 
+import dev.tessera.s3.S3Error;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,4 +19,29 @@ public record PayloadSigning(
   public static final PayloadSigning UNSIGNED = new PayloadSigning(null, false, false, null);
   static final String EMPTY_SHA256 =
       "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
+  static final String UNSIGNED_PAYLOAD = "UNSIGNED-PAYLOAD";
+  private static final int SHA256_HEX_LENGTH = 64;
+
+  /** Returns the mode that a verified {@code claim} names. */
+  static PayloadSigning ofClaim(SignatureClaim claim, SigningKey key) {
+    String hash = claim.payloadHash;
+    if (hash.length() == SHA256_HEX_LENGTH) {
+      return new PayloadSigning(hash, false, false, null);
+    }
+    return switch (hash) {
+      case UNSIGNED_PAYLOAD -> UNSIGNED;
+      case "STREAMING-UNSIGNED-PAYLOAD-TRAILER" -> new PayloadSigning(null, true, true, null);
+      case "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER" ->
+          new PayloadSigning(
+              null,
+              true,
+              hash.endsWith("-TRAILER"),
+              new ChunkVerifier(key, claim.timestamp, claim.signature));
+      default ->
+          throw S3Error.INVALID_ARGUMENT.withMessage(
+              "x-amz-content-sha256="
+                  + hash
+                  + " is neither a digest nor a supported payload mode.");
+    };
+  }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.s3.AmzHeaders;
+import dev.tessera.s3.Preconditions;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.payload.ByteSource;
@@ -173,7 +174,7 @@ public final class MultipartForm implements ByteSource {
       if (character == ';' && !quoted) {
         String parameter = header.substring(start, index).trim();
         if (AmzHeaders.hasPrefix(parameter, name + "=")) {
-          return dev.tessera.s3.Preconditions.unquote(parameter.substring(name.length() + 1));
+          return Preconditions.unquote(parameter.substring(name.length() + 1));
         }
         start = index + 1;
       }

@@ -3,6 +3,7 @@ package dev.tessera.s3.payload;
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
+import java.util.Base64;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,8 @@ public record DeclaredChecksum(ChecksumAlgorithm algorithm, @Nullable String val
       var header = headers.next();
       if (AmzHeaders.hasPrefix(header.getKey(), AmzHeaders.CHECKSUM_PREFIX)) {
         String suffix = getSuffix(header.getKey().toString());
-        if (!OTHER_HEADER_SUFFIXES.contains(suffix)) {
+        if (!OTHER_HEADER_SUFFIXES.contains(suffix)
+            && !isPlaceholder(request, ChecksumAlgorithm.parse(suffix), header.getValue())) {
           if (checksum != null) {
             throw S3Error.INVALID_REQUEST.withMessage(
                 "A request has at most one x-amz-checksum value.");
@@ -50,6 +52,15 @@ public record DeclaredChecksum(ChecksumAlgorithm algorithm, @Nullable String val
       name = request.getHeader("x-amz-sdk-checksum-algorithm");
     }
     return name == null ? null : ChecksumAlgorithm.parse(name);
+  }
+
+  /** SDKs that presign an upload without its body put the checksum of no bytes into the URL. */
+  private static boolean isPlaceholder(
+      S3Request request, ChecksumAlgorithm algorithm, CharSequence value) {
+    String parameter = request.getParameter(algorithm.getHeaderName());
+    return parameter != null
+        && parameter.contentEquals(value)
+        && parameter.equals(Base64.getEncoder().encodeToString(algorithm.createHasher().finish()));
   }
 
   private static String getSuffix(String headerName) {

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.MissingResourceException;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
@@ -22,12 +23,16 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
 
   public static final int MAX_DEPTH = 8;
   public static final int MAX_ELEMENT_COUNT = 60_000;
+  private static final int MAX_ATTRIBUTES_PER_ELEMENT = 16;
 
   /** Parses a document whose root must be {@code rootName}. A DOCTYPE is rejected unresolved. */
   public static XmlElement parse(byte[] document, String rootName) {
     XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
     factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
+    // With namespaces, the JDK takes quadratic time for an unlimited number of declarations.
+    factory.setProperty(XMLInputFactory.IS_NAMESPACE_AWARE, false);
+    factory.setProperty("jdk.xml.elementAttributeLimit", MAX_ATTRIBUTES_PER_ELEMENT);
     // The JDK counts predefined entities such as &quot; toward these limits.
     factory.setProperty("jdk.xml.totalEntitySizeLimit", MAX_DOCUMENT_BYTES);
     factory.setProperty("jdk.xml.maxGeneralEntitySizeLimit", MAX_DOCUMENT_BYTES);
@@ -42,7 +47,8 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
         throw S3Error.MALFORMED_XML.withMessage("The root element must be " + rootName + ".");
       }
       return root;
-    } catch (XMLStreamException e) {
+    } catch (XMLStreamException | MissingResourceException e) {
+      // The JDK lacks the error message for an invalid character in a DOCTYPE.
       throw S3Error.MALFORMED_XML.withMessage("The body is not well-formed XML in UTF-8.");
     }
   }
@@ -78,6 +84,11 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
   private record OpenElement(StringBuilder text, List<XmlElement> children) {}
 
   private static XmlElement readRoot(XMLStreamReader reader) throws XMLStreamException {
+    // Version 1.1 admits control characters, with which a stored document could not be parsed
+    // again.
+    if ("1.1".equals(reader.getVersion())) {
+      throw S3Error.MALFORMED_XML.withMessage("The XML version must be 1.0.");
+    }
     Deque<OpenElement> stack = new ArrayDeque<>();
     stack.push(new OpenElement(new StringBuilder(), new ArrayList<>()));
     int elementCount = 0;
@@ -98,11 +109,12 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
             stack.getFirst().text.append(reader.getText());
         case XMLStreamConstants.END_ELEMENT -> {
           OpenElement element = stack.pop();
+          String qualifiedName = reader.getLocalName();
+          String name = qualifiedName.substring(qualifiedName.indexOf(':') + 1);
           stack
               .getFirst()
               .children
-              .add(
-                  new XmlElement(reader.getLocalName(), element.text.toString(), element.children));
+              .add(new XmlElement(name, element.text.toString(), element.children));
         }
         case XMLStreamConstants.DTD ->
             throw S3Error.MALFORMED_XML.withMessage("A DOCTYPE is not allowed.");

@@ -1,0 +1,58 @@
+package dev.tessera.s3.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessera.s3.PercentEncoding;
+import dev.tessera.s3.S3Request;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.Base64;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LegacySignatureTest {
+  private static final String SECRET = "secret";
+
+  @ParameterizedTest
+  @CsvSource({
+    // The first two would be GetObject, which ignores an unknown parameter that has a value.
+    "tagging&versionId=null, tagging%26versionId=null",
+    "partNumber=1&uploadId=2, partNumber=1%26uploadId%3D2",
+    "response-content-disposition=attachment, response-content-disposition%3Dattachment",
+    "response-cache-control=a&response-content-type=b, response-cache-control=a%26response-content-type%3Db"
+  })
+  void refusesParametersThatWereMerged(String signedQuery, String mergedQuery) {
+    assertThat(verifyUrl(signedQuery, signedQuery).query()).isNotEmpty();
+    assertThatThrownBy(() -> verifyUrl(signedQuery, mergedQuery))
+        .hasMessageStartingWith("InvalidArgument");
+  }
+
+  @Test
+  void acceptsAmpersandInFileName() {
+    String name = "response-content-disposition";
+    String value = "attachment; filename=\"R&D.pdf\"";
+    S3Request request =
+        verifyUrl(name + "=" + value, name + "=" + PercentEncoding.encodeQueryComponent(value));
+    assertThat(request.getParameter(name)).isEqualTo(value);
+  }
+
+  private static S3Request verifyUrl(String signedQuery, String sentQuery) {
+    byte[] signature =
+        SigningKey.createMac("HmacSHA1", SECRET.getBytes(UTF_8))
+            .doFinal(("GET\n\n\n100\n/photos/key?" + signedQuery).getBytes(UTF_8));
+    String uri =
+        "/photos/key?%s&AWSAccessKeyId=A&Expires=100&Signature=%s"
+            .formatted(
+                sentQuery,
+                PercentEncoding.encodeQueryComponent(
+                    Base64.getEncoder().encodeToString(signature)));
+    return LegacySignature.verifyUrl(
+        S3Request.parse(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, uri), null),
+        SECRET,
+        0);
+  }
+}
