@@ -90,7 +90,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   /** Stops accepting connections, and completes when the requests in progress have finished. */
-  public CompletableFuture<?> drain() {
+  public CompletableFuture<?> drainConnections() {
     S3Server current = server;
     return current == null ? completedFuture(true) : current.drainConnections();
   }

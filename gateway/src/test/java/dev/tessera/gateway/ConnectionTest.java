@@ -94,7 +94,7 @@ class ConnectionTest extends GatewayFixture {
     try (RawConnection upload = startUpload(5000);
         RawConnection idle = new RawConnection(address)) {
       idle.send(sign("GET", "/photos/key", "")).receive();
-      CompletableFuture<?> drained = gateway.drain();
+      CompletableFuture<?> drained = gateway.drainConnections();
       assertThat(idle.countRemainingBytes()).isZero();
       assertThat(drained).isNotDone();
       var response = upload.send("x").receive();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.gateway.metadata.BucketClosedException;
 import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteDeadline;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
@@ -46,7 +47,8 @@ final class FakeMetadata {
   MetadataClient createClient(EventLoop loop) {
     return new MetadataClient() {
       @Override
-      public CompletableFuture<Optional<ObjectRecord>> getObject(ObjectKey key) {
+      public CompletableFuture<Optional<ObjectRecord>> getObject(
+          ObjectKey key, Requester requester) {
         return call(
             loop,
             key,
@@ -63,7 +65,11 @@ final class FakeMetadata {
 
       @Override
       public CompletableFuture<ObjectPage> listObjects(
-          ObjectKey prefix, ObjectKey start, byte[] delimiter, int maxEntries) {
+          ObjectKey prefix,
+          ObjectKey start,
+          byte[] delimiter,
+          int maxEntries,
+          Requester requester) {
         return call(
             loop, prefix, () -> list(prefix, start, new String(delimiter, UTF_8), maxEntries));
       }
@@ -102,7 +108,8 @@ final class FakeMetadata {
       }
 
       @Override
-      public CompletableFuture<MutationStatus> write(Mutation mutation, WriteDeadline deadline) {
+      public CompletableFuture<MutationStatus> writeMutation(
+          Mutation mutation, WriteDeadline deadline) {
         writeDeadlines.add(deadline);
         return call(loop, mutation.key(), () -> apply(mutation));
       }

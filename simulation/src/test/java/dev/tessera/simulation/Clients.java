@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessera.gateway.metadata.BucketClosedException;
 import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
@@ -61,7 +62,7 @@ final class Clients {
             gateway,
             mutation.key(),
             mutation,
-            client -> client.write(mutation, client.createDeadline()),
+            client -> client.writeMutation(mutation, client.createDeadline()),
             (startTime, verdict) -> writes.checkAcknowledgement(startTime, mutation, verdict));
     Futures.onComplete(status, _ -> {}, _ -> writes.recordFailure(mutation));
     return status;
@@ -72,7 +73,7 @@ final class Clients {
         gateway,
         key,
         key,
-        client -> client.getObject(key),
+        client -> client.getObject(key, Requester.ALWAYS_WAITING),
         (startTime, object) -> reads.checkObject(startTime, key, object));
   }
 
@@ -106,7 +107,8 @@ final class Clients {
                 listing.prefix(),
                 listing.start(),
                 listing.delimiter().getBytes(UTF_8),
-                listing.maxEntries()),
+                listing.maxEntries(),
+                Requester.ALWAYS_WAITING),
         (startTime, page) -> {
           reads.checkPage(startTime, listing, page);
           if (page.entries().size() > 1) {

@@ -122,7 +122,7 @@ public final class GatewayNode extends NodeCommand {
     BooleanSupplier canServe =
         () -> coordinator.isFormed() && coordinator.isKeySetCurrent() && directory.isReady();
     listenWhenReady(gateway, canServe);
-    node.getLifecycle().addShutdownStep(() -> gateway.drain().join());
+    node.getLifecycle().addShutdownStep(() -> gateway.drainConnections().join());
     node.getLifecycle().setReadiness(canServe);
   }
 

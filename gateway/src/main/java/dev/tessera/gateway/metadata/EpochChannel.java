@@ -1,5 +1,6 @@
 package dev.tessera.gateway.metadata;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.protocol.KeyHashes;
@@ -15,6 +16,7 @@ import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
 import dev.tessera.rpc.BatchPacer;
 import dev.tessera.rpc.BatchQueue;
+import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
@@ -54,6 +56,11 @@ final class EpochChannel {
     void onRefilled(CacheEntry entry);
 
     void onFailure();
+
+    /** Returns true if the reader needs no refill any more. It then gets none. */
+    default boolean dropIfObsolete() {
+      return false;
+    }
   }
 
   private final int groupId;
@@ -156,6 +163,10 @@ final class EpochChannel {
    * bound.
    */
   private CompletableFuture<?> sendRefills(List<Reader> readers) {
+    readers.removeIf(Reader::dropIfObsolete);
+    if (readers.isEmpty()) {
+      return completedFuture(Empty.INSTANCE);
+    }
     Map<Query, List<Reader>> readersByQuery = new LinkedHashMap<>();
     long minVersion = 0;
     for (Reader reader : readers) {

@@ -25,7 +25,7 @@ final class Listings {
   }
 
   CompletableFuture<ObjectPage> listObjects(
-      ObjectKey prefix, ObjectKey start, byte[] delimiter, int maxEntries) {
+      ObjectKey prefix, ObjectKey start, byte[] delimiter, int maxEntries, Requester requester) {
     KeyRange range = getRemainingRange(prefix, start);
     // S3 omits a common prefix that sorts before the start, even if it has keys after the start.
     ObjectKey commonPrefix =
@@ -38,7 +38,9 @@ final class Listings {
       return checkBucketOpen(prefix).thenApply(_ -> new ObjectPage(List.of(), null));
     }
     return listObjectSegments(
-        new Query.ListObjects(prefix, range, new String(delimiter, UTF_8), maxEntries), List.of());
+        new Query.ListObjects(prefix, range, new String(delimiter, UTF_8), maxEntries),
+        List.of(),
+        requester);
   }
 
   CompletableFuture<List<Upload>> listUploads(
@@ -50,7 +52,8 @@ final class Listings {
     return reads
         .read(
             new Query.ListUploads(
-                prefix, range, start.isBefore(prefix) ? "" : afterUploadId, maxEntries))
+                prefix, range, start.isBefore(prefix) ? "" : afterUploadId, maxEntries),
+            Requester.ALWAYS_WAITING)
         .thenCompose(result -> {
           QueryResult.UploadSegment segment = (QueryResult.UploadSegment) result;
           if (segment.end().equals(range.end()) || segment.uploads().size() == maxEntries) {
@@ -62,12 +65,12 @@ final class Listings {
   }
 
   private CompletableFuture<ObjectPage> listObjectSegments(
-      Query.ListObjects query, List<ObjectPage.Entry> earlierEntries) {
+      Query.ListObjects query, List<ObjectPage.Entry> earlierEntries, Requester requester) {
     if (query.range().isEmpty()) {
       return completedFuture(new ObjectPage(earlierEntries, null));
     }
     return reads
-        .read(query)
+        .read(query, requester)
         .thenCompose(result -> {
           QueryResult.ObjectSegment segment = (QueryResult.ObjectSegment) result;
           ObjectPage page = segment.decodePage();
@@ -82,8 +85,7 @@ final class Listings {
                 new ObjectPage(entries, page.next() == null ? null : afterEntries));
           }
           // A common prefix may extend into the next range. A full page still asks that range, for
-          // no
-          // entries, to learn whether a key remains.
+          // no entries, to learn whether a key remains.
           KeyRange remaining =
               new KeyRange(segment.end(), query.range().end())
                   .intersect(new KeyRange(afterEntries, ObjectKey.MAX));
@@ -93,13 +95,14 @@ final class Listings {
                   remaining,
                   query.delimiter(),
                   query.maxEntries() - page.entries().size()),
-              entries);
+              entries,
+              requester);
         });
   }
 
   /** An empty range needs no scan, but a deleted bucket must still fail. */
   private CompletableFuture<?> checkBucketOpen(ObjectKey prefix) {
-    return reads.read(new Query.GetObject(prefix));
+    return reads.read(new Query.GetObject(prefix), Requester.ALWAYS_WAITING);
   }
 
   private static KeyRange getRemainingRange(ObjectKey prefix, ObjectKey start) {

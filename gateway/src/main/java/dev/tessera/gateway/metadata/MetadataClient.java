@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Linearizable access to object metadata from one event loop. Futures complete on that loop. Calls
- * wait through a failover. They fail with {@link BucketClosedException}, or with {@link
- * RpcException}: {@code OVERLOADED} if load is shed, otherwise {@code UNAVAILABLE}, after which a
- * write may or may not have taken effect.
+ * wait through a failover. They fail with {@link BucketClosedException}, {@link
+ * ReadAbandonedException}, or with {@link RpcException}: {@code OVERLOADED} if load is shed,
+ * otherwise {@code UNAVAILABLE}, after which a write may or may not have taken effect.
  */
 public interface MetadataClient {
-  CompletableFuture<Optional<ObjectRecord>> getObject(ObjectKey key);
+  CompletableFuture<Optional<ObjectRecord>> getObject(ObjectKey key, Requester requester);
 
   /**
    * Lists up to {@code maxEntries} (at least 1) objects and common prefixes.
@@ -27,7 +27,7 @@ public interface MetadataClient {
    * @param delimiter UTF-8 bytes, or empty for none
    */
   CompletableFuture<ObjectPage> listObjects(
-      ObjectKey prefix, ObjectKey start, byte[] delimiter, int maxEntries);
+      ObjectKey prefix, ObjectKey start, byte[] delimiter, int maxEntries, Requester requester);
 
   /** Returns an upload, with all of its parts if {@code includeParts}. */
   CompletableFuture<Optional<Upload>> getUpload(
@@ -56,7 +56,7 @@ public interface MetadataClient {
    * Commits {@code mutation} at most once. The status is never {@code WRONG_RANGE} or {@code
    * BUCKET_CLOSED}.
    */
-  CompletableFuture<MutationStatus> write(Mutation mutation, WriteDeadline deadline);
+  CompletableFuture<MutationStatus> writeMutation(Mutation mutation, WriteDeadline deadline);
 
   /**
    * Closes every range of a bucket for deletion {@code attempt}. Returns {@code OK}, {@code

@@ -32,7 +32,7 @@ final class ValidatedReads {
     this.audit = new CacheAudit(calls, metrics);
   }
 
-  CompletableFuture<QueryResult> read(Query query) {
+  CompletableFuture<QueryResult> read(Query query, Requester requester) {
     if (pendingCount == MAX_PENDING_READ_COUNT) {
       return failedFuture(
           new RpcException(
@@ -42,6 +42,7 @@ final class ValidatedReads {
     PendingRead read =
         new PendingRead(
             query,
+            requester,
             calls.getScheduler().getMillis() + GroupCalls.REQUEST_TIMEOUT_MILLIS,
             new CompletableFuture<>());
     startAttempt(read);
@@ -57,7 +58,19 @@ final class ValidatedReads {
   }
 
   private record PendingRead(
-      Query query, long deadlineMillis, CompletableFuture<QueryResult> result) {}
+      Query query,
+      Requester requester,
+      long deadlineMillis,
+      CompletableFuture<QueryResult> result) {}
+
+  /** Fails {@code read} if its requester has stopped waiting, and returns whether it did. */
+  private boolean failIfAbandoned(PendingRead read) {
+    if (read.requester().isWaiting()) {
+      return false;
+    }
+    failRead(read, new ReadAbandonedException());
+    return true;
+  }
 
   private void startAttempt(PendingRead read) {
     Route route = calls.getDirectory().getTable().findRoute(read.query().getStart());
@@ -75,7 +88,13 @@ final class ValidatedReads {
 
   private void retryRead(PendingRead read, int groupId) {
     if (calls.getScheduler().getMillis() < read.deadlineMillis()) {
-      calls.retryLater(groupId, () -> startAttempt(read));
+      calls.retryLater(
+          groupId,
+          () -> {
+            if (!failIfAbandoned(read)) {
+              startAttempt(read);
+            }
+          });
     } else {
       failRead(read, GroupCalls.createTimeoutException(read.query().getStart()));
     }
@@ -149,6 +168,12 @@ final class ValidatedReads {
       }
     }
 
+    @Override
+    public boolean dropIfObsolete() {
+      failed = failed || failIfAbandoned(read);
+      return failed;
+    }
+
     private void startRefill() {
       refilling = true;
       missed = true;
@@ -156,7 +181,7 @@ final class ValidatedReads {
     }
 
     private void checkEntry() {
-      if (failed || !validated || refilling) {
+      if (!validated || refilling || dropIfObsolete()) {
         return;
       }
       CacheEntry candidate = entry;

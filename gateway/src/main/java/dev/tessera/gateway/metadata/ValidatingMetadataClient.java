@@ -46,9 +46,9 @@ public final class ValidatingMetadataClient implements MetadataClient {
   }
 
   @Override
-  public CompletableFuture<Optional<ObjectRecord>> getObject(ObjectKey key) {
+  public CompletableFuture<Optional<ObjectRecord>> getObject(ObjectKey key, Requester requester) {
     return reads
-        .read(new Query.GetObject(key))
+        .read(new Query.GetObject(key), requester)
         .thenApply(result ->
             result instanceof QueryResult.FoundObject found
                 ? Optional.of(found.decodeObject())
@@ -57,15 +57,15 @@ public final class ValidatingMetadataClient implements MetadataClient {
 
   @Override
   public CompletableFuture<ObjectPage> listObjects(
-      ObjectKey prefix, ObjectKey start, byte[] delimiter, int maxEntries) {
-    return listings.listObjects(prefix, start, delimiter, maxEntries);
+      ObjectKey prefix, ObjectKey start, byte[] delimiter, int maxEntries, Requester requester) {
+    return listings.listObjects(prefix, start, delimiter, maxEntries, requester);
   }
 
   @Override
   public CompletableFuture<Optional<Upload>> getUpload(
       ObjectKey key, String uploadId, boolean includeParts) {
     return reads
-        .read(new Query.GetUpload(key, uploadId, includeParts))
+        .read(new Query.GetUpload(key, uploadId, includeParts), Requester.ALWAYS_WAITING)
         .thenApply(result -> ((QueryResult.UploadSegment) result).uploads().stream().findAny());
   }
 
@@ -86,7 +86,8 @@ public final class ValidatingMetadataClient implements MetadataClient {
   }
 
   @Override
-  public CompletableFuture<MutationStatus> write(Mutation mutation, WriteDeadline deadline) {
+  public CompletableFuture<MutationStatus> writeMutation(
+      Mutation mutation, WriteDeadline deadline) {
     return writes.write(mutation, deadline);
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.gateway.metadata.BucketClosedException;
 import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
@@ -51,7 +52,7 @@ final class BucketResolver {
   CompletableFuture<Boolean> isEmpty(Bucket bucket) {
     ObjectKey prefix = ObjectKey.of(bucket.id(), "");
     return metadata
-        .listObjects(prefix, prefix, NO_DELIMITER, 1)
+        .listObjects(prefix, prefix, NO_DELIMITER, 1, Requester.ALWAYS_WAITING)
         .thenApply(page -> page.entries().isEmpty());
   }
 

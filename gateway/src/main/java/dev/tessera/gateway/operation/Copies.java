@@ -116,7 +116,7 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
         .thenCompose(_ ->
             ObjectReads.retryOnMissingBlob(() ->
                 store
-                    .getObject(source.bucket, source.name)
+                    .getObject(request, source.bucket, source.name)
                     .thenCompose(object -> {
                       ObjectSummary summary = object.summary();
                       if (!Preconditions.ofCopySource(request.head)
@@ -159,7 +159,7 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
 
     @Override
     public CompletableFuture<ByteBuf> read(int maxBytes) {
-      if (!request.exchange.isConnected()) {
+      if (!request.isWaiting()) {
         return failedFuture(
             S3Error.REQUEST_TIMEOUT.withMessage("The connection closed during the copy."));
       }

@@ -3,6 +3,7 @@ package dev.tessera.gateway.operation;
 import dev.tessera.gateway.blob.BlobMissingException;
 import dev.tessera.gateway.blob.StorageFullException;
 import dev.tessera.gateway.metadata.BucketClosedException;
+import dev.tessera.gateway.metadata.ReadAbandonedException;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
@@ -28,6 +29,8 @@ final class Failures {
         yield createUnavailable(
             "The cluster did not complete the request (" + exception.getCode() + ").");
       }
+      case ReadAbandonedException _ ->
+          S3Error.REQUEST_TIMEOUT.withMessage("The connection closed during the read.");
       case BucketClosedException _ -> createUnavailable("The bucket is being deleted.");
       case BlobMissingException exception -> {
         LOGGER.warn("requestId={} failed: {}", requestId, exception.getMessage());

@@ -2,6 +2,7 @@ package dev.tessera.gateway.operation;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.transfer.ContentWriter.Limits;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
@@ -203,7 +204,10 @@ record MultipartUploads(Store store) {
         .buckets()
         .withBucket(
             head.bucket(),
-            bucket -> store.metadata().getObject(ObjectKey.of(bucket.id(), head.key())))
+            bucket ->
+                store
+                    .metadata()
+                    .getObject(ObjectKey.of(bucket.id(), head.key()), Requester.ALWAYS_WAITING))
         .thenApply(current ->
             current
                 .filter(object ->

@@ -105,6 +105,7 @@ record ObjectListing(Store store) {
                 query.maxEntries() == 0
                     ? store.buckets().isEmpty(bucket).thenApply(_ -> EMPTY_PAGE)
                     : listFrom(
+                        request,
                         ObjectKey.of(bucket.id(), query.prefix()),
                         query.getPositionAfter(bucket.id(), marker),
                         query));
@@ -112,13 +113,13 @@ record ObjectListing(Store store) {
 
   /** Skips empty pages, because clients continue from the last entry of a truncated page. */
   private CompletableFuture<ObjectPage> listFrom(
-      ObjectKey prefix, ObjectKey start, ListingQuery query) {
+      Request request, ObjectKey prefix, ObjectKey start, ListingQuery query) {
     return store
         .metadata()
-        .listObjects(prefix, start, query.delimiter().getBytes(UTF_8), query.maxEntries())
+        .listObjects(prefix, start, query.delimiter().getBytes(UTF_8), query.maxEntries(), request)
         .thenCompose(page ->
             page.entries().isEmpty() && page.next() != null
-                ? listFrom(prefix, page.next(), query)
+                ? listFrom(request, prefix, page.next(), query)
                 : completedFuture(page));
   }
 

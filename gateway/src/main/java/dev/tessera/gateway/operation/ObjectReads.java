@@ -62,7 +62,7 @@ record ObjectReads(Store store) {
             "ENABLED".equalsIgnoreCase(head.getHeader(AmzHeaders.CHECKSUM_MODE)));
     return retryOnMissingBlob(() ->
         store
-            .getObject(head.bucket(), head.key())
+            .getObject(request, head.bucket(), head.key())
             .thenCompose(object -> respond(request, options, object)));
   }
 
@@ -78,7 +78,7 @@ record ObjectReads(Store store) {
           "x-amz-object-attributes=" + names + " is invalid.");
     }
     return store
-        .getObject(head.bucket(), head.key())
+        .getObject(request, head.bucket(), head.key())
         .thenApply(object -> {
           ObjectSummary summary = object.summary();
           if (!Preconditions.ofRead(head)

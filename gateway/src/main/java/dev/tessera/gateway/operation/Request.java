@@ -2,6 +2,7 @@ package dev.tessera.gateway.operation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteDeadline;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.s3.Operation;
@@ -11,7 +12,7 @@ import dev.tessera.s3.server.Exchange;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one request, filled in as it is parsed and authenticated. */
-final class Request {
+final class Request implements Requester {
   final Exchange exchange;
   S3Request head;
   @Nullable Operation operation;
@@ -24,6 +25,11 @@ final class Request {
   Request(Exchange exchange, S3Request head) {
     this.exchange = exchange;
     this.head = head;
+  }
+
+  @Override
+  public boolean isWaiting() {
+    return exchange.isConnected();
   }
 
   AccessKey getAccessKey() {

@@ -33,9 +33,10 @@ record Store(
     int inlineThresholdBytes) {
 
   /** Returns the current version of an object, or fails with {@code NoSuchKey}. */
-  CompletableFuture<ObjectRecord> getObject(String bucketName, String name) {
+  CompletableFuture<ObjectRecord> getObject(Request request, String bucketName, String name) {
     return buckets
-        .withBucket(bucketName, bucket -> metadata.getObject(ObjectKey.of(bucket.id(), name)))
+        .withBucket(
+            bucketName, bucket -> metadata.getObject(ObjectKey.of(bucket.id(), name), request))
         .thenApply(object -> object.orElseThrow(Failures::createNoSuchKey));
   }
 
@@ -57,10 +58,10 @@ record Store(
 
   /** Commits under the request's deadline, unless its client has already given up. */
   CompletableFuture<MutationStatus> write(Request request, Mutation mutation) {
-    if (!request.exchange.isConnected()) {
+    if (!request.isWaiting()) {
       throw S3Error.REQUEST_TIMEOUT.withMessage("The connection closed before the commit.");
     }
-    return metadata.write(mutation, requireNonNull(request.deadline));
+    return metadata.writeMutation(mutation, requireNonNull(request.deadline));
   }
 
   /** Commits a mutation of the request's key, and fails unless the verdict is {@code OK}. */

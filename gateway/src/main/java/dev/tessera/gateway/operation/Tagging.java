@@ -44,7 +44,7 @@ record Tagging(Store store) {
 
   CompletableFuture<S3Response> getTags(Request request) {
     return store
-        .getObject(request.head.bucket(), request.head.key())
+        .getObject(request, request.head.bucket(), request.head.key())
         .thenApply(object -> {
           XmlWriter xml = new XmlWriter(ROOT).openElement("TagSet");
           for (Attribute tag : object.tags()) {
