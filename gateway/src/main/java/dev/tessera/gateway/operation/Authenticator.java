@@ -6,6 +6,7 @@ import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.auth.LegacySignature;
+import dev.tessera.s3.auth.SignatureClaim;
 import dev.tessera.s3.auth.SignatureVerifier;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -36,7 +37,7 @@ final class Authenticator {
             request.accessKey = key;
           });
     }
-    SignatureVerifier.Claim claim = verifier.parseClaim(request.head, nowSeconds);
+    SignatureClaim claim = verifier.parseClaim(request.head, nowSeconds);
     return findKey(claim.getAccessKeyId())
         .thenAccept(key -> {
           request.signing = verifier.verifyClaim(request.head, claim, key.secret());
