@@ -113,7 +113,7 @@ public final class Tessera {
       throw exception;
     }
     command.getErr().println("tessera: " + Failures.describe(exception));
-    return CommandLine.ExitCode.SOFTWARE;
+    return command.getCommandSpec().exitCodeOnExecutionException();
   }
 
   static final class Version implements IVersionProvider {

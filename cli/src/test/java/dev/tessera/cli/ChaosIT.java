@@ -1,7 +1,9 @@
 package dev.tessera.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
 import dev.tessera.cli.support.Json;
 import dev.tessera.loadtest.bench.BenchReport;
 import dev.tessera.loadtest.chaos.ChaosReport;
@@ -9,9 +11,11 @@ import dev.tessera.loadtest.chaos.FaultReport;
 import dev.tessera.loadtest.chaos.Verdict;
 import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.driver.PhaseReport;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,7 +29,7 @@ class ChaosIT {
             "chaos",
             "--output=" + directory,
             "--faults=kill-witness,pause-all-witnesses,pause-leader,wipe-disk",
-            "--fault-duration=3s",
+            "--fault-duration=6s",
             "--move-ranges",
             "--interval=1s",
             "--rate=200",
@@ -47,6 +51,48 @@ class ChaosIT {
     assertThat(Files.readAllLines(directory.resolve("history.jsonl")))
         .hasSizeGreaterThan(1000)
         .allMatch(line -> Json.MAPPER.readTree(line).has("result"));
+  }
+
+  @Test
+  void reportsNodeThatExitsDuringFaultOfOtherNodes() throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), "--groups=1")) {
+      NodeRow witness = cluster.getNode("witness-1");
+      Process chaos =
+          Launcher.createProcess(
+                  List.of(
+                      "chaos",
+                      "--data-dir=" + cluster.getDirectory(),
+                      "--output=" + directory.resolve("output"),
+                      "--faults=none",
+                      "--warm-up=0",
+                      "--interval=0",
+                      "--rate=50",
+                      "--objects=30",
+                      "--",
+                      "--cores=2",
+                      "--memory=4GiB"))
+              .redirectErrorStream(true)
+              .start();
+      try (BufferedReader output = chaos.inputReader(UTF_8)) {
+        assertThat(output.lines().anyMatch(line -> line.contains(" none: "))).isTrue();
+        LocalCluster.sendSignal("KILL", witness);
+
+        assertThat(output.readAllAsString()).contains("Incomplete: witness-1 has exited by itself");
+        assertThat(chaos.waitFor()).isEqualTo(3);
+      } finally {
+        chaos.destroy();
+        chaos.waitFor();
+      }
+    }
+  }
+
+  @Test
+  void doesNotExitWithTheCodeOfViolationIfTheClusterCannotStart() {
+    Launcher.Result result =
+        Launcher.runTessera("chaos", "--output=" + directory, "--", "--no-such-flag");
+
+    assertThat(result.exitStatus()).isEqualTo(3);
+    assertThat(result.errors()).contains("--no-such-flag");
   }
 
   @Test

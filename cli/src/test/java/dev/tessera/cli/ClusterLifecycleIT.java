@@ -46,6 +46,7 @@ class ClusterLifecycleIT {
             .isEqualTo(
                 "Tessera is ready at " + foreground.readEnvironment().get("AWS_ENDPOINT_URL"));
         assertIsolated(detached, foreground);
+        foreground.startMissingNodes("--witnesses=2");
       } finally {
         launcher.destroy();
         launcher.waitFor();

@@ -109,6 +109,14 @@ class BenchTest {
   }
 
   @Test
+  void countsListThatCoversNoKeyAsFailed() {
+    BenchReport report = runMain(createSession(), Defect.EMPTY_TRUNCATED_LIST, 3000);
+
+    assertThat(getLoad(report).traffic().getFirst().operations().get("list").failed()).isPositive();
+    assertThat(report.violations()).isZero();
+  }
+
+  @Test
   void retriesOnAnotherEndpoint() {
     store.stopEndpoint(0);
 

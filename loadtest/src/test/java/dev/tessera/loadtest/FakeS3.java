@@ -46,6 +46,8 @@ final class FakeS3 implements AutoCloseable {
     NON_MONOTONIC_READ,
     LIST_OMISSION,
     LIST_DUPLICATE,
+    /** Permitted by S3, but of no use to a client. */
+    EMPTY_TRUNCATED_LIST,
     CORRUPT_BODY,
     APPLIED_DESPITE_SLOW_DOWN
   }
@@ -234,6 +236,9 @@ final class FakeS3 implements AutoCloseable {
   }
 
   private Reply list(Map<String, String> query) {
+    if (query.containsKey("delimiter") && shouldInject(Defect.EMPTY_TRUNCATED_LIST)) {
+      return Reply.of(200, "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>");
+    }
     String prefix = query.getOrDefault("prefix", "");
     String after =
         query.getOrDefault("continuation-token", query.getOrDefault("start-after", prefix));

@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,6 +31,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     description = "Generate S3 load, check every answer, and report throughput and latency.",
+    exitCodeOnExecutionException = BenchCommand.EXIT_INCOMPLETE,
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {"0:No violation", "1:Violation", "2:Invalid options", "3:Incomplete run"})
 public final class BenchCommand implements Callable<Integer> {
@@ -80,16 +80,14 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     CommandSpec command = requireNonNull(spec);
-    BenchSettings settings =
-        checkOptions(command, () -> workload.createSettings(duration, scenario.createSettings()));
+    BenchSettings settings = workload.createSettings(duration, scenario.createSettings());
     if (stateFile != null && !Files.isWritable(stateFile.toAbsolutePath().resolveSibling("."))) {
       throw new ParameterException(
           command.commandLine(),
           "the directory of --state " + stateFile + " is missing or not writable");
     }
-    TargetEnvironment environment =
-        checkOptions(command, () -> TargetEnvironment.read(dataDirectory));
-    Target target = checkOptions(command, () -> environment.createTarget(workload.bucket));
+    TargetEnvironment environment = TargetEnvironment.read(dataDirectory);
+    Target target = environment.createTarget(workload.bucket);
     List<ServerProcess> servers =
         dataDirectory != null && Files.exists(dataDirectory.resolve("cluster.json"))
             ? new ManagedCluster(dataDirectory, List.of()).findProcesses()
@@ -134,14 +132,5 @@ public final class BenchCommand implements Callable<Integer> {
       return EXIT_VIOLATION;
     }
     return report.error() == null ? 0 : EXIT_INCOMPLETE;
-  }
-
-  /** Reports an {@link IllegalArgumentException} from {@code parser} as a usage error. */
-  static <T> T checkOptions(CommandSpec command, Supplier<T> parser) {
-    try {
-      return parser.get();
-    } catch (IllegalArgumentException e) {
-      throw new ParameterException(command.commandLine(), e.getMessage(), e);
-    }
   }
 }

@@ -37,6 +37,7 @@ import picocli.CommandLine.Spec;
     name = "chaos",
     description =
         "Kill and pause the nodes of a local cluster under checked load, and check each promise.",
+    exitCodeOnExecutionException = BenchCommand.EXIT_INCOMPLETE,
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:No promise failed",
@@ -125,10 +126,7 @@ public final class ChaosCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    BenchSettings settings =
-        BenchCommand.checkOptions(
-            requireNonNull(spec),
-            () -> workload.createSettings(Duration.ZERO, scenario.createSettings()));
+    BenchSettings settings = workload.createSettings(Duration.ZERO, scenario.createSettings());
     if (!settings.scenario().kind().isContinuous()) {
       throw new ParameterException(
           requireNonNull(spec).commandLine(),
@@ -159,7 +157,7 @@ public final class ChaosCommand implements Callable<Integer> {
         return BenchCommand.EXIT_INCOMPLETE;
       }
       if (dataDirectory == null) {
-        FaultInjector.deleteData(cluster);
+        cluster.deleteData();
       }
       return 0;
     }

@@ -108,14 +108,19 @@ final class ChaosRun {
       throw new IncompleteRunException(Failures.describe(e));
     }
     session.verifyDataSets();
+    if (movesRanges && shuffler.getMoveCount() == 0) {
+      throw new IncompleteRunException(
+          "--move-ranges completed no move; it needs at least two groups");
+    }
   }
 
   private void injectFaults() {
     Stream<Fault> faults = schedule.streamFaults();
-    injector.sleep(schedule.interval());
+    injector.sleepInterruptibly(schedule.interval());
     faults
         .takeWhile(_ -> !interrupted.isDone())
         .forEach(fault ->
-            injector.inject(fault, schedule.faultDuration(), schedule.interval(), injections::add));
+            injector.injectFault(
+                fault, schedule.faultDuration(), schedule.interval(), injections::add));
   }
 }

@@ -33,6 +33,11 @@ record ManagedCluster(Path directory, List<String> startArguments) {
     execute(new ClusterStopCommand(), Stream.empty());
   }
 
+  /** Deletes the data of a stopped cluster, and keeps its logs. */
+  void deleteData() {
+    getStatus().nodes().forEach(node -> Processes.runCommand("rm", "-rf", node.dataDirectory()));
+  }
+
   Report getStatus() {
     try {
       return ClusterStatusCommand.collectReport(new ClusterDirectory(directory));

@@ -5,6 +5,7 @@ import dev.tessera.cli.support.CommandException;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 
@@ -71,10 +72,19 @@ final class ClusterStarter {
     }
   }
 
-  /** Excludes {@link #startNode}, so that an early Ctrl-C leaves no node behind. */
+  /**
+   * Stops all nodes, also those that a later command has added. Excludes {@link #startNode}, so
+   * that an early Ctrl-C leaves no node behind.
+   */
   synchronized void stopOnExit() {
     isExiting = true;
-    ClusterStopCommand.stopNodes(directory, layout);
+    ClusterLayout currentLayout;
+    try {
+      currentLayout = directory.readLayout();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    ClusterStopCommand.stopNodes(directory, currentLayout);
   }
 
   private void waitUntilReady(ClusterProbe probe) throws IOException, InterruptedException {

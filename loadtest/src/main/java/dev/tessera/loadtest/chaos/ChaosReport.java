@@ -83,11 +83,16 @@ public record ChaosReport(
     long violationCount = faults.stream().mapToLong(FaultReport::violations).sum();
     return Verdict.of(
         "P4 failover",
-        !faults.isEmpty(),
+        faults.stream().anyMatch(ChaosReport::requiredFailover),
         outageMillis > MAX_FAILOVER_MILLIS || failedCount + violationCount > 0,
         format(
             "%d witness faults: longest outage %,.0f ms (limit %,.0f), %,d failed requests, %,d violations",
             faults.size(), outageMillis, MAX_FAILOVER_MILLIS, failedCount, violationCount));
+  }
+
+  /** Returns false if the return of the nodes alone could have kept the outage within the limit. */
+  private static boolean requiredFailover(FaultReport fault) {
+    return fault.computeDurationMillis() >= Math.min(MAX_FAILOVER_MILLIS, 2 * fault.outageMillis());
   }
 
   private static Verdict evaluateFencing(List<FaultReport> faults) {

@@ -42,6 +42,10 @@ public enum Fault {
     return name().startsWith("PAUSE_");
   }
 
+  public boolean killsNodes() {
+    return name().startsWith("KILL_") || replacesDisk();
+  }
+
   public boolean isCutOff() {
     return name().startsWith("CUT_OFF_");
   }

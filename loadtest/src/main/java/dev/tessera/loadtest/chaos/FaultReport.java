@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /**
  * What clients saw of one fault. Times count from the start of the load.
  *
- * @param outageMillis the longest request that ended before the next fault, retries included
+ * @param outageMillis the longest time that a request took before the next fault, retries included
  * @param outageBeforeHealMillis the same, until the nodes were resumed or restarted
  * @param lateWrites the late writes that the client gave up before the next fault, whenever they
  *     were seen
@@ -33,20 +33,25 @@ public record FaultReport(
     double startSeconds = toSeconds(injection.startEpochMillis(), load);
     double healSeconds = toSeconds(injection.healEpochMillis(), load);
     double endSeconds = toSeconds(nextStartEpochMillis, load);
-    List<Sample> samples =
+    List<Sample> laterSamples =
         load.traffic().stream()
             .flatMap(traffic -> traffic.timeline().stream())
-            .filter(
-                sample -> sample.endSeconds() > startSeconds && sample.endSeconds() <= endSeconds)
+            .filter(sample -> sample.endSeconds() > startSeconds)
             .toList();
+    List<Sample> samples =
+        laterSamples.stream().filter(sample -> sample.endSeconds() <= endSeconds).toList();
     return new FaultReport(
         injection.fault(),
         injection.nodes(),
         startSeconds,
         healSeconds,
         toSeconds(injection.readyEpochMillis(), load),
-        findLongestMillis(samples.stream()),
-        findLongestMillis(samples.stream().filter(sample -> sample.startSeconds() < healSeconds)),
+        Math.max(
+            findLongestMillis(samples.stream()), findOldestPendingMillis(laterSamples, endSeconds)),
+        Math.max(
+            findLongestMillis(
+                samples.stream().filter(sample -> sample.startSeconds() < healSeconds)),
+            findOldestPendingMillis(laterSamples, healSeconds)),
         samples.stream().mapToLong(Sample::failed).sum(),
         injection.violations(),
         bench.phases().stream()
@@ -58,8 +63,21 @@ public record FaultReport(
         injection.stolenCores());
   }
 
+  double computeDurationMillis() {
+    return (healSeconds - startSeconds) * 1e3;
+  }
+
   private static double findLongestMillis(Stream<Sample> samples) {
     return samples.mapToDouble(Sample::longestMillis).max().orElse(0);
+  }
+
+  /** Returns a lower bound on the age of the oldest request that was pending at {@code seconds}. */
+  private static double findOldestPendingMillis(List<Sample> samples, double seconds) {
+    return samples.stream()
+        .filter(sample -> sample.endSeconds() > seconds)
+        .mapToDouble(sample -> sample.longestMillis() - (sample.endSeconds() - seconds) * 1e3)
+        .max()
+        .orElse(0);
   }
 
   private static double toSeconds(long epochMillis, PhaseReport load) {

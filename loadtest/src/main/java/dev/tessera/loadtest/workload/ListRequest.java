@@ -74,6 +74,8 @@ final class ListRequest implements Request {
     if (!response.getElement("IsTruncated").equals("true")) {
       checkAbsentKeys(nextKey, prefixEndKey);
       nextKey = prefixEndKey;
+    } else if (entryCount == 0) {
+      return false; // S3 permits this page, but it covers no key, so nothing was verified.
     }
     coveredKeyCount = Math.min(nextKey - firstKey, startStates.length);
     return true;

@@ -23,7 +23,7 @@ class ChaosReportTest {
   void attributesEachOutageToItsFault() {
     ChaosReport report =
         createReport(
-            Map.of(3, 200.0, 9, 300.0, 10, 400.0, 12, 6000.0),
+            Map.of(3, 200.0, 9, 300.0, 10, 400.0, 17, 6000.0),
             createInjection(Fault.KILL_WITNESS, 2, 5),
             createInjection(Fault.KILL_EVERYTHING, 10, 12));
 
@@ -36,6 +36,31 @@ class ChaosReportTest {
     assertThat(report.verdicts())
         .extracting(Verdict::outcome)
         .containsExactly(PASS, PASS, PASS, PASS, NOT_EXERCISED);
+  }
+
+  @Test
+  void chargesFaultForRequestThatEndsAfterTheNextFaultHasStarted() {
+    ChaosReport report =
+        createReport(
+            Map.of(14, 12_000.0),
+            createInjection(Fault.KILL_WITNESS, 2, 7),
+            createInjection(Fault.NONE, 11, 16));
+
+    assertThat(report.faults().getFirst().outageMillis()).isEqualTo(8000);
+    assertThat(report.faults().getFirst().outageBeforeHealMillis()).isEqualTo(4000);
+    assertThat(report.verdicts())
+        .extracting(Verdict::outcome)
+        .containsExactly(PASS, PASS, PASS, FAIL, NOT_EXERCISED);
+  }
+
+  @Test
+  void doesNotPassFailoverIfTheOutageLastedAsLongAsShortFault() {
+    ChaosReport report =
+        createReport(Map.of(5, 3010.0), createInjection(Fault.PAUSE_WITNESS, 2, 5));
+
+    assertThat(report.verdicts())
+        .extracting(Verdict::outcome)
+        .containsExactly(PASS, PASS, PASS, NOT_EXERCISED, PASS);
   }
 
   @Test

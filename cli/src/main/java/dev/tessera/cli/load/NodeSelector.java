@@ -1,0 +1,72 @@
+package dev.tessera.cli.load;
+
+import dev.tessera.cli.local.ClusterStatusCommand.GroupRow;
+import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
+import dev.tessera.cli.local.ClusterStatusCommand.Report;
+import dev.tessera.cli.support.CommandException;
+import dev.tessera.loadtest.chaos.Fault;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the nodes that a fault affects. */
+final class NodeSelector {
+  private final RandomGenerator random;
+
+  NodeSelector(RandomGenerator random) {
+    this.random = random;
+  }
+
+  List<NodeRow> chooseNodes(Fault fault, Report status) {
+    return switch (fault) {
+      case KILL_WITNESS, PAUSE_WITNESS, CUT_OFF_WITNESS ->
+          List.of(findBusiestNode(status, "witness", GroupRow::witness));
+      case KILL_ALL_WITNESSES, PAUSE_ALL_WITNESSES -> getNodes(status, "witness");
+      case KILL_GATEWAY, PAUSE_GATEWAY -> List.of(drawNode(getNodes(status, "gateway")));
+      case KILL_LEADER,
+          PAUSE_LEADER,
+          WIPE_DISK,
+          RESTORE_OLD_DISK,
+          CUT_OFF_LEADER,
+          SLOW_LEADER_DISK ->
+          List.of(findBusiestNode(status, "storage", GroupRow::leader));
+      case KILL_FOLLOWER, PAUSE_FOLLOWER, SLOW_FOLLOWER_DISK ->
+          List.of(findBusiestNode(status, "storage", this::drawFollower));
+      case PAUSE_WITNESS_AND_GATEWAY ->
+          List.of(
+              findBusiestNode(status, "witness", GroupRow::witness),
+              drawNode(getNodes(status, "gateway")));
+      case KILL_ALL_COORDINATORS, PAUSE_ALL_COORDINATORS -> getNodes(status, "coordinator");
+      case KILL_EVERYTHING -> status.nodes();
+      case NONE -> List.of();
+    };
+  }
+
+  /** Returns the node of {@code role} that {@code getName} finds in the busiest possible group. */
+  private static NodeRow findBusiestNode(
+      Report status, String role, Function<GroupRow, @Nullable String> getName) {
+    return status.groups().stream()
+        .sorted(Comparator.comparingInt(GroupRow::requestsPerSecond).reversed())
+        .map(getName)
+        .flatMap(name -> getNodes(status, role).stream().filter(node -> node.name().equals(name)))
+        .findFirst()
+        .orElseThrow(() -> new CommandException("No group uses a node of role=" + role));
+  }
+
+  private @Nullable String drawFollower(GroupRow group) {
+    List<@Nullable String> followers = new ArrayList<>(group.replicas());
+    followers.remove(group.leader());
+    return followers.isEmpty() ? null : followers.get(random.nextInt(followers.size()));
+  }
+
+  private NodeRow drawNode(List<NodeRow> nodes) {
+    return nodes.get(random.nextInt(nodes.size()));
+  }
+
+  private static List<NodeRow> getNodes(Report status, String role) {
+    return status.nodes().stream().filter(node -> node.role().equals(role)).toList();
+  }
+}
