@@ -17,6 +17,10 @@
       <artifactId>tessera-protocol</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-raft</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
       <version>11.8.1</version>

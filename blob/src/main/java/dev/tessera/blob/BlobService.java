@@ -6,7 +6,7 @@ import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.node.Workers;
 import dev.tessera.blob.orphan.OrphanCollector;
-import dev.tessera.blob.orphan.OrphanMethods;
+import dev.tessera.blob.orphan.OrphanRpc;
 import dev.tessera.blob.orphan.OrphanSweeper;
 import dev.tessera.blob.orphan.UploadGeneration;
 import dev.tessera.blob.repair.MissedWrites;
@@ -41,7 +41,7 @@ public final class BlobService implements AutoCloseable {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 500;
   private static final long GOSSIP_INTERVAL_MILLIS = 2_000;
 
-  /** Keeps the scrubber out of the way while a restarted node catches up. */
+  /** Delays the scrubber's disk reads while a restarted node catches up. */
   private static final long MAX_FIRST_SCRUB_DELAY_MILLIS = Duration.ofHours(1).toMillis();
 
   private final Peers peers;
@@ -143,12 +143,12 @@ public final class BlobService implements AutoCloseable {
         indexPool,
         request -> {
           index.deleteBlobs(request.blobs(), leases::isRetained);
-          index.sync();
+          index.syncUpdates();
           deleteCounter.increment(request.blobs().size());
           return completedFuture(Empty.INSTANCE);
         });
     server.register(
-        OrphanMethods.ADVANCE_GENERATION,
+        OrphanRpc.ADVANCE_GENERATION,
         indexPool,
         request -> completedFuture(generation.persistGeneration(request.value())));
     new OrphanSweeper(peers, index, leases, workers.createPool("sweep", 1), metrics).start(server);

@@ -116,7 +116,7 @@ final class ReadHandler {
 
   private void readMisses(List<Miss> misses, ReadStatus[] statuses) {
     for (Miss miss : misses) {
-      statuses[miss.index()] = store.read(miss.range(), miss.output());
+      statuses[miss.index()] = store.readRange(miss.range(), miss.output());
       if (statuses[miss.index()] != ReadStatus.FOUND) {
         MemorySegment.ofBuffer(miss.output()).fill((byte) 0);
       }

@@ -62,7 +62,7 @@ final class WriteHandler {
     peers.checkReceiver(node.id());
     return store
         .getWriteLog(true)
-        .append(List.of())
+        .appendEntries(List.of())
         .thenApply(stored -> createResult(stored ? WriteStatus.STORED : WriteStatus.DISK_FULL));
   }
 
@@ -75,7 +75,7 @@ final class WriteHandler {
     if (generation.advanceTo(request.generation()) > request.generation()) {
       return completedFuture(WriteStatus.STALE_GENERATION);
     }
-    CompletableFuture<Boolean> appended = store.getWriteLog(small).append(entries);
+    CompletableFuture<Boolean> appended = store.getWriteLog(small).appendEntries(entries);
     // Copying here overlaps with the commit. Nobody knows the blobs' names before it completes.
     for (SegmentLog.Entry entry : entries) {
       if (request.cache() && entry.blob().isSmall()) {
@@ -86,8 +86,8 @@ final class WriteHandler {
   }
 
   /**
-   * Checks the fence again now that the blobs are indexed. A new replica raises the fence and then
-   * lists the index, so either it sees these blobs or this write is not acknowledged.
+   * Checks the fence again now that every lookup finds the blobs. A new replica raises the fence
+   * and then lists the index, so either it sees these blobs or this write is not acknowledged.
    */
   private WriteStatus finishWrite(WriteBlobs request) {
     if (isFenced(request)) {

@@ -25,7 +25,7 @@ class LayeringTest {
     "protocol, rpc",
     "raft, rpc",
     "witness, rpc protocol",
-    "blob, rpc protocol",
+    "blob, rpc protocol raft",
     "metadata, rpc protocol raft",
     "coordinator, rpc protocol raft",
     "gateway, rpc protocol s3"

@@ -70,24 +70,25 @@ public record Peers(
   }
 
   /** Sends a request from any thread. */
-  public <Q, R> CompletableFuture<R> callAsync(NodeRef node, RpcMethod<Q, R> method, Q request) {
+  public <Q, R> CompletableFuture<R> callNodeAsync(
+      NodeRef node, RpcMethod<Q, R> method, Q request) {
     return CompletableFuture.supplyAsync(
             () -> client.call(node.address(), method, request, RPC_TIMEOUT_MILLIS), scheduler)
         .thenCompose(response -> response);
   }
 
   /** Sends a request and waits for the response, or throws {@link RpcException}. */
-  public <Q, R> R call(NodeRef node, RpcMethod<Q, R> method, Q request)
+  public <Q, R> R callNode(NodeRef node, RpcMethod<Q, R> method, Q request)
       throws InterruptedException {
-    return awaitResult(callAsync(node, method, request));
+    return awaitResult(callNodeAsync(node, method, request));
   }
 
   /** Calls {@code nodes} in parallel, and returns the responses of those that answered. */
-  public <Q, R> Map<NodeRef, R> callEach(
+  public <Q, R> Map<NodeRef, R> callEachNode(
       Collection<NodeRef> nodes, RpcMethod<Q, R> method, Function<NodeRef, Q> requestFactory)
       throws InterruptedException {
     Map<NodeRef, CompletableFuture<R>> calls = new HashMap<>();
-    nodes.forEach(node -> calls.put(node, callAsync(node, method, requestFactory.apply(node))));
+    nodes.forEach(node -> calls.put(node, callNodeAsync(node, method, requestFactory.apply(node))));
     Map<NodeRef, R> responses = new HashMap<>();
     for (Map.Entry<NodeRef, CompletableFuture<R>> call : calls.entrySet()) {
       try {

@@ -3,9 +3,9 @@ package dev.tessera.blob.orphan;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.blob.node.Peers;
-import dev.tessera.blob.orphan.OrphanMethods.MarkRequest;
-import dev.tessera.blob.orphan.OrphanMethods.SweepRequest;
-import dev.tessera.blob.orphan.OrphanMethods.SweptVolume;
+import dev.tessera.blob.orphan.OrphanRpc.MarkRequest;
+import dev.tessera.blob.orphan.OrphanRpc.SweepRequest;
+import dev.tessera.blob.orphan.OrphanRpc.SweptVolume;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.NodeRef;
@@ -62,9 +62,9 @@ final class MarkRound {
   private void sendMarks() throws InterruptedException {
     Set<NodeRef> acknowledged =
         peers
-            .callEach(
+            .callEachNode(
                 hashesByNode.keySet(),
-                OrphanMethods.MARK_BLOBS,
+                OrphanRpc.MARK_BLOBS,
                 node ->
                     new MarkRequest(
                         node.id(),
@@ -89,9 +89,9 @@ final class MarkRound {
           .replicas()
           .forEach(node -> volumesByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(swept));
     }
-    peers.callEach(
+    peers.callEachNode(
         hashesByNode.keySet(),
-        OrphanMethods.SWEEP_BLOBS,
+        OrphanRpc.SWEEP_BLOBS,
         node ->
             new SweepRequest(
                 node.id(),

@@ -1,8 +1,8 @@
 package dev.tessera.blob.orphan;
 
 import dev.tessera.blob.node.Peers;
-import dev.tessera.blob.orphan.OrphanMethods.Generation;
-import dev.tessera.blob.orphan.OrphanMethods.GenerationState;
+import dev.tessera.blob.orphan.OrphanRpc.Generation;
+import dev.tessera.blob.orphan.OrphanRpc.GenerationState;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.rpc.NodeRef;
 import io.micrometer.core.instrument.Counter;
@@ -82,6 +82,6 @@ public final class OrphanCollector {
 
   private Map<NodeRef, GenerationState> advanceGeneration(List<NodeRef> nodes, int generation)
       throws InterruptedException {
-    return peers.callEach(nodes, OrphanMethods.ADVANCE_GENERATION, _ -> new Generation(generation));
+    return peers.callEachNode(nodes, OrphanRpc.ADVANCE_GENERATION, _ -> new Generation(generation));
   }
 }

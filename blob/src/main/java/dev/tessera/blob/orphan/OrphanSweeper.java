@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
-import dev.tessera.blob.orphan.OrphanMethods.MarkRequest;
-import dev.tessera.blob.orphan.OrphanMethods.SweepRequest;
-import dev.tessera.blob.orphan.OrphanMethods.SweptVolume;
+import dev.tessera.blob.orphan.OrphanRpc.MarkRequest;
+import dev.tessera.blob.orphan.OrphanRpc.SweepRequest;
+import dev.tessera.blob.orphan.OrphanRpc.SweptVolume;
 import dev.tessera.blob.store.BatchKey;
 import dev.tessera.blob.store.BatchSummary;
 import dev.tessera.blob.store.BlobIndex;
@@ -47,8 +47,8 @@ public final class OrphanSweeper {
   }
 
   public void start(RpcServer server) {
-    server.register(OrphanMethods.MARK_BLOBS, thread, this::markBlobs);
-    server.register(OrphanMethods.SWEEP_BLOBS, thread, this::startSweep);
+    server.register(OrphanRpc.MARK_BLOBS, thread, this::markBlobs);
+    server.register(OrphanRpc.SWEEP_BLOBS, thread, this::startSweep);
   }
 
   private CompletableFuture<Empty> markBlobs(MarkRequest request) {

@@ -82,11 +82,11 @@ final class ReferenceScanner {
   private ScanPage scanGroup(int groupId, NodeRef leader, KeyRange range)
       throws InterruptedException {
     if (fencedGroupIds.add(groupId)) {
-      peers.call(
+      peers.callNode(
           leader, MetadataRpc.RAISE_GENERATION, new RaiseGenerationRequest(groupId, minGeneration));
     }
     ScanPage page =
-        peers.call(leader, MetadataRpc.SCAN_RANGE, new ScanRequest(groupId, range, true));
+        peers.callNode(leader, MetadataRpc.SCAN_RANGE, new ScanRequest(groupId, range, true));
     if (page.minGeneration() < minGeneration
         || !position.isBefore(page.end())
         || range.end().isBefore(page.end())) {
@@ -105,7 +105,7 @@ final class ReferenceScanner {
             .distinct()
             .toList();
     for (var statuses :
-        peers.callEach(nodes, MetadataRpc.DESCRIBE_GROUPS, _ -> Empty.INSTANCE).values()) {
+        peers.callEachNode(nodes, MetadataRpc.DESCRIBE_GROUPS, _ -> Empty.INSTANCE).values()) {
       for (GroupStatus status : statuses.groups()) {
         records.merge(
             status.groupId(),

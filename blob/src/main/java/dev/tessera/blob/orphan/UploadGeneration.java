@@ -2,8 +2,8 @@ package dev.tessera.blob.orphan;
 
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
-import dev.tessera.blob.orphan.OrphanMethods.Generation;
-import dev.tessera.blob.orphan.OrphanMethods.GenerationState;
+import dev.tessera.blob.orphan.OrphanRpc.Generation;
+import dev.tessera.blob.orphan.OrphanRpc.GenerationState;
 import dev.tessera.blob.store.BlobIndex;
 import dev.tessera.blob.store.BlobIndex.Property;
 import dev.tessera.rpc.NodeRef;
@@ -47,7 +47,7 @@ public final class UploadGeneration {
     int highest = advanceTo(generation);
     if (highest > index.getProperty(Property.UPLOAD_GENERATION)) {
       index.setProperty(Property.UPLOAD_GENERATION, highest);
-      index.sync();
+      index.syncUpdates();
     }
     return new GenerationState(highest, leases.getLowestUploadGeneration());
   }
@@ -60,7 +60,7 @@ public final class UploadGeneration {
       try {
         persistGeneration(
             peers
-                .call(node, OrphanMethods.ADVANCE_GENERATION, new Generation(getCurrent()))
+                .callNode(node, OrphanRpc.ADVANCE_GENERATION, new Generation(getCurrent()))
                 .generation());
       } catch (RpcException failure) {
         LOG.debug("Cannot exchange generations with node={}: {}", node, failure.getMessage());

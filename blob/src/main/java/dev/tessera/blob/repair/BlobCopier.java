@@ -62,7 +62,7 @@ final class BlobCopier {
         return false;
       }
       throttle.acquireBytes(byteCount);
-      ReadResult result = peers.call(peer, BlobRpc.READ_LARGE_BLOBS, new ReadBlobs(ranges));
+      ReadResult result = peers.callNode(peer, BlobRpc.READ_LARGE_BLOBS, new ReadBlobs(ranges));
       try {
         complete &= storeBlobs(ranges, result, replacedLocations);
       } finally {
@@ -89,7 +89,7 @@ final class BlobCopier {
         complete &= status == ReadStatus.DELETED;
       }
     }
-    if (!entries.isEmpty() && !store.getCopyLog().append(entries).join()) {
+    if (!entries.isEmpty() && !store.getCopyLog().appendEntries(entries).join()) {
       return false;
     }
     byteCounter.increment((double) byteCount);

@@ -35,6 +35,7 @@ final class MembershipFollower {
     if (map.version() != mapVersion) {
       mapVersion = map.version();
       map.volumes().forEach(this::applyVolume);
+      missedWrites.retainPeers(schedule.collectPeers().keySet());
     }
     for (VolumeState volume : index.listVolumes()) {
       if (volume.removed() && schedule.removeVolume(volume.id()) && volume.blobCount() > 0) {

@@ -3,8 +3,8 @@ package dev.tessera.blob.repair;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.blob.node.Peers;
-import dev.tessera.blob.repair.RepairMethods.SyncRequest;
-import dev.tessera.blob.repair.RepairMethods.VolumeSuffix;
+import dev.tessera.blob.repair.RepairRpc.SyncRequest;
+import dev.tessera.blob.repair.RepairRpc.VolumeSuffix;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
@@ -36,14 +36,20 @@ public final class MissedWrites {
         .merge(volumeId, generation, Math::min);
   }
 
-  /** Notifies each of {@code currentPeers} that has missed writes, and forgets other nodes. */
+  /**
+   * Forgets the writes that other nodes missed. A node that a later map adds is told to compare
+   * everything.
+   */
+  synchronized void retainPeers(Set<Integer> nodeIds) {
+    generations.keySet().retainAll(nodeIds);
+  }
+
+  /** Notifies each of {@code currentPeers} that has missed writes. */
   synchronized void notifyPeers(Map<Integer, NodeRef> currentPeers) {
-    // A peer that this node's map does not have yet is told when the map has it.
-    generations.keySet().retainAll(currentPeers.keySet());
     for (int nodeId : List.copyOf(generations.keySet())) {
-      if (nodesInFlight.add(nodeId)) {
-        notifyPeer(
-            requireNonNull(currentPeers.get(nodeId)), requireNonNull(generations.remove(nodeId)));
+      NodeRef peer = currentPeers.get(nodeId);
+      if (peer != null && nodesInFlight.add(nodeId)) {
+        notifyPeer(peer, requireNonNull(generations.remove(nodeId)));
       }
     }
   }
@@ -53,7 +59,7 @@ public final class MissedWrites {
     generationsByVolume.forEach((id, generation) -> volumes.add(new VolumeSuffix(id, generation)));
     SyncRequest request = new SyncRequest(node.id(), peers.self().id(), volumes);
     Futures.onComplete(
-        peers.callAsync(node, RepairMethods.REQUEST_SYNC, request),
+        peers.callNodeAsync(node, RepairRpc.REQUEST_SYNC, request),
         _ -> nodesInFlight.remove(node.id()),
         _ -> {
           generationsByVolume.forEach((id, generation) -> addWrite(node.id(), id, generation));

@@ -46,11 +46,11 @@ public final class RepairService {
 
   public void start(RpcServer server, Workers workers) {
     server.register(
-        RepairMethods.LIST_BATCHES,
+        RepairRpc.LIST_BATCHES,
         workers.createPool("list", 2),
         request -> completedFuture(synchronizer.listBatches(request)));
     server.register(
-        RepairMethods.REQUEST_SYNC,
+        RepairRpc.REQUEST_SYNC,
         request -> {
           peers.checkReceiver(request.nodeId());
           request

@@ -2,8 +2,8 @@ package dev.tessera.blob.repair;
 
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
-import dev.tessera.blob.repair.RepairMethods.BatchPage;
-import dev.tessera.blob.repair.RepairMethods.ListBatches;
+import dev.tessera.blob.repair.RepairRpc.BatchPage;
+import dev.tessera.blob.repair.RepairRpc.ListBatches;
 import dev.tessera.blob.repair.SyncSchedule.Outcome;
 import dev.tessera.blob.repair.SyncSchedule.Pass;
 import dev.tessera.blob.store.BatchKey;
@@ -44,7 +44,7 @@ final class VolumeSynchronizer {
     peers.checkReceiver(request.nodeId());
     int volumeId = request.start().volumeId();
     index.fenceVolume(volumeId, request.membershipVersion(), false);
-    index.sync();
+    index.syncUpdates();
     List<BatchSummary> batches = index.listBatches(request.start(), BATCHES_PER_PAGE);
     // This check follows the scan, because under a newer membership rows may have been discarded.
     int knownVersion = index.getVolume(volumeId).membershipVersion();
@@ -65,7 +65,7 @@ final class VolumeSynchronizer {
         ListBatches request =
             new ListBatches(pass.peer().id(), pass.volume().membershipVersion(), start);
         List<BatchSummary> batches =
-            peers.call(pass.peer(), RepairMethods.LIST_BATCHES, request).batches();
+            peers.callNode(pass.peer(), RepairRpc.LIST_BATCHES, request).batches();
         if (batches.isEmpty()) {
           return complete ? Outcome.COMPLETE : Outcome.INCOMPLETE;
         }

@@ -78,7 +78,7 @@ final class BatchRow {
     return (deletedSlots >>> slot & 1) != 0;
   }
 
-  BatchSummary summarize(BatchKey key) {
+  BatchSummary toSummary(BatchKey key) {
     int[] lengths = new int[Long.SIZE - Long.numberOfLeadingZeros(storedSlots & ~deletedSlots)];
     for (int slot = 0; slot < lengths.length; slot++) {
       BlobLocation location = locations[slot];

@@ -174,7 +174,7 @@ public final class BlobIndex implements AutoCloseable {
   }
 
   public BatchSummary readSummary(BatchKey key) {
-    return readRow(key).summarize(key);
+    return readRow(key).toSummary(key);
   }
 
   /** Returns up to {@code limit} batches of the volume of {@code start}, from that key on. */
@@ -185,7 +185,7 @@ public final class BlobIndex implements AutoCloseable {
         IndexKeys.encodeBatch(IndexKeys.BATCH, start),
         IndexKeys.ID_KEY_LENGTH,
         (key, value) -> {
-          batches.add(BatchRow.decode(value).summarize(IndexKeys.decodeBatch(key)));
+          batches.add(BatchRow.decode(value).toSummary(IndexKeys.decodeBatch(key)));
           return batches.size() < limit;
         });
     return batches;
@@ -314,7 +314,10 @@ public final class BlobIndex implements AutoCloseable {
         });
   }
 
-  /** Removes rows of removed volumes without leaving tombstones, because their blobs live on. */
+  /**
+   * Removes rows of removed volumes without leaving tombstones, because other replicas keep their
+   * blobs.
+   */
   public void discardBatches(Collection<BatchKey> keys) {
     updateRows(
         keys,
@@ -342,7 +345,7 @@ public final class BlobIndex implements AutoCloseable {
   }
 
   /** Makes all earlier updates durable. */
-  public void sync() {
+  public void syncUpdates() {
     database.sync();
   }
 

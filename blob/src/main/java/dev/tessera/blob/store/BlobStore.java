@@ -115,7 +115,7 @@ public final class BlobStore implements AutoCloseable {
   }
 
   /** Fills {@code output}, which has the encoded length of {@code range}, with verified bytes. */
-  public ReadStatus read(BlobRange range, ByteBuffer output) {
+  public ReadStatus readRange(BlobRange range, ByteBuffer output) {
     BlobRef blob = range.blob();
     BatchKey key = BatchKey.of(blob);
     BlobLocation triedLocation = index.readStoredRow(key).getLocation(blob.getSlot());
@@ -191,7 +191,7 @@ public final class BlobStore implements AutoCloseable {
   /** Deletes a sealed segment that has no live records. */
   void deleteSegment(int segmentId) throws IOException {
     // The index that survives a power loss must not point into the deleted file.
-    index.sync();
+    index.syncUpdates();
     files.deleteSegment(segmentId);
     channels.closeSegment(segmentId);
     index.removeSegment(segmentId);

@@ -27,7 +27,7 @@ public final class Compactor {
   /** Less than this could be the padding of the copy, which would then be compacted again. */
   private static final int MIN_GARBAGE_BYTES = 64 << 10;
 
-  /** Keeps the selection fresh, because other segments may have emptied meanwhile. */
+  /** Bounds the age of the selection, because other segments may have emptied meanwhile. */
   private static final int MAX_COPIES_PER_ROUND = 4;
 
   private final BlobStore store;
@@ -136,7 +136,8 @@ public final class Compactor {
 
   private void copyLiveRecords(int segmentId) throws InterruptedException {
     reader.readSegment(
-        segmentId, (records, _) -> records.isEmpty() || store.getCopyLog().append(records).join());
+        segmentId,
+        (records, _) -> records.isEmpty() || store.getCopyLog().appendEntries(records).join());
     index.indexQueuedCommits();
   }
 }

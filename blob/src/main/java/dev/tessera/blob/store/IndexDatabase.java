@@ -5,6 +5,8 @@ import dev.tessera.protocol.RingCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -81,7 +83,8 @@ final class IndexDatabase implements AutoCloseable {
   }
 
   byte @Nullable [] get(byte[] key) {
-    byte[] cached = batchRows.read(key, IndexDatabase::copyBytes);
+    byte[] cached =
+        batchRows.read(key, value -> MemorySegment.ofBuffer(value).toArray(ValueLayout.JAVA_BYTE));
     if (cached != null) {
       return cached.length == 0 ? null : cached;
     }
@@ -116,12 +119,6 @@ final class IndexDatabase implements AutoCloseable {
             ByteBuffer.wrap(change.value() == null ? IndexUpdate.EMPTY_VALUE : change.value()));
       }
     }
-  }
-
-  private static byte[] copyBytes(ByteBuffer source) {
-    byte[] bytes = new byte[source.remaining()];
-    source.get(bytes);
-    return bytes;
   }
 
   void sync() {

@@ -28,7 +28,7 @@ final class ReadChannels implements AutoCloseable {
     try {
       SegmentFiles.readFully(getChannel(segmentId), output.slice(), offset);
     } catch (IOException _) {
-      // The channel may have been closed, which must not pass for a corrupt record.
+      // Another thread may have closed the channel, which must not be reported as corruption.
       try (FileChannel segment = files.openCached(segmentId)) {
         SegmentFiles.readFully(segment, output.slice(), offset);
       }

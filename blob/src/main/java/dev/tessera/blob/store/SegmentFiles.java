@@ -1,5 +1,7 @@
 package dev.tessera.blob.store;
 
+import dev.tessera.raft.disk.DurableFiles;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -9,7 +11,6 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The directory of segment files. Every access to them passes through this class. */
 public class SegmentFiles {
@@ -23,12 +24,9 @@ public class SegmentFiles {
   private final FileStore fileSystem;
 
   public SegmentFiles(Path directory) throws IOException {
-    this.directory = Files.createDirectories(directory).toAbsolutePath();
+    DurableFiles.createDirectories(directory);
+    this.directory = directory.toAbsolutePath();
     fileSystem = Files.getFileStore(directory);
-    Path parent = this.directory.getParent();
-    for (int depth = 0; depth < 2 && parent != null; depth++, parent = parent.getParent()) {
-      syncPath(parent);
-    }
   }
 
   public Path getPath(int segmentId) {
@@ -37,20 +35,17 @@ public class SegmentFiles {
   }
 
   List<Integer> listSegmentIds() throws IOException {
-    try (Stream<Path> paths = Files.list(directory)) {
-      return paths
-          .map(path -> path.getFileName().toString())
-          .filter(name -> name.matches("\\d{10}\\" + SUFFIX))
-          .map(name -> Integer.valueOf(name.replace(SUFFIX, "")))
-          .sorted()
-          .toList();
-    }
+    return DurableFiles.listDirectory(directory).stream()
+        .map(path -> path.getFileName().toString())
+        .filter(name -> name.matches("\\d{10}\\" + SUFFIX))
+        .map(name -> Integer.valueOf(name.replace(SUFFIX, "")))
+        .toList();
   }
 
   /** Creates a segment durably, and opens it for writes that bypass the page cache. */
   FileChannel createSegment(int segmentId) throws IOException {
     Files.createFile(getPath(segmentId));
-    syncPath(directory);
+    DurableFiles.syncPath(directory);
     return FileChannel.open(getPath(segmentId), StandardOpenOption.WRITE, DIRECT);
   }
 
@@ -88,7 +83,7 @@ public class SegmentFiles {
               output.slice(output.position(), Math.min(MAX_TRANSFER_BYTES, output.remaining())),
               position);
       if (count < 0) {
-        throw new java.io.EOFException("Segment ends at offset=" + position);
+        throw new EOFException("Segment ends at offset=" + position);
       }
       position += count;
       output.position(output.position() + count);
@@ -104,7 +99,7 @@ public class SegmentFiles {
   /** Deletes a segment durably, so that recovery never replays one that the index has forgotten. */
   void deleteSegment(int segmentId) throws IOException {
     Files.deleteIfExists(getPath(segmentId));
-    syncPath(directory);
+    DurableFiles.syncPath(directory);
   }
 
   protected long getUsableBytes() throws IOException {
@@ -122,12 +117,6 @@ public class SegmentFiles {
           Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
     } catch (ReflectiveOperationException failure) {
       throw new LinkageError("The runtime lacks module=jdk.unsupported", failure);
-    }
-  }
-
-  private static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
     }
   }
 }

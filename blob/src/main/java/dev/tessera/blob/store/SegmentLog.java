@@ -7,6 +7,7 @@ import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -102,10 +103,7 @@ public final class SegmentLog implements AutoCloseable {
     this.segmentBytes = segmentBytes;
     commitCounter = metrics.counter("tessera.blob.commits", "log", name);
     byteCounter = metrics.counter("tessera.blob.written.bytes", "log", name);
-    metrics.gauge(
-        "tessera.blob.queued.bytes",
-        io.micrometer.core.instrument.Tags.of("log", name),
-        queuedBytes);
+    metrics.gauge("tessera.blob.queued.bytes", Tags.of("log", name), queuedBytes);
     thread = Thread.ofPlatform().name("blob-log-" + name).daemon().start(this::runLog);
   }
 
@@ -113,7 +111,7 @@ public final class SegmentLog implements AutoCloseable {
    * Stores {@code entries} durably and indexes them. The result is false if the disk is full, and
    * fails with {@link RpcException} if the queue is full or the log has stopped.
    */
-  public CompletableFuture<Boolean> append(List<Entry> entries) {
+  public CompletableFuture<Boolean> appendEntries(List<Entry> entries) {
     // One more byte, so that an empty append, which probes the disk, counts in the queue too.
     int length = 1;
     for (Entry entry : entries) {

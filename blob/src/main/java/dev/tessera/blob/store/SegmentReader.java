@@ -57,11 +57,15 @@ final class SegmentReader {
   }
 
   /** Reads as much as possible; the buffer's position tells how much that was. */
-  private void readBlocks(int segmentId, int start, int length) {
+  private void readBlocks(int segmentId, int start, int length) throws InterruptedException {
     buffer.clear().limit(length);
     try (FileChannel segment = store.getFiles().openUncached(segmentId)) {
       SegmentFiles.readFully(segment, buffer, start);
     } catch (IOException failure) {
+      // An interrupt closes the channel, which says nothing about the records.
+      if (Thread.interrupted()) {
+        throw new InterruptedException("Interrupted while reading segmentId=" + segmentId);
+      }
       LOG.debug("Cannot read segmentId={} from offset={}", segmentId, start, failure);
     }
   }

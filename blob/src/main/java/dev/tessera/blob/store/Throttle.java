@@ -12,7 +12,7 @@ public final class Throttle {
     this.bytesPerSecond = bytesPerSecond;
   }
 
-  /** Waits until the bytes that were acquired before are paid for. */
+  /** Waits until the bytes of all earlier calls fit within the rate. */
   public void acquireBytes(long byteCount) throws InterruptedException {
     long delayNanos;
     synchronized (this) {

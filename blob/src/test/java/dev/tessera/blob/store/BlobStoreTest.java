@@ -128,7 +128,7 @@ class BlobStoreTest {
   private CompletableFuture<Boolean> appendBlobs(List<BlobRef> blobs) {
     return store
         .getWriteLog(true)
-        .append(
+        .appendEntries(
             blobs.stream()
                 .map(blob -> new SegmentLog.Entry(blob, encodeBlob(blob), null))
                 .toList());
@@ -146,7 +146,7 @@ class BlobStoreTest {
 
   private ReadStatus readBlob(BlobRef blob) {
     ByteBuffer output = ByteBuffer.allocate(BlobRange.computeEncodedLength(blob.length()));
-    ReadStatus status = store.read(BlobRange.ofBlob(blob), output);
+    ReadStatus status = store.readRange(BlobRange.ofBlob(blob), output);
     assertThat(status != ReadStatus.FOUND || output.equals(encodeBlob(blob))).isTrue();
     return status;
   }
@@ -206,7 +206,7 @@ class BlobStoreTest {
     for (int round = 0; round < 4; round++) {
       List<BlobRef> blobs = writeBlobs(20, 3_000);
       store.getIndex().deleteBlobs(blobs.subList(0, 5), _ -> false);
-      store.getIndex().sync();
+      store.getIndex().syncUpdates();
       deleted.addAll(blobs.subList(0, 5));
       live.addAll(blobs.subList(5, 20));
       Path image = copyIndex();
@@ -298,7 +298,7 @@ class BlobStoreTest {
     }
     for (int block = 0; block < 4; block++) {
       BlobRange range = new BlobRange(blob, block, 1);
-      assertThat(store.read(range, ByteBuffer.allocate(range.getEncodedLength())))
+      assertThat(store.readRange(range, ByteBuffer.allocate(range.getEncodedLength())))
           .isEqualTo(block == 1 ? ReadStatus.CORRUPT : ReadStatus.FOUND);
     }
     assertThat(store.getCorruptBlobs()).extracting(LocatedBlob::blob).containsExactly(blob);
@@ -401,6 +401,17 @@ class BlobStoreTest {
     assertThat(files.getPath(1)).exists();
     assertThat(store.getCorruptBlobs()).extracting(LocatedBlob::blob).containsExactly(blobs.get(0));
     assertStatus(blobs.subList(1, 2), ReadStatus.FOUND);
+  }
+
+  @Test
+  void interruptedScrubReportsNoCorruption() {
+    writeBlobs(3, 10_000);
+    store.getIndex().indexQueuedCommits();
+    Scrubber scrubber = new Scrubber(store, Long.MAX_VALUE, metrics);
+    Thread.currentThread().interrupt();
+    assertThatThrownBy(scrubber::scrubSegments).isInstanceOf(InterruptedException.class);
+    assertThat(Thread.interrupted()).isFalse();
+    assertThat(store.getCorruptBlobs()).isEmpty();
   }
 
   @Test

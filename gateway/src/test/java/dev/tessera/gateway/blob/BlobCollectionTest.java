@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessera.blob.BlobSettings;
-import dev.tessera.blob.orphan.OrphanMethods;
-import dev.tessera.blob.orphan.OrphanMethods.MarkRequest;
-import dev.tessera.blob.orphan.OrphanMethods.SweepRequest;
-import dev.tessera.blob.orphan.OrphanMethods.SweptVolume;
+import dev.tessera.blob.orphan.OrphanRpc;
+import dev.tessera.blob.orphan.OrphanRpc.MarkRequest;
+import dev.tessera.blob.orphan.OrphanRpc.SweepRequest;
+import dev.tessera.blob.orphan.OrphanRpc.SweptVolume;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
@@ -199,14 +199,14 @@ class BlobCollectionTest extends BlobClusterFixture {
     IntFunction<SweepRequest> createSweep =
         nodeId -> new SweepRequest(nodeId, roundId, 1, 1, List.of(new SweptVolume(1, false)));
 
-    client.callNode(node, OrphanMethods.MARK_BLOBS, new MarkRequest(1, roundId, 0, hashes));
+    client.callNode(node, OrphanRpc.MARK_BLOBS, new MarkRequest(1, roundId, 0, hashes));
     MarkRequest noMarks = new MarkRequest(previousId, roundId, 0, new long[0]);
-    assertThatThrownBy(() -> client.callNode(node, OrphanMethods.MARK_BLOBS, noMarks))
+    assertThatThrownBy(() -> client.callNode(node, OrphanRpc.MARK_BLOBS, noMarks))
         .hasMessageContaining("reached nodeId=1");
     assertThatThrownBy(
-            () -> client.callNode(node, OrphanMethods.SWEEP_BLOBS, createSweep.apply(previousId)))
+            () -> client.callNode(node, OrphanRpc.SWEEP_BLOBS, createSweep.apply(previousId)))
         .hasMessageContaining("reached nodeId=1");
-    client.callNode(node, OrphanMethods.SWEEP_BLOBS, createSweep.apply(1));
+    client.callNode(node, OrphanRpc.SWEEP_BLOBS, createSweep.apply(1));
 
     waitUntil(() -> node.getLiveBytes() <= sumLengths(contents.keySet()));
     cluster.assertStoredOn(node, contents);

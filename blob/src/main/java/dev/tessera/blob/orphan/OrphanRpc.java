@@ -5,7 +5,7 @@ import dev.tessera.rpc.RpcMethod;
 import java.util.List;
 
 /** The procedures between the orphan collector and the storage nodes. */
-public final class OrphanMethods {
+public final class OrphanRpc {
   /** Raises the node's upload generation durably, and returns its state. */
   public static final RpcMethod<Generation, GenerationState> ADVANCE_GENERATION =
       RpcMethod.of(85, "advanceGeneration", Generation.class, GenerationState.class);
@@ -17,7 +17,7 @@ public final class OrphanMethods {
   public static final RpcMethod<SweepRequest, Empty> SWEEP_BLOBS =
       RpcMethod.of(87, "sweepBlobs", SweepRequest.class, Empty.class).onBulkLane();
 
-  private OrphanMethods() {}
+  private OrphanRpc() {}
 
   /** An upload generation. */
   public record Generation(int value) {}

@@ -7,7 +7,7 @@ import dev.tessera.rpc.RpcMethod;
 import java.util.List;
 
 /** The procedures between the replicas of a volume. */
-public final class RepairMethods {
+public final class RepairRpc {
   /**
    * Durably refuses writes under older memberships, then returns one page of the volume's index.
    */
@@ -18,7 +18,7 @@ public final class RepairMethods {
   public static final RpcMethod<SyncRequest, Empty> REQUEST_SYNC =
       RpcMethod.of(81, "requestSync", SyncRequest.class, Empty.class);
 
-  private RepairMethods() {}
+  private RepairRpc() {}
 
   /** Asks the node with {@code nodeId} for the batches of a volume from {@code start} on. */
   public record ListBatches(int nodeId, int membershipVersion, BatchKey start) {}
