@@ -54,7 +54,7 @@ final class CoordinatorMembership {
       boolean redundant =
           node != null && node.isLeaving() && availableVoters.size() >= minVoterCount;
       if (voter.equals(self) && redundant) {
-        log.transferLeadership(availableVoters.getFirst());
+        log.resignLeadership(availableVoters);
         return;
       } else if (!voter.equals(self) && (superseded || redundant)) {
         runChange("Removing", voter, log.removeReplica(voter));

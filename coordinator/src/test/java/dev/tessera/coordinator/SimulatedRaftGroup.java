@@ -181,6 +181,11 @@ final class SimulatedRaftGroup {
     }
 
     @Override
+    public void resignLeadership(List<NodeRef> successors) {
+      transferLeadership(successors.getFirst());
+    }
+
+    @Override
     public CompletableFuture<Throwable> getFailure() {
       return new CompletableFuture<>();
     }

@@ -54,4 +54,11 @@ public interface ReplicatedLog<R> {
    * rebuilt, or needs more than a moment to apply the log.
    */
   void transferLeadership(NodeRef node);
+
+  /**
+   * On a leader that must leave: starts to hand leadership to one of {@code successors}, which are
+   * in order of preference. Call it repeatedly. If none of them keeps up with the log, later calls
+   * delay proposals, by at most 300 ms each, until one does.
+   */
+  void resignLeadership(List<NodeRef> successors);
 }

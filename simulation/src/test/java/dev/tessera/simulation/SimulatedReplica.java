@@ -226,6 +226,11 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   }
 
   @Override
+  public void resignLeadership(List<NodeRef> successors) {
+    successors.stream().filter(group::isReachable).findFirst().ifPresent(this::transferLeadership);
+  }
+
+  @Override
   public CompletableFuture<Throwable> getFailure() {
     return failure;
   }

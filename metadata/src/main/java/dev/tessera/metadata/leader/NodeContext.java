@@ -32,17 +32,13 @@ public record NodeContext(
     InstantSource wallClock,
     RandomGenerator random,
     MeterRegistry metrics) {
-  /** Returns where the coordinator wants a group, or null if the local map does not have it yet. */
+  /**
+   * Returns the coordinator's placement of a group, or null if the local map does not have it yet.
+   */
   public @Nullable GroupPlacement findPlacement(int groupId) {
     return clusterMap.get().groups().stream()
         .filter(group -> group.id() == groupId)
         .findAny()
         .orElse(null);
-  }
-
-  /** Returns whether the coordinator has recently heard from {@code node}. */
-  boolean isLive(NodeRef node) {
-    return clusterMap.get().nodes().stream()
-        .anyMatch(info -> info.live() && info.ref().id() == node.id());
   }
 }

@@ -67,10 +67,7 @@ final class ReplicaReconciler {
       }
     }
     if (!target.contains(self)) {
-      target.stream()
-          .filter(term.getNode()::isLive)
-          .findFirst()
-          .ifPresent(term.getLog()::transferLeadership);
+      term.getLog().resignLeadership(target);
     } else if (!target.getFirst().equals(self)
         && (isNewGroup() || term.getMillis() - startMillis > MIN_LEADERSHIP_MILLIS)) {
       term.getLog().transferLeadership(target.getFirst());

@@ -3,14 +3,17 @@ package dev.tessera.raft.jraft;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import dev.tessera.rpc.NodeRef;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's knowledge of the other replicas, gathered from their responses. Thread-safe. */
 final class Followers {
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final long MAX_CANDIDATE_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /**
    * The last response of one replica.
@@ -25,6 +28,10 @@ final class Followers {
       long responseNanos) {
     boolean hasRespondedWithin(long nanos) {
       return System.nanoTime() - responseNanos < nanos;
+    }
+
+    boolean canLead() {
+      return !abstaining && hasRespondedWithin(MAX_CANDIDATE_SILENCE_NANOS);
     }
   }
 
@@ -52,6 +59,25 @@ final class Followers {
 
   @Nullable Follower get(NodeRef node) {
     return followers.get(node.id());
+  }
+
+  /**
+   * Returns the candidate with the highest applied index that can lead and meets {@code condition}.
+   */
+  @Nullable NodeRef findMostApplied(List<NodeRef> candidates, Predicate<Follower> condition) {
+    NodeRef selected = null;
+    long highestIndex = -1;
+    for (NodeRef candidate : candidates) {
+      Follower follower = get(candidate);
+      if (follower != null
+          && follower.canLead()
+          && condition.test(follower)
+          && follower.appliedIndex() > highestIndex) {
+        selected = candidate;
+        highestIndex = follower.appliedIndex();
+      }
+    }
+    return selected;
   }
 
   /** Returns whether a replica that has responded recently has a full disk. */

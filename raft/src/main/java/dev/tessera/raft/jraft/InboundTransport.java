@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class InboundTransport implements AutoCloseable {
   private static final int MAX_QUEUED_REQUESTS = 256;
   private static final int MAX_ELECTION_THREADS = 8;
-  private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
+
+  /** Applied entries stay in memory until the end of their batch, which can double this. */
+  static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
   private final ReplicaNode node;
   private final CommitNoticeLimiter commitNotices;
@@ -120,7 +122,7 @@ final class InboundTransport implements AutoCloseable {
     if (append.getEntriesCount() == 0) {
       return false;
     }
-    long appliedIndex = node.getLastAppliedLogIndex();
+    long appliedIndex = node.getAppliedIndex();
     return Math.min(append.getCommittedIndex(), append.getPrevLogIndex()) > appliedIndex
         && logStorage.getLog().countBytesAfter(appliedIndex) > MAX_UNAPPLIED_BYTES;
   }

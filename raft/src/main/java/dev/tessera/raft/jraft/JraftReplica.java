@@ -43,9 +43,11 @@ final class JraftReplica<R> implements RaftReplica<R> {
   private final StateMachineDriver<R> driver;
   private final Followers followers = new Followers();
   private final SlowDiskDetector slowDiskDetector = new SlowDiskDetector(followers);
+  private final SlowApplyDetector slowApplyDetector = new SlowApplyDetector(followers);
   private final ReplicaOptions options;
   private final InboundTransport inbound;
   private final Membership membership;
+  private final ProposalGate proposals;
   private final LeadershipTransfer transfer;
   private final SnapshotTrigger snapshotTrigger;
   private final Scrubber scrubber;
@@ -75,7 +77,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
     control = Threads.createTimer("raft-control-" + groupName);
     diskExecutor = Threads.createTimer("raft-checkpoint-" + groupName);
     GroupExecutor.registerGroup(groupName);
-    node = new ReplicaNode(groupName, PeerIds.toPeerId(self));
+    node = new ReplicaNode(groupName, PeerIds.toPeerId(self), store);
     driver =
         new StateMachineDriver<>(
             groupName, self, stateMachine, store, disk, failure, diskExecutor, host.meters());
@@ -88,9 +90,10 @@ final class JraftReplica<R> implements RaftReplica<R> {
             driver,
             new OutboundTransport(node, host, disk, logStorage, failure, guard, followers));
     inbound = new InboundTransport(node, disk, logStorage, guard);
-    transfer = new LeadershipTransfer(node, followers, control);
+    proposals = new ProposalGate(node);
+    transfer = new LeadershipTransfer(node, followers, proposals, control);
     pendingResults = new PendingResults(groupName, this::isRunning);
-    membership = new Membership(node, followers, control);
+    membership = new Membership(node, log, followers, control);
     snapshotTrigger = new SnapshotTrigger(node, log, driver, followers, host.settings());
     scrubber = new Scrubber(groupName, disk, log, store, failure);
   }
@@ -182,18 +185,25 @@ final class JraftReplica<R> implements RaftReplica<R> {
     NodeRef target =
         slowDiskDetector.findReplacement(
             getVoters(), self, disk.getDurableIndex(), System.nanoTime());
-    if (target != null) {
-      transfer.requestTransfer(
-          target,
-          () -> {
-            host.diskHealth().markSlow();
-            host.meters().counter("tessera.raft.slow.disk.transfers").increment();
-            LOG.warn(
-                "The local disk is slow; group={} moves its leader to {}",
-                node.getGroupId(),
-                target);
-          });
+    if (target == null) {
+      target =
+          slowApplyDetector.findReplacement(
+              getVoters(), node.getAppliedIndex(), node.getLastCommittedIndex(), System.nanoTime());
     }
+    if (target != null) {
+      transferFromSlowDisk(target);
+    }
+  }
+
+  private void transferFromSlowDisk(NodeRef target) {
+    transfer.requestTransfer(
+        target,
+        () -> {
+          host.diskHealth().markSlow();
+          host.meters().counter("tessera.raft.slow.disk.transfers").increment();
+          LOG.warn(
+              "The local disk is slow; group={} moves its leader to {}", node.getGroupId(), target);
+        });
   }
 
   CompletableFuture<Envelope> handleRequest(Envelope envelope) {
@@ -216,7 +226,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
     }
     Proposal<R> proposal = new Proposal<>();
     return pendingResults.trackResult(() -> {
-      node.apply(new Task(ByteBuffer.wrap(entry), proposal, term));
+      proposals.submitTask(new Task(ByteBuffer.wrap(entry), proposal, term));
       return proposal.result;
     });
   }
@@ -264,7 +274,12 @@ final class JraftReplica<R> implements RaftReplica<R> {
 
   @Override
   public void transferLeadership(NodeRef target) {
-    control.execute(() -> transfer.requestTransfer(target, () -> {}));
+    control.execute(() -> transfer.requestOptionalTransfer(target));
+  }
+
+  @Override
+  public void resignLeadership(List<NodeRef> successors) {
+    control.execute(() -> transfer.resignLeadership(successors));
   }
 
   @Override

@@ -2,8 +2,10 @@ package dev.tessera.raft.jraft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.tessera.rpc.NodeRef;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands leadership to a replica that can serve at once. Confined to the replica's control thread.
@@ -17,23 +19,35 @@ final class LeadershipTransfer {
   /** An idle follower needs one heartbeat to learn of a commit, and one more to report it. */
   private static final long CATCH_UP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-  private static final long MAX_TARGET_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** A resignation within this time of the previous one is its retry. */
+  private static final long RETRY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final long POLL_MILLIS = 5;
+
+  /** An attempt to resign, and the applied index of its target when it started. */
+  private record Resignation(long startNanos, long targetAppliedIndex) {}
 
   private final NodeImpl node;
   private final Followers followers;
+  private final ProposalGate proposals;
   private final ScheduledExecutorService control;
   private boolean awaitingTarget;
+  private @Nullable Resignation lastResignation;
 
-  LeadershipTransfer(NodeImpl node, Followers followers, ScheduledExecutorService control) {
+  LeadershipTransfer(
+      NodeImpl node,
+      Followers followers,
+      ProposalGate proposals,
+      ScheduledExecutorService control) {
     this.node = node;
     this.followers = followers;
+    this.proposals = proposals;
     this.control = control;
   }
 
   /** Runs {@code onStarted} if the transfer starts. Does nothing while another request waits. */
   void requestTransfer(NodeRef target, Runnable onStarted) {
-    if (!awaitingTarget && node.isLeader()) {
+    if (canStartAttempt()) {
       awaitTarget(
           target,
           node.getLastCommittedIndex(),
@@ -42,29 +56,65 @@ final class LeadershipTransfer {
     }
   }
 
-  private void awaitTarget(
-      NodeRef target, long committedIndex, long deadlineNanos, Runnable onStarted) {
-    awaitingTarget = false;
-    Followers.Follower follower = followers.get(target);
-    if (follower == null || !canLead(follower)) {
+  /** Requests a transfer that is optional, and so is not worth a leader with a slow disk. */
+  void requestOptionalTransfer(NodeRef target) {
+    if (isPreferable(target)) {
+      requestTransfer(target, () -> {});
+    }
+  }
+
+  /**
+   * The first attempt follows the order of {@code successors}. A retry takes the one that has
+   * applied the most, and delays proposals if that one is making progress.
+   */
+  void resignLeadership(List<NodeRef> successors) {
+    NodeRef mostApplied = followers.findMostApplied(successors, _ -> true);
+    Followers.Follower follower = mostApplied == null ? null : followers.get(mostApplied);
+    if (mostApplied == null || follower == null || !canStartAttempt()) {
       return;
     }
-    if (follower.appliedIndex() >= committedIndex) {
-      if (node.transferLeadershipTo(PeerIds.toPeerId(target)).isOk()) {
-        onStarted.run();
-      }
-    } else if (deadlineNanos - System.nanoTime() > 0) {
-      awaitingTarget = true;
+    Resignation previous = lastResignation;
+    long nowNanos = System.nanoTime();
+    lastResignation = new Resignation(nowNanos, follower.appliedIndex());
+    if (previous == null || nowNanos - previous.startNanos() > RETRY_WINDOW_NANOS) {
+      requestTransfer(
+          successors.stream().filter(this::isPreferable).findFirst().orElse(mostApplied), () -> {});
+      return;
+    }
+    requestTransfer(mostApplied, () -> {});
+    if (awaitingTarget && follower.appliedIndex() > previous.targetAppliedIndex()) {
+      proposals.pauseProposals();
+    }
+  }
+
+  private boolean canStartAttempt() {
+    return !awaitingTarget && node.isLeader();
+  }
+
+  private boolean isPreferable(NodeRef target) {
+    Followers.Follower follower = followers.get(target);
+    return follower != null && follower.canLead() && !follower.disk().slow();
+  }
+
+  private void awaitTarget(
+      NodeRef target, long committedIndex, long deadlineNanos, Runnable onStarted) {
+    Followers.Follower follower = followers.get(target);
+    boolean eligible = follower != null && follower.canLead();
+    boolean caughtUp = follower != null && follower.appliedIndex() >= committedIndex;
+    awaitingTarget = eligible && !caughtUp && deadlineNanos - System.nanoTime() > 0;
+    if (awaitingTarget) {
       control.schedule(
           () -> awaitTarget(target, committedIndex, deadlineNanos, onStarted),
           POLL_MILLIS,
           TimeUnit.MILLISECONDS);
+      return;
     }
-  }
-
-  private static boolean canLead(Followers.Follower follower) {
-    return !follower.abstaining()
-        && !follower.disk().slow()
-        && follower.hasRespondedWithin(MAX_TARGET_SILENCE_NANOS);
+    try {
+      if (eligible && caughtUp && node.transferLeadershipTo(PeerIds.toPeerId(target)).isOk()) {
+        onStarted.run();
+      }
+    } finally {
+      proposals.resumeProposals();
+    }
   }
 }

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
+import dev.tessera.raft.log.SegmentLog;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
@@ -21,13 +22,22 @@ final class Membership {
   private static final long LEARNER_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long MAX_PROMOTION_LAG_ENTRIES = 256;
 
+  /**
+   * A replica refuses entries above {@link InboundTransport#MAX_UNAPPLIED_BYTES}, and each commit
+   * needs the new voter while the one that it replaces is down.
+   */
+  private static final long MAX_PROMOTION_UNAPPLIED_BYTES =
+      InboundTransport.MAX_UNAPPLIED_BYTES / 4;
+
   private final NodeImpl node;
+  private final SegmentLog log;
   private final Followers followers;
   private final ScheduledExecutorService control;
   private final Map<NodeRef, CompletableFuture<Empty>> additions = new ConcurrentHashMap<>();
 
-  Membership(NodeImpl node, Followers followers, ScheduledExecutorService control) {
+  Membership(NodeImpl node, SegmentLog log, Followers followers, ScheduledExecutorService control) {
     this.node = node;
+    this.log = log;
     this.followers = followers;
     this.control = control;
   }
@@ -62,9 +72,7 @@ final class Membership {
     if (!node.listLearners().contains(peer)) {
       throw new IllegalStateException("The learner was removed: " + replica);
     }
-    if (learner != null
-        && learner.matchIndex() > 0
-        && learner.matchIndex() + MAX_PROMOTION_LAG_ENTRIES >= node.getLastLogIndex()) {
+    if (learner != null && hasCaughtUp(learner)) {
       // JRaft cannot promote in one step: a learner's replicator never counts toward a commit.
       node.removeLearners(List.of(peer), continueWith(result, () -> promoteLearner(peer, result)));
     } else if (System.nanoTime() - lastResponseNanos > LEARNER_SILENCE_NANOS) {
@@ -72,6 +80,12 @@ final class Membership {
     } else {
       runStep(result, POLL_MILLIS, () -> awaitLearner(replica, startNanos, result));
     }
+  }
+
+  private boolean hasCaughtUp(Followers.Follower learner) {
+    return learner.matchIndex() > 0
+        && learner.matchIndex() + MAX_PROMOTION_LAG_ENTRIES >= node.getLastLogIndex()
+        && log.countBytesAfter(learner.appliedIndex()) <= MAX_PROMOTION_UNAPPLIED_BYTES;
   }
 
   private void promoteLearner(PeerId peer, CompletableFuture<Empty> result) {

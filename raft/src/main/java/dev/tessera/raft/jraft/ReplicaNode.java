@@ -2,13 +2,24 @@ package dev.tessera.raft.jraft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
+import dev.tessera.raft.store.RocksDbStore;
 
 /** A JRaft node whose lock an event loop can try without waiting. */
 final class ReplicaNode extends NodeImpl {
+  private final RocksDbStore store;
   private volatile long sampledAppliedIndex;
 
-  ReplicaNode(String groupName, PeerId self) {
+  ReplicaNode(String groupName, PeerId self, RocksDbStore store) {
     super(groupName, self);
+    this.store = store;
+  }
+
+  /**
+   * Returns the last applied index. JRaft advances its own only after a whole batch of committed
+   * entries, which takes seconds for a backlog. Takes the node's lock.
+   */
+  long getAppliedIndex() {
+    return Math.max(getLastAppliedLogIndex(), store.getAppliedIndex());
   }
 
   /** Returns the last applied index, or the previous result if that would need a wait. */
@@ -16,7 +27,7 @@ final class ReplicaNode extends NodeImpl {
     if (readLock.tryLock()) {
       try {
         if (getNodeState().isActive()) {
-          sampledAppliedIndex = getLastAppliedLogIndex();
+          sampledAppliedIndex = getAppliedIndex();
         }
       } finally {
         readLock.unlock();

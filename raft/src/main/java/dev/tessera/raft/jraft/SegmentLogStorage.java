@@ -9,6 +9,8 @@ import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.tessera.raft.log.SegmentLog;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -40,9 +42,8 @@ final class SegmentLogStorage implements LogStorage {
   }
 
   private void recoverEntry(ByteBuffer payload) {
-    byte[] bytes = new byte[payload.remaining()];
-    payload.get(bytes);
-    LogEntry entry = V2Decoder.INSTANCE.decode(bytes);
+    LogEntry entry =
+        V2Decoder.INSTANCE.decode(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(payload)));
     if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
       Configuration previous =
           entry.getOldPeers() == null

@@ -21,6 +21,8 @@ import dev.tessera.raft.store.RocksDbStore;
 import dev.tessera.rpc.NodeRef;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -108,8 +110,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
     ByteBuffer data = entries.getData();
     // The store can be ahead of the snapshot. An empty entry is a no-op from Membership.
     if (entries.getIndex() > store.getAppliedIndex() && data.hasRemaining()) {
-      byte[] entry = new byte[data.remaining()];
-      data.get(data.position(), entry);
+      byte[] entry = ByteBufUtil.getBytes(Unpooled.wrappedBuffer(data));
       R result = stateMachine.apply(entries.getIndex(), entries.getTerm(), entry);
       if (entries.done() != null) {
         ((Proposal<R>) entries.done()).result.complete(result);

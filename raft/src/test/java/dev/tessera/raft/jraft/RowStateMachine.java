@@ -13,18 +13,23 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 
 /** Stores each entry as a key, counts the entries in a row, and returns the count. */
 final class RowStateMachine implements StateMachine<Long> {
   static final String FAILING_ENTRY = "fail";
   private static final byte[] COUNT_KEY = {1};
   private static final int VALUE_BYTES = 1000;
+  private static final int UNLIMITED_PERMIT_COUNT = 1 << 24;
 
   volatile KeyValueStore store;
   volatile long leaderTerm;
   volatile long entryCount;
   volatile boolean failsOnRequest;
   volatile CompletableFuture<Empty> applyStall = completedFuture(Empty.INSTANCE);
+
+  /** Each entry takes one permit. */
+  volatile Semaphore applyPermits = new Semaphore(UNLIMITED_PERMIT_COUNT);
 
   @Override
   public void restore(KeyValueStore restored) {
@@ -39,6 +44,7 @@ final class RowStateMachine implements StateMachine<Long> {
       throw new IllegalStateException("Requested failure");
     }
     applyStall.join();
+    applyPermits.acquireUninterruptibly();
     long count = entryCount + 1;
     WriteSet changes = new WriteSet();
     changes.put(Arrays.copyOf(entry, Math.min(entry.length, 16)), new byte[VALUE_BYTES]);
@@ -56,6 +62,11 @@ final class RowStateMachine implements StateMachine<Long> {
   @Override
   public void onLeaderStop() {
     leaderTerm = 0;
+  }
+
+  void removeStalls() {
+    applyStall.complete(Empty.INSTANCE);
+    applyPermits.release(UNLIMITED_PERMIT_COUNT);
   }
 
   List<String> listKeys() {

@@ -18,7 +18,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Three real replicas over sockets, and the keys that they have acknowledged. */
@@ -31,11 +33,17 @@ final class TestGroup implements AutoCloseable {
   final List<TestNode> nodes = new ArrayList<>();
   final List<NodeRef> founders;
   private final Path directory;
+  private final Consumer<TestNode> configureNode;
   private final Set<String> acknowledgedKeys = new TreeSet<>();
   private int nextKey;
 
   TestGroup(Path directory) throws IOException {
+    this(directory, _ -> {});
+  }
+
+  TestGroup(Path directory, Consumer<TestNode> configureNode) throws IOException {
     this.directory = directory;
+    this.configureNode = configureNode;
     for (int count = 0; count < 3; count++) {
       addNode();
     }
@@ -46,6 +54,7 @@ final class TestGroup implements AutoCloseable {
   TestNode addNode() throws IOException {
     TestNode node = new TestNode(directory.resolve("node" + nodes.size()));
     nodes.add(node);
+    configureNode.accept(node);
     node.startHost();
     return node;
   }
@@ -116,7 +125,10 @@ final class TestGroup implements AutoCloseable {
   }
 
   static boolean hasSucceeded(CompletableFuture<?> result) {
-    return result.handle((_, failure) -> failure == null).join();
+    return result
+        .handle((_, failure) -> failure == null)
+        .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+        .join();
   }
 
   @Override

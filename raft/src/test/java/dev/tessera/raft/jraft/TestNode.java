@@ -36,6 +36,7 @@ final class TestNode {
 
   final Path directory;
   long minFreeBytes;
+  long snapshotLogBytes = 256 << 10;
   Duration scrubPeriod = Duration.ofHours(1);
   Duration idlePeriod = Duration.ofHours(1);
 
@@ -77,7 +78,7 @@ final class TestNode {
     RaftSettings settings =
         new RaftSettings(
             32 << 20,
-            256 << 10,
+            snapshotLogBytes,
             64 << 20,
             RaftSettings.DEFAULT_SNAPSHOT_INTERVAL,
             idlePeriod,
@@ -140,7 +141,7 @@ final class TestNode {
   void stop() throws IOException {
     diskStall.complete(Empty.INSTANCE);
     if (state != null) {
-      state.applyStall.complete(Empty.INSTANCE);
+      state.removeStalls();
     }
     if (host != null) {
       server.close();
