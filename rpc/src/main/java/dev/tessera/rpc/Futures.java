@@ -26,8 +26,7 @@ public final class Futures {
           onFailure.accept(unwrap(failure));
         }
       } catch (RuntimeException | Error defect) {
-        Thread thread = Thread.currentThread();
-        thread.getUncaughtExceptionHandler().uncaughtException(thread, defect);
+        reportUncaught(defect);
       }
     });
   }
@@ -55,6 +54,12 @@ public final class Futures {
                 .filter(future -> !future.isCompletedExceptionally())
                 .map(CompletableFuture::join)
                 .toList());
+  }
+
+  /** Passes {@code defect} to the thread's uncaught exception handler, which halts a node. */
+  public static void reportUncaught(Throwable defect) {
+    Thread thread = Thread.currentThread();
+    thread.getUncaughtExceptionHandler().uncaughtException(thread, defect);
   }
 
   /** Removes the wrapper that dependent futures put around a failure. */

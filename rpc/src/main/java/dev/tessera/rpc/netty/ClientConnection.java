@@ -16,48 +16,59 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One outgoing TCP connection and its calls. It is never reopened. */
+/**
+ * One outgoing TCP connection and its calls. It is never reopened.
+ *
+ * <p>After a partition heals, TCP's exponential backoff can keep a connection silent for as long
+ * again, so a connection that loses its packets is closed. One to a paused or overloaded server is
+ * kept, because a handshake would add to that server's load. The two differ in whether the server's
+ * kernel acknowledges a ping. {@code TCP_USER_TIMEOUT} would also close a connection to a server
+ * whose receive buffer is full.
+ */
 final class ClientConnection extends FrameReader {
   /** Below the kernel's first SYN retransmission (1 s), so that a new attempt comes sooner. */
   private static final int CONNECT_TIMEOUT_MILLIS = 500;
+
+  private static final long PROBE_CHECK_PERIOD_MILLIS = 100;
+
+  /** The second consecutive timeout comes at least 600 ms after the first lost packet. */
+  private static final int MAX_RETRANSMISSION_TIMEOUTS = 2;
+
+  /** 10 s, for a proxy that acknowledges what it cannot forward. A local pause does not count. */
+  private static final int MAX_PROBE_CHECKS = 100;
 
   private static final int MAX_PENDING_CALLS = 65_536;
   private static final long MAX_QUEUED_BYTES = 64L << 20;
   private static final long PING_CALL_ID = 0;
   private static final Codec<Empty> EMPTY_CODEC = Codec.of(Empty.class);
 
-  /** Receives the state changes of a connection. */
-  interface Listener {
-    void onAuthenticated(ClientConnection connection);
-
-    /** A call timed out, and nothing has arrived since it was sent. */
-    void onSilent(ClientConnection connection);
-
-    void onClosed(ClientConnection connection, RpcException failure, boolean needsOperator);
+  /** Learns that a connection has closed, before its calls fail. */
+  interface CloseListener {
+    void onClosed(RpcException failure, boolean needsOperator);
   }
 
   private final String address;
   private final NettyScheduler scheduler;
-  private final Listener listener;
+  private final CloseListener listener;
   private final FrameWriter writer;
   private final PendingCalls calls;
-  private @Nullable Channel channel;
+  private @Nullable EpollSocketChannel channel;
   private long lastCallId = PING_CALL_ID;
-  private long lastCallIdAtLastRead = PING_CALL_ID;
-  private boolean isAuthenticated;
-  private boolean isSilent;
+  private boolean isProbing;
+  private boolean hasReceivedSinceProbe;
   private boolean isClosed;
 
-  ClientConnection(String address, NettyScheduler scheduler, Listener listener) {
+  ClientConnection(String address, NettyScheduler scheduler, CloseListener listener) {
     this.address = address;
     this.scheduler = scheduler;
     this.listener = listener;
     writer = new FrameWriter(scheduler);
-    calls = new PendingCalls(address, scheduler, this::onTimeout);
+    calls = new PendingCalls(address, scheduler, this::startProbe);
   }
 
   void connect(ClusterCredentials credentials) {
@@ -85,7 +96,7 @@ final class ClientConnection extends FrameReader {
     ChannelFuture connected =
         new Bootstrap()
             .group(scheduler.getEventLoop())
-            .channel(EventLoops.getChannelType())
+            .channel(EpollSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(
                 new ChannelInitializer<>() {
@@ -96,7 +107,8 @@ final class ClientConnection extends FrameReader {
                   }
                 })
             .connect(peer);
-    channel = connected.channel();
+    // Netty substitutes another type of channel if it cannot create a socket.
+    channel = connected.channel() instanceof EpollSocketChannel socket ? socket : null;
     connected.addListener(_ -> {
       if (!connected.isSuccess()) {
         close(String.valueOf(connected.cause().getMessage()));
@@ -124,30 +136,37 @@ final class ClientConnection extends FrameReader {
     return calls.getCount() > 0;
   }
 
-  boolean isSilent() {
-    return isSilent;
+  private void startProbe() {
+    if (!isProbing) {
+      isProbing = true;
+      hasReceivedSinceProbe = false;
+      writer.write(PING_CALL_ID, FrameWriter.PING_METHOD_ID, EMPTY_CODEC, Empty.INSTANCE);
+      scheduler.schedule(PROBE_CHECK_PERIOD_MILLIS, () -> checkProbe(1));
+    }
   }
 
-  private void onTimeout(long callId) {
-    if (isAuthenticated && !isSilent && callId > lastCallIdAtLastRead) {
-      isSilent = true;
-      writer.write(PING_CALL_ID, FrameWriter.PING_METHOD_ID, EMPTY_CODEC, Empty.INSTANCE);
-      listener.onSilent(this);
+  private void checkProbe(int checkCount) {
+    if (isClosed || hasReceivedSinceProbe) {
+      isProbing = false;
+    } else if (channel != null
+        && channel.isActive()
+        && channel.tcpInfo().retransmits() >= MAX_RETRANSMISSION_TIMEOUTS) {
+      close("the peer's host acknowledges no packets");
+    } else if (checkCount >= MAX_PROBE_CHECKS) {
+      close("no answer to a ping within " + checkCount * PROBE_CHECK_PERIOD_MILLIS + " ms");
+    } else {
+      scheduler.schedule(PROBE_CHECK_PERIOD_MILLIS, () -> checkProbe(checkCount + 1));
     }
   }
 
   @Override
   void onAuthenticated(Channel authenticatedChannel) {
-    isAuthenticated = true;
-    lastCallIdAtLastRead = lastCallId;
     writer.attach(authenticatedChannel);
-    listener.onAuthenticated(this);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    lastCallIdAtLastRead = lastCallId;
-    isSilent = false;
+    hasReceivedSinceProbe = true;
     super.channelRead(context, message);
   }
 
@@ -184,7 +203,7 @@ final class ClientConnection extends FrameReader {
     }
     RpcException failure =
         new RpcException(Code.DISCONNECTED, "No connection to " + address + ": " + reason);
-    listener.onClosed(this, failure, needsOperator);
+    listener.onClosed(failure, needsOperator);
     calls.failAll(failure);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tessera.rpc.netty;
 
+import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.MalformedMessageException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -117,7 +118,7 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
             ? failure.getCause()
             : failure;
     if (cause instanceof Error) {
-      EventLoops.reportUncaught(cause);
+      Futures.reportUncaught(cause);
     } else if (!(cause instanceof IOException || cause instanceof MalformedMessageException)) {
       LOG.error(
           "Unexpected failure on the connection to {}", context.channel().remoteAddress(), cause);

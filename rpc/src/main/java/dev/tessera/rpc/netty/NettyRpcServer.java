@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Accepts authenticated connections and dispatches their requests. Thread-safe. */
 public final class NettyRpcServer implements RpcServer, AutoCloseable {
   private static final int METHOD_ID_LIMIT = 1024;
+
+  /** Frees a connection whose client has closed it during a partition. Linux would wait 2 hours. */
+  private static final int KEEPALIVE_IDLE_SECONDS = 60;
 
   /** A connection is not read while more response bytes than this wait for its socket. */
   private static final WriteBufferWaterMark RESPONSE_BUFFER_BYTES =
@@ -48,6 +52,7 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
             .channel(EventLoops.getServerChannelType())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, RESPONSE_BUFFER_BYTES)
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {

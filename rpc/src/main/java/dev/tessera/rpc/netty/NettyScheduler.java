@@ -2,6 +2,7 @@ package dev.tessera.rpc.netty;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.Scheduler;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Future;
@@ -57,7 +58,7 @@ public final class NettyScheduler implements Scheduler {
     try {
       task.run();
     } catch (RuntimeException | Error defect) {
-      EventLoops.reportUncaught(defect);
+      Futures.reportUncaught(defect);
     }
   }
 }

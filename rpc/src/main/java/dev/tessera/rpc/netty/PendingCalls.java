@@ -12,13 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
 
 /**
- * The calls that await a response on one connection. One timer covers the earliest deadline, so
- * under steady traffic it fires about once per timeout, not once per call.
+ * The calls that await a response on one connection. One timer covers them all, so under steady
+ * traffic it fires about once per {@link #OVERDUE_MILLIS}, not once per call.
  */
 final class PendingCalls {
+  /** A call that has waited this long may be on a connection that loses its packets. */
+  private static final long OVERDUE_MILLIS = 250;
+
   private static final long MIN_SCAN_INTERVAL_MILLIS = 2;
   private static final long MAX_PAUSE_GRACE_MILLIS = 50;
   private static final long MAX_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(1);
@@ -27,7 +29,7 @@ final class PendingCalls {
   private record Call<R>(
       long id,
       RpcMethod<?, R> method,
-      long timeoutMillis,
+      long startMillis,
       long deadlineMillis,
       CompletableFuture<R> result) {
     void complete(int status, ByteBuf payload) {
@@ -51,15 +53,16 @@ final class PendingCalls {
 
   private final String address;
   private final Scheduler scheduler;
-  private final LongConsumer onTimeout;
+  private final Runnable onOverdue;
   private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
   private Scheduler.Timer timer = () -> {};
   private long timerMillis = NEVER;
 
-  PendingCalls(String address, Scheduler scheduler, LongConsumer onTimeout) {
+  /** {@code onOverdue} runs after each scan that finds a call overdue or timed out. */
+  PendingCalls(String address, Scheduler scheduler, Runnable onOverdue) {
     this.address = address;
     this.scheduler = scheduler;
-    this.onTimeout = onTimeout;
+    this.onOverdue = onOverdue;
   }
 
   int getCount() {
@@ -67,11 +70,11 @@ final class PendingCalls {
   }
 
   <R> CompletableFuture<R> add(long callId, RpcMethod<?, R> method, long timeoutMillis) {
-    long deadlineMillis = scheduler.getMillis() + Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS);
-    Call<R> call =
-        new Call<>(callId, method, timeoutMillis, deadlineMillis, new CompletableFuture<>());
+    long nowMillis = scheduler.getMillis();
+    long deadlineMillis = nowMillis + Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS);
+    Call<R> call = new Call<>(callId, method, nowMillis, deadlineMillis, new CompletableFuture<>());
     calls.put(callId, call);
-    advanceTimer(deadlineMillis);
+    advanceTimer(Math.min(deadlineMillis, nowMillis + OVERDUE_MILLIS));
     return call.result();
   }
 
@@ -106,6 +109,10 @@ final class PendingCalls {
    * pause. A late timer is evidence of such a pause, which may also have held requests back.
    */
   private void onTimer() {
+    if (calls.isEmpty()) {
+      timerMillis = NEVER;
+      return;
+    }
     long nowMillis = scheduler.getMillis();
     long graceMillis = Math.clamp(nowMillis - timerMillis, 1, MAX_PAUSE_GRACE_MILLIS);
     timer = scheduler.schedule(graceMillis, () -> expireCalls(nowMillis));
@@ -113,19 +120,26 @@ final class PendingCalls {
 
   private void expireCalls(long cutoffMillis) {
     List<Call<?>> expired = new ArrayList<>();
-    long nextDeadlineMillis = NEVER;
+    long nextScanMillis = cutoffMillis + OVERDUE_MILLIS;
+    boolean hasOverdueCall = false;
     for (Call<?> call : calls.values()) {
+      hasOverdueCall |= call.startMillis() + OVERDUE_MILLIS <= cutoffMillis;
       if (call.deadlineMillis() <= cutoffMillis) {
         expired.add(call);
       } else {
-        nextDeadlineMillis = Math.min(nextDeadlineMillis, call.deadlineMillis());
+        nextScanMillis = Math.min(nextScanMillis, call.deadlineMillis());
       }
     }
     timerMillis = NEVER;
-    advanceTimer(nextDeadlineMillis);
+    if (expired.size() < calls.size()) {
+      advanceTimer(nextScanMillis);
+    }
+    if (hasOverdueCall || !expired.isEmpty()) {
+      onOverdue.run();
+    }
     for (Call<?> call : expired) {
       calls.remove(call.id());
-      onTimeout.accept(call.id());
+
       call.result()
           .completeExceptionally(
               new RpcException(
@@ -134,7 +148,7 @@ final class PendingCalls {
                       + " to "
                       + address
                       + " timed out after "
-                      + call.timeoutMillis()
+                      + (call.deadlineMillis() - call.startMillis())
                       + " ms"));
     }
   }

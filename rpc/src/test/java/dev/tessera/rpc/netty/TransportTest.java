@@ -119,22 +119,7 @@ class TransportTest {
           return CompletableFuture.completedFuture(HELLO);
         });
     ClientConnection connection =
-        new ClientConnection(
-            server.getAddress(),
-            scheduler,
-            new ClientConnection.Listener() {
-              @Override
-              public void onAuthenticated(ClientConnection unused) {}
-
-              @Override
-              public void onSilent(ClientConnection unused) {}
-
-              @Override
-              public void onClosed(
-                  ClientConnection unused, RpcException failure, boolean needsOperator) {
-                closed.countDown();
-              }
-            });
+        new ClientConnection(server.getAddress(), scheduler, (_, _) -> closed.countDown());
     scheduler.execute(() -> {
       connection.connect(encrypted);
       for (int count = 0; count < requestCount; count++) {
@@ -287,35 +272,63 @@ class TransportTest {
   }
 
   @Test
-  void replacesSilentConnection() throws IOException {
-    try (TcpProxy proxy = new TcpProxy(server.getAddress())) {
-      call(proxy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS).join();
-      proxy.discardTrafficOfOpenConnections();
-      assertThat(getFailure(call(proxy.getAddress(), ECHO, HELLO, 20)).getCode())
-          .isEqualTo(Code.TIMEOUT);
+  void closesConnectionThatLosesItsPackets() {
+    try (LossyServer lossy = new LossyServer(serverGroup, credentials, ECHO)) {
+      call(lossy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS).join();
+      lossy.dropPacketsOfOpenConnections();
+
+      assertThat(getFailure(call(lossy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS)))
+          .hasMessageContaining("acknowledges no packets");
       await()
           .ignoreExceptions()
-          .until(() -> call(proxy.getAddress(), ECHO, HELLO, 1000).join().equals(HELLO));
-      assertThat(proxy.getConnectionCount()).isGreaterThan(1);
+          .until(() -> call(lossy.getAddress(), ECHO, HELLO, 1000).join().equals(HELLO));
     }
   }
 
   @Test
-  void keepsConnectionAndCallsWhileServerIsPaused() throws InterruptedException {
+  void closesConnectionWhoseProxyDiscardsItsBytes() throws IOException {
+    try (TcpProxy proxy = new TcpProxy(server.getAddress())) {
+      call(proxy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS).join();
+      proxy.discardTrafficOfOpenConnections();
+
+      assertThat(getFailure(call(proxy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS)))
+          .hasMessageContaining("no answer to a ping");
+      await()
+          .ignoreExceptions()
+          .until(() -> call(proxy.getAddress(), ECHO, HELLO, 1000).join().equals(HELLO));
+    }
+  }
+
+  @Test
+  void opensNoFurtherConnectionWhileServerIsPaused() throws IOException {
+    try (TcpProxy proxy = new TcpProxy(server.getAddress())) {
+      call(proxy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS).join();
+      CountDownLatch resumed = new CountDownLatch(1);
+      serverGroup.execute(() -> blockUntil(resumed));
+      for (int count = 0; count < 5; count++) {
+        assertThat(getFailure(call(proxy.getAddress(), ECHO, HELLO, 200)).getCode())
+            .isEqualTo(Code.TIMEOUT);
+      }
+      resumed.countDown();
+
+      assertThat(call(proxy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS).join())
+          .isEqualTo(HELLO);
+      assertThat(proxy.getConnectionCount()).isOne();
+    }
+  }
+
+  @Test
+  void keepsConnectionAndCallsWhilePausedServerHasFullReceiveBuffer() {
     call(ECHO, HELLO).join();
     CountDownLatch resumed = new CountDownLatch(1);
-    server.register(
-        CUSTOM,
-        request -> {
-          blockUntil(resumed);
-          return completedFuture(request);
-        });
-    CompletableFuture<Text> pending = call(CUSTOM, HELLO);
-    assertThat(getFailure(call(server.getAddress(), ECHO, HELLO, 20)).getCode())
+    serverGroup.execute(() -> blockUntil(resumed));
+    Text large = new Text("x".repeat(16 << 20));
+    CompletableFuture<Text> pending = call(ECHO, large);
+    assertThat(getFailure(call(server.getAddress(), ECHO, HELLO, 2_500)).getCode())
         .isEqualTo(Code.TIMEOUT);
-    Thread.sleep(500);
     resumed.countDown();
-    assertThat(pending.join()).isEqualTo(HELLO);
+
+    assertThat(pending.join().equals(large)).isTrue();
   }
 
   @Test
