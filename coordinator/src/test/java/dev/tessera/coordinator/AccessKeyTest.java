@@ -47,6 +47,19 @@ class AccessKeyTest {
   }
 
   @Test
+  void newKeyWorksAtOnceAfterCoordinatorOutage() {
+    network.partition = (first, second) -> ADDRESSES.contains(first) && !ADDRESSES.contains(second);
+    network.runFor(5_000);
+    network.partition = (_, _) -> false;
+    AccessKey created = AccessKeys.generateKey("restore", List.of());
+
+    network.await(cluster.admin.createAccessKey(created));
+    network.await(gateway.refreshState(Runnable::run));
+
+    assertThat(gateway.getAccessKey(created.id())).isEqualTo(created);
+  }
+
+  @Test
   void revocationReachesGatewayThatIsCutOffFromCoordinators() {
     network.partition = (first, second) -> first.equals("gateway1") && ADDRESSES.contains(second);
     deleteKeyAndWaitForPropagation();

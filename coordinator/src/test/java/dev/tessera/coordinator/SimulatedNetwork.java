@@ -15,6 +15,7 @@ import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -34,6 +35,9 @@ final class SimulatedNetwork {
 
   /** Whether the response to a call is lost. */
   Predicate<RpcMethod<?, ?>> responseLoss = _ -> false;
+
+  /** Receives the destination of every call. */
+  Consumer<String> callObserver = _ -> {};
 
   Host startHost(String address) {
     Host host = new Host(address);
@@ -135,6 +139,7 @@ final class SimulatedNetwork {
     @Override
     public <Q, R> CompletableFuture<R> call(
         String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+      callObserver.accept(address);
       CompletableFuture<R> result = new CompletableFuture<>();
       schedule(
           timeoutMillis,

@@ -33,7 +33,7 @@ public final class CoordinatorAdmin {
 
   /** Executes {@code command}, and returns the first state version that includes it. */
   public CompletableFuture<Long> executeCommand(Command command) {
-    return callOnScheduler(() -> connection.execute(command, TIMEOUT_MILLIS))
+    return callOnScheduler(() -> connection.executeCommand(command, TIMEOUT_MILLIS))
         .thenApply(CoordinatorRpc.CommandResult::version);
   }
 

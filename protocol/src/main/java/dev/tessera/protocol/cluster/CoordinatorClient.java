@@ -40,7 +40,16 @@ public final class CoordinatorClient {
   private static final long STORAGE_SYNC_AGE_MILLIS = 3_000;
   private static final long STORAGE_SYNC_PERIOD_MILLIS = 500;
   private static final long HEARTBEAT_PERIOD_MILLIS = 1_000;
-  private static final long FORMING_HEARTBEAT_PERIOD_MILLIS = 200;
+
+  /** A small cluster forms sooner with this period. A large one would overload its coordinators. */
+  private static final long STARTUP_HEARTBEAT_PERIOD_MILLIS = 200;
+
+  private static final long STARTUP_MILLIS = 10_000;
+
+  /** Without an answer for this long, the coordinators count as unavailable. */
+  private static final long OUTAGE_MILLIS = 2 * HEARTBEAT_PERIOD_MILLIS;
+
+  private static final long OUTAGE_READ_TIMEOUT_MILLIS = 500;
   private static final long HEARTBEAT_TIMEOUT_MILLIS = 1_000;
   private static final long READ_TIMEOUT_MILLIS = 2_500;
   private static final long COMMAND_TIMEOUT_MILLIS = 5_000;
@@ -52,10 +61,13 @@ public final class CoordinatorClient {
   private final LocalState local;
   private final SharedRound download;
   private final SharedRound linearizableSync;
+  private final SharedRound outageSync;
   private final SharedRound storageSync;
+  private final long startMillis;
   private Supplier<? extends @Nullable List<GroupStatus>> groupReports = () -> null;
   private Supplier<? extends @Nullable BlobReport> blobReports = () -> null;
-  private boolean heartbeatFailing;
+  private long lastAnswerMillis;
+  private boolean inOutage;
   private volatile long keyLeaseEndMillis = Long.MIN_VALUE;
 
   public CoordinatorClient(
@@ -69,9 +81,12 @@ public final class CoordinatorClient {
     this.connection = new CoordinatorConnection(scheduler, client, random, coordinatorAddresses);
     this.local = new LocalState(scheduler);
     StorageQuorumSync storage = new StorageQuorumSync(client, random, local);
+    this.startMillis = scheduler.getMillis();
+    this.lastAnswerMillis = startMillis;
     this.download = new SharedRound(() -> syncState(false, DOWNLOAD_TIMEOUT_MILLIS));
     this.linearizableSync =
         new SharedRound(() -> renewKeyLease(() -> syncState(true, READ_TIMEOUT_MILLIS)));
+    this.outageSync = new SharedRound(() -> renewKeyLease(this::syncStateOnce));
     this.storageSync = new SharedRound(() -> renewKeyLease(storage::syncState));
   }
 
@@ -146,11 +161,9 @@ public final class CoordinatorClient {
     return callFrom(
         loop,
         () ->
-            heartbeatFailing
-                ? storageSync.joinNextRound()
-                : linearizableSync
-                    .joinNextRound()
-                    .exceptionallyCompose(_ -> storageSync.joinNextRound()));
+            (inOutage ? outageSync : linearizableSync)
+                .joinNextRound()
+                .exceptionallyCompose(_ -> storageSync.joinNextRound()));
   }
 
   /** Returns a registry whose futures complete on {@code loop}. All share this client's copy. */
@@ -168,12 +181,12 @@ public final class CoordinatorClient {
   }
 
   /** Executes {@code command}, then tries to bring the local copy up to its result. */
-  CompletableFuture<CommandResult> execute(Executor loop, Command command) {
+  CompletableFuture<CommandResult> executeCommand(Executor loop, Command command) {
     return callFrom(
         loop,
         () ->
             connection
-                .execute(command, COMMAND_TIMEOUT_MILLIS)
+                .executeCommand(command, COMMAND_TIMEOUT_MILLIS)
                 .thenCompose(result ->
                     result.version() <= getState().version()
                         ? completedFuture(result)
@@ -187,32 +200,40 @@ public final class CoordinatorClient {
     return result;
   }
 
+  /** The next heartbeat is the retry, so an outage costs one call per coordinator and period. */
   private void sendHeartbeat() {
-    long startMillis = scheduler.getMillis();
+    long requestMillis = scheduler.getMillis();
     Heartbeat heartbeat =
         new Heartbeat(
             self, local.getSavedVersion(), new NodeReport(groupReports.get(), blobReports.get()));
     Futures.onComplete(
-        connection.call(CoordinatorRpc.HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_MILLIS),
+        connection.callOnce(CoordinatorRpc.HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_MILLIS),
         leaderVersion -> {
-          if (heartbeatFailing) {
+          if (inOutage) {
             LOG.info("The coordinator answers heartbeats");
           }
-          heartbeatFailing = false;
-          followLeader(leaderVersion, startMillis);
-          scheduleHeartbeat(startMillis);
+          inOutage = false;
+          lastAnswerMillis = scheduler.getMillis();
+          followLeader(leaderVersion, requestMillis);
+          scheduleHeartbeat(requestMillis);
         },
         failure -> {
-          if (!heartbeatFailing || RpcException.hasCode(failure, RpcException.Code.INVALID)) {
-            LOG.warn("Heartbeat failed: {}", failure.getMessage());
-          }
-          heartbeatFailing = true;
-          scheduleHeartbeat(startMillis);
+          recordHeartbeatFailure(failure);
+          scheduleHeartbeat(requestMillis);
         });
   }
 
+  private void recordHeartbeatFailure(Throwable failure) {
+    if (RpcException.hasCode(failure, RpcException.Code.INVALID)
+        || (!inOutage && scheduler.getMillis() - lastAnswerMillis >= OUTAGE_MILLIS)) {
+      LOG.warn("Heartbeat failed: {}", failure.getMessage());
+      inOutage = true;
+    }
+  }
+
   private void scheduleHeartbeat(long previousMillis) {
-    long periodMillis = isFormed() ? HEARTBEAT_PERIOD_MILLIS : FORMING_HEARTBEAT_PERIOD_MILLIS;
+    boolean isStarting = !isFormed() && previousMillis - startMillis < STARTUP_MILLIS;
+    long periodMillis = isStarting ? STARTUP_HEARTBEAT_PERIOD_MILLIS : HEARTBEAT_PERIOD_MILLIS;
     scheduler.schedule(
         Math.max(0, previousMillis + periodMillis - scheduler.getMillis()), this::sendHeartbeat);
   }
@@ -229,6 +250,14 @@ public final class CoordinatorClient {
     SyncRequest request = new SyncRequest(local.getNewestVersion(), linearizable);
     return connection
         .call(CoordinatorRpc.SYNC, request, timeoutMillis)
+        .thenCompose(local::applyDelta);
+  }
+
+  /** A leader may have returned since the last heartbeat, and created a key that only it has. */
+  private CompletableFuture<Empty> syncStateOnce() {
+    SyncRequest request = new SyncRequest(local.getNewestVersion(), true);
+    return connection
+        .callOnce(CoordinatorRpc.SYNC, request, OUTAGE_READ_TIMEOUT_MILLIS)
         .thenCompose(local::applyDelta);
   }
 

@@ -5,6 +5,7 @@ import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcException.Code;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.Scheduler;
 import java.util.List;
@@ -12,10 +13,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Calls the coordinator leader, which it finds by trying each address. Confined to a scheduler. */
+/**
+ * Calls the coordinator leader. A <i>round</i> tries each address once, starting with the last
+ * known leader's. Confined to a scheduler.
+ */
 final class CoordinatorConnection {
   private static final long FIRST_ATTEMPT_TIMEOUT_MILLIS = 1_000;
-  private static final long RETRY_DELAY_MILLIS = 100;
+
+  /** The delay between rounds doubles within these bounds. Jitter adds up to as much again. */
+  private static final long MIN_RETRY_DELAY_MILLIS = 100;
+
+  private static final long MAX_RETRY_DELAY_MILLIS = 400;
 
   private final Scheduler scheduler;
   private final RpcClient client;
@@ -47,7 +55,7 @@ final class CoordinatorConnection {
   }
 
   /** Executes {@code command} exactly once. After a failure other than INVALID, at most once. */
-  CompletableFuture<CommandResult> execute(Command command, long timeoutMillis) {
+  CompletableFuture<CommandResult> executeCommand(Command command, long timeoutMillis) {
     return call(
         CoordinatorRpc.EXECUTE,
         new CommandRequest(random.nextLong(1, Long.MAX_VALUE), command),
@@ -56,9 +64,12 @@ final class CoordinatorConnection {
 
   /** Repeats an idempotent request until the leader answers or {@code timeoutMillis} pass. */
   <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, long timeoutMillis) {
-    Call<Q, R> call = new Call<>(method, request, scheduler.getMillis() + timeoutMillis);
-    call.sendAttempt();
-    return call.result;
+    return new Call<>(method, request, timeoutMillis, true).sendAttempt();
+  }
+
+  /** Like {@link #call}, with a single round. */
+  <Q, R> CompletableFuture<R> callOnce(RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+    return new Call<>(method, request, timeoutMillis, false).sendAttempt();
   }
 
   private final class Call<Q, R> {
@@ -66,16 +77,19 @@ final class CoordinatorConnection {
     private final RpcMethod<Q, R> method;
     private final Q request;
     private final long deadlineMillis;
+    private final boolean repeatsRounds;
     private long attemptTimeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS;
-    private int attemptCount;
+    private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+    private int roundAttemptCount;
 
-    Call(RpcMethod<Q, R> method, Q request, long deadlineMillis) {
+    Call(RpcMethod<Q, R> method, Q request, long timeoutMillis, boolean repeatsRounds) {
       this.method = method;
       this.request = request;
-      this.deadlineMillis = deadlineMillis;
+      this.deadlineMillis = scheduler.getMillis() + timeoutMillis;
+      this.repeatsRounds = repeatsRounds;
     }
 
-    void sendAttempt() {
+    CompletableFuture<R> sendAttempt() {
       String address = leaderAddress;
       long timeoutMillis =
           Math.clamp(deadlineMillis - scheduler.getMillis(), 1, attemptTimeoutMillis);
@@ -83,29 +97,47 @@ final class CoordinatorConnection {
           client.call(address, method, request, timeoutMillis),
           result::complete,
           failure -> handleFailure(address, failure));
+      return result;
     }
 
     private void handleFailure(String address, Throwable failure) {
+      if (RpcException.hasCode(failure, Code.INVALID)) {
+        result.completeExceptionally(failure);
+        return;
+      }
+      if (RpcException.hasCode(failure, Code.TIMEOUT)) {
+        attemptTimeoutMillis *= 2;
+      }
+      boolean isLeader = RpcException.hasCode(failure, Code.OVERLOADED);
       // Concurrent calls fail together; only the first of them moves on to the next address.
-      if (address.equals(leaderAddress)) {
+      if (!isLeader && address.equals(leaderAddress)) {
         leaderAddress = addresses.get((addresses.indexOf(address) + 1) % addresses.size());
       }
-      if (RpcException.hasCode(failure, RpcException.Code.INVALID)) {
-        result.completeExceptionally(failure);
-      } else if (scheduler.getMillis() >= deadlineMillis) {
-        result.completeExceptionally(
-            new RpcException(
-                RpcException.Code.UNAVAILABLE,
-                "No coordinator leader answered at addresses=%s: %s"
-                    .formatted(addresses, failure.getMessage())));
+      if (!isLeader && ++roundAttemptCount < addresses.size()) {
+        scheduleAttempt(0, failure);
+      } else if (repeatsRounds) {
+        roundAttemptCount = 0;
+        scheduleAttempt(retryDelayMillis + random.nextLong(retryDelayMillis), failure);
+        retryDelayMillis = Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY_MILLIS);
       } else {
-        if (RpcException.hasCode(failure, RpcException.Code.TIMEOUT)) {
-          attemptTimeoutMillis *= 2;
-        }
-        boolean triedAll = ++attemptCount % addresses.size() == 0;
-        long delayMillis = triedAll ? RETRY_DELAY_MILLIS + random.nextLong(RETRY_DELAY_MILLIS) : 0;
-        scheduler.schedule(delayMillis, this::sendAttempt);
+        failCall(failure);
       }
+    }
+
+    private void scheduleAttempt(long delayMillis, Throwable lastFailure) {
+      if (scheduler.getMillis() + delayMillis < deadlineMillis) {
+        scheduler.schedule(delayMillis, this::sendAttempt);
+      } else {
+        failCall(lastFailure);
+      }
+    }
+
+    private void failCall(Throwable lastFailure) {
+      result.completeExceptionally(
+          new RpcException(
+              Code.UNAVAILABLE,
+              "No coordinator leader answered at addresses=%s: %s"
+                  .formatted(addresses, lastFailure.getMessage())));
     }
   }
 }

@@ -11,9 +11,12 @@ public final class CoordinatorRpc {
   public static final RpcMethod<Heartbeat, StateVersion> HEARTBEAT =
       RpcMethod.of(100, "coordinator.heartbeat", Heartbeat.class, StateVersion.class);
 
-  /** Returns the changes after the caller's version. */
+  /**
+   * Returns the changes after the caller's version. On the bulk lane, whose connections are usually
+   * closed, each change would cost the leader a handshake with every node.
+   */
   public static final RpcMethod<SyncRequest, StateDelta> SYNC =
-      RpcMethod.of(101, "coordinator.sync", SyncRequest.class, StateDelta.class).onBulkLane();
+      RpcMethod.of(101, "coordinator.sync", SyncRequest.class, StateDelta.class);
 
   /** Executes a command once, however often its request ID is sent. */
   public static final RpcMethod<CommandRequest, CommandResult> EXECUTE =

@@ -35,27 +35,29 @@ final class RemoteBucketRegistry implements BucketRegistry {
 
   @Override
   public CompletableFuture<Optional<Bucket>> createBucket(String name) {
-    return execute(new Command.CreateBucket(name));
+    return executeCommand(new Command.CreateBucket(name));
   }
 
   @Override
   public CompletableFuture<Optional<Bucket>> configureBucket(
       Bucket bucket, String name, @Nullable String value) {
-    return execute(new Command.ConfigureBucket(bucket.name(), bucket.id(), name, value));
+    return executeCommand(new Command.ConfigureBucket(bucket.name(), bucket.id(), name, value));
   }
 
   @Override
   public CompletableFuture<Optional<Bucket>> startDeletion(Bucket bucket) {
-    return execute(new Command.StartDeletion(bucket.name(), bucket.id()));
+    return executeCommand(new Command.StartDeletion(bucket.name(), bucket.id()));
   }
 
   @Override
   public CompletableFuture<Optional<Bucket>> finishDeletion(Bucket bucket, boolean delete) {
-    return execute(
+    return executeCommand(
         new Command.FinishDeletion(bucket.name(), bucket.id(), bucket.deletionAttempt(), delete));
   }
 
-  private CompletableFuture<Optional<Bucket>> execute(Command command) {
-    return client.execute(loop, command).thenApply(result -> Optional.ofNullable(result.bucket()));
+  private CompletableFuture<Optional<Bucket>> executeCommand(Command command) {
+    return client
+        .executeCommand(loop, command)
+        .thenApply(result -> Optional.ofNullable(result.bucket()));
   }
 }
