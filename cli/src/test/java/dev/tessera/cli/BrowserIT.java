@@ -51,8 +51,8 @@ class BrowserIT {
                           .exposeHeaders("ETag"))));
       // Reading the rules also brings the second gateway's copy up to date.
       assertThat(second.getBucketCors(request -> request.bucket(BUCKET)).corsRules()).hasSize(1);
-      serve(site, "/", Files.readAllBytes(Path.of("src/test/resources/clients/browser.html")));
-      serve(
+      serveFile(site, "/", Files.readAllBytes(Path.of("src/test/resources/clients/browser.html")));
+      serveFile(
           site,
           "/signed.json",
           JsonMapper.shared().writeValueAsBytes(signRequests(cluster, first, second)));
@@ -132,7 +132,7 @@ class BrowserIT {
     return client.serviceClientConfiguration().endpointOverride().orElseThrow();
   }
 
-  private static void serve(HttpServer site, String path, byte[] content) {
+  private static void serveFile(HttpServer site, String path, byte[] content) {
     site.createContext(
         path,
         exchange -> {

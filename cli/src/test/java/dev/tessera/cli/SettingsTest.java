@@ -87,6 +87,7 @@ class SettingsTest {
           threads = 0                 | :3: key 'threads': '0' is not an integer from 1 to 1024
           threads = [1]               | :3: key 'threads': expected a single value
           cache-size = 512            | :3: key 'cache-size': '512' is not a
+          snapshot-interval = "0.1ms" | :3: key 'snapshot-interval': '0.1ms' is not a positive
           log-format = "xml"          | :3: key 'log-format': expected one of
           zone = "b"                  | :3:1: zone previously defined at line 2
           name = storage              | :3:8: Unexpected

@@ -138,13 +138,13 @@ class BenchTest {
     Session second = createSession();
     second.loadState(stateFile);
     assertThat(stateFile).doesNotExist();
-    BenchReport intact = second.run(second::verifyDataSets);
+    BenchReport intact = second.runSteps(second::verifyDataSets);
     assertThat(intact.violations()).isZero();
     assertThat(intact.findPhase("verify-get").orElseThrow().countSucceeded())
         .isGreaterThan(OBJECT_COUNT);
 
     store.getObjects().keySet().forEach(store::loseObject);
-    BenchReport damaged = second.run(second::verifyDataSets);
+    BenchReport damaged = second.runSteps(second::verifyDataSets);
     assertThat(
             damaged.phases().stream().flatMap(phase -> phase.findings().counts().keySet().stream()))
         .contains(Anomaly.LOST_WRITE, Anomaly.LIST_OMISSION);
@@ -164,8 +164,9 @@ class BenchTest {
         new ScenarioSettings(Scenario.VIRAL, 1e-6, 0.0, 0.0, 4, NameOrder.ASCENDING, 0, false);
     Session session = createSession();
     BenchReport report =
-        session.run(
-            new Scenarios(session, createSettings(scenario, 3, Duration.ofSeconds(1)))::run);
+        session.runSteps(
+            new Scenarios(session, createSettings(scenario, 3, Duration.ofSeconds(1)))
+                ::runScenario);
 
     assertThat(store.getObjects()).hasSizeGreaterThan(1_000);
     assertThat(getLoad(report).traffic().getFirst().succeeded()).isLessThanOrEqualTo(4);
@@ -213,7 +214,7 @@ class BenchTest {
 
   /** Preloads without a defect, then sends {@code requestCount} requests without retries. */
   private BenchReport runMain(Session session, Defect defect, int requestCount) {
-    return session.run(() -> {
+    return session.runSteps(() -> {
       int maxAttempts = defect == Defect.UNKNOWN_OUTCOMES ? 2 : 1;
       List<TrafficSpec> traffic =
           new Scenarios(session, createSettings(MAIN_SCENARIO, maxAttempts)).createLoadTraffic();
@@ -233,8 +234,8 @@ class BenchTest {
 
   private BenchReport runScenario(ScenarioSettings scenario) {
     Session session = createSession();
-    return session.run(() -> {
-      new Scenarios(session, createSettings(scenario, 3)).run();
+    return session.runSteps(() -> {
+      new Scenarios(session, createSettings(scenario, 3)).runScenario();
       session.verifyDataSets();
     });
   }

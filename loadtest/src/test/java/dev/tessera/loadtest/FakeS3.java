@@ -83,7 +83,10 @@ final class FakeS3 implements AutoCloseable {
     for (int index = 0; index < 2; index++) {
       HttpServer server =
           HttpServer.create(
-              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024, "/", this::handle);
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+              1024,
+              "/",
+              this::handleExchange);
       server.setExecutor(executor);
       server.start();
       servers.add(server);
@@ -111,14 +114,14 @@ final class FakeS3 implements AutoCloseable {
     objects.remove(key);
   }
 
-  private void handle(HttpExchange exchange) throws IOException {
+  private void handleExchange(HttpExchange exchange) throws IOException {
     try (exchange) {
       String key = exchange.getRequestURI().getPath().replaceFirst("^/bench/?", "");
       byte[] body = exchange.getRequestBody().readAllBytes();
       if (defect == Defect.NON_MONOTONIC_READ && exchange.getRequestMethod().equals("PUT")) {
         exposeWriteInProgress(key, body);
       }
-      Reply reply = execute(exchange, key, body);
+      Reply reply = executeRequest(exchange, key, body);
       if (reply.equals(DISCONNECT)) {
         throw new IOException("planted disconnect");
       }
@@ -139,7 +142,7 @@ final class FakeS3 implements AutoCloseable {
   }
 
   private synchronized void exposeWriteInProgress(String key, byte[] body) {
-    writesInProgress.put(key, store(body));
+    writesInProgress.put(key, createObject(body));
     long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(100);
     try {
       while (System.nanoTime() - endNanos < 0) {
@@ -151,7 +154,7 @@ final class FakeS3 implements AutoCloseable {
     writesInProgress.remove(key);
   }
 
-  private synchronized Reply execute(HttpExchange exchange, String key, byte[] body) {
+  private synchronized Reply executeRequest(HttpExchange exchange, String key, byte[] body) {
     Map<String, String> query = parseQuery(exchange.getRequestURI().getRawQuery());
     requestCount++;
     if (!delayedWrites.isEmpty() && random.nextInt(100) == 0) {
@@ -161,24 +164,24 @@ final class FakeS3 implements AutoCloseable {
       case "PUT" -> {
         if (query.containsKey("partNumber")) {
           parts.put(Integer.valueOf(query.get("partNumber")), body);
-          yield new Reply(200, store(body).etag, new byte[0]);
+          yield new Reply(200, createObject(body).etag, new byte[0]);
         }
-        yield write(key, store(body));
+        yield writeObject(key, createObject(body));
       }
-      case "DELETE" -> write(key, null);
-      case "POST" -> post(key, query, new String(body, UTF_8));
-      default -> key.isEmpty() ? list(query) : read(exchange, key);
+      case "DELETE" -> writeObject(key, null);
+      case "POST" -> executePost(key, query, new String(body, UTF_8));
+      default -> key.isEmpty() ? listObjects(query) : readObject(exchange, key);
     };
   }
 
-  private Reply write(String key, Stored value) {
+  private Reply writeObject(String key, Stored value) {
     if (shouldInject(Defect.SLOW_DOWN)) {
       return SLOW_DOWN;
     }
     if (shouldInject(Defect.UNKNOWN_OUTCOMES)) {
       switch (random.nextInt(3)) {
-        case 0 -> apply(key, value);
-        case 1 -> delayedWrites.add(() -> apply(key, value));
+        case 0 -> applyWrite(key, value);
+        case 1 -> delayedWrites.add(() -> applyWrite(key, value));
         default -> {}
       }
       return random.nextBoolean()
@@ -186,7 +189,7 @@ final class FakeS3 implements AutoCloseable {
           : Reply.of(500, "<Error><Code>InternalError</Code></Error>");
     }
     if (!(value != null && !objects.containsKey(key) && shouldInject(Defect.LOST_WRITE))) {
-      apply(key, value);
+      applyWrite(key, value);
     }
     if (shouldInject(Defect.APPLIED_DESPITE_SLOW_DOWN)) {
       return SLOW_DOWN;
@@ -194,11 +197,11 @@ final class FakeS3 implements AutoCloseable {
     return value == null ? Reply.of(204, "") : new Reply(200, value.etag, new byte[0]);
   }
 
-  private void apply(String key, Stored value) {
+  private void applyWrite(String key, Stored value) {
     previousObjects.put(key, value == null ? objects.remove(key) : objects.put(key, value));
   }
 
-  private Reply read(HttpExchange exchange, String key) {
+  private Reply readObject(HttpExchange exchange, String key) {
     Stored value = objects.get(key);
     Stored previous = previousObjects.get(key);
     String condition = exchange.getRequestHeaders().getFirst("If-None-Match");
@@ -235,7 +238,7 @@ final class FakeS3 implements AutoCloseable {
     return new Reply(200, value.etag, body);
   }
 
-  private Reply list(Map<String, String> query) {
+  private Reply listObjects(Map<String, String> query) {
     if (query.containsKey("delimiter") && shouldInject(Defect.EMPTY_TRUNCATED_LIST)) {
       return Reply.of(200, "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>");
     }
@@ -272,17 +275,17 @@ final class FakeS3 implements AutoCloseable {
     return Reply.of(200, xml + "</ListBucketResult>");
   }
 
-  private Reply post(String key, Map<String, String> query, String xml) {
+  private Reply executePost(String key, Map<String, String> query, String xml) {
     if (query.containsKey("delete")) {
       Pattern.compile("<Key>(.*?)</Key>")
           .matcher(xml)
           .results()
-          .forEach(match -> apply(match.group(1), null));
+          .forEach(match -> applyWrite(match.group(1), null));
     } else if (query.containsKey("uploadId")) {
       ByteBuffer body =
           ByteBuffer.allocate(parts.values().stream().mapToInt(part -> part.length).sum());
       parts.values().forEach(body::put);
-      apply(key, store(body.array()));
+      applyWrite(key, createObject(body.array()));
     }
     return Reply.of(200, "<Result><UploadId>1</UploadId></Result>");
   }
@@ -292,7 +295,7 @@ final class FakeS3 implements AutoCloseable {
     return defect == candidate && random.nextInt(100) < DEFECT_PERCENT;
   }
 
-  private static Stored store(byte[] body) {
+  private static Stored createObject(byte[] body) {
     return new Stored(body, Etag.compute(body).toString());
   }
 

@@ -2,6 +2,7 @@ package dev.tessera.cli.config;
 
 import dev.tessera.rpc.netty.Addresses;
 import java.time.Duration;
+import java.util.function.ToLongFunction;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -42,7 +43,8 @@ public final class Converters {
   public static final class Size implements ITypeConverter<Long> {
     @Override
     public Long convert(String value) {
-      return new Units.SizeConverter().convert(requireUnit(value, "size such as 512MiB or 4GiB"));
+      return parsePositive(
+          value, "size such as 512MiB or 4GiB", new Units.SizeConverter()::convert);
     }
   }
 
@@ -50,16 +52,21 @@ public final class Converters {
   public static final class Period implements ITypeConverter<Duration> {
     @Override
     public Duration convert(String value) {
-      return new Units.DurationConverter()
-          .convert(requireUnit(value, "duration such as 30s, 5m or 1h"));
+      return Duration.ofMillis(
+          parsePositive(
+              value,
+              "duration such as 30s, 5m or 1h",
+              text -> new Units.DurationConverter().convert(text).toMillis()));
     }
   }
 
-  private static String requireUnit(String value, String expected) {
-    if (!value.matches("[\\d.]*[1-9][\\d.]* ?[A-Za-z]+")) {
+  private static long parsePositive(String value, String expected, ToLongFunction<String> parser) {
+    long result =
+        value.matches("[\\d.]+ ?[A-Za-z]+") ? parser.applyAsLong(value.replace(" ", "")) : 0;
+    if (result == 0) {
       throw new TypeConversionException("'" + value + "' is not a positive " + expected);
     }
-    return value.replace(" ", "");
+    return result;
   }
 
   /** A name that is safe in logs, tables and file names. */

@@ -37,7 +37,7 @@ public final class MembershipOptions {
   }
 
   public List<String> getCoordinatorAddresses(CommandSpec spec) {
-    List<String> addresses = Settings.require(spec, "coordinators", coordinatorAddresses);
+    List<String> addresses = Settings.requireValue(spec, "coordinators", coordinatorAddresses);
     if (addresses.isEmpty() || Set.copyOf(addresses).size() < addresses.size()) {
       throw new ParameterException(
           spec.commandLine(), "coordinators=" + addresses + " must list each address once");
@@ -47,7 +47,7 @@ public final class MembershipOptions {
 
   public ClusterCredentials readCredentials(CommandSpec spec) throws IOException {
     ClusterCredentials credentials =
-        ClusterCredentials.read(Settings.require(spec, "credentials", credentialsFile));
+        ClusterCredentials.read(Settings.requireValue(spec, "credentials", credentialsFile));
     return encryptsLoopback ? credentials.withLoopbackEncryption() : credentials;
   }
 }

@@ -85,7 +85,7 @@ public final class Settings {
   }
 
   /** Returns {@code value}, or throws an error that names the three ways to set {@code key}. */
-  public static <T> T require(CommandSpec spec, String key, @Nullable T value) {
+  public static <T> T requireValue(CommandSpec spec, String key, @Nullable T value) {
     if (value == null) {
       throw new ParameterException(
           spec.commandLine(),

@@ -33,6 +33,8 @@ public final class Units {
               1_000_000L,
               "GB",
               1_000_000_000L,
+              "TB",
+              1_000_000_000_000L,
               "KiB",
               1L << 10,
               "MiB",

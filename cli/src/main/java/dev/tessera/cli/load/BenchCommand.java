@@ -112,8 +112,8 @@ public final class BenchCommand implements Callable<Integer> {
       session.loadState(stateFile);
     }
     BenchReport report =
-        session.run(() -> {
-          new Scenarios(session, settings).run();
+        session.runSteps(() -> {
+          new Scenarios(session, settings).runScenario();
           if (!skipsVerification) {
             session.verifyDataSets();
           }

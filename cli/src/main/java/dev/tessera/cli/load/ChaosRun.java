@@ -71,7 +71,7 @@ final class ChaosRun {
 
   /** Applies the load and the faults, restarts every node, and verifies the data. Blocks. */
   ChaosReport runScenario(BenchSettings settings, boolean movesRanges) {
-    BenchReport bench = session.run(() -> runPhases(settings, movesRanges));
+    BenchReport bench = session.runSteps(() -> runPhases(settings, movesRanges));
     return ChaosReport.of(bench, injections, shuffler.getMoveCount());
   }
 

@@ -69,7 +69,7 @@ final class FaultInjector {
     status.nodes().forEach(Processes::getPid);
     List<NodeRow> nodes = selector.chooseNodes(fault, status);
     List<String> names = nodes.stream().map(NodeRow::name).toList();
-    Findings.Summary before = session.getFindings().summarize();
+    Findings.Summary before = session.getFindings().getSummary();
     long startMillis = System.currentTimeMillis();
     long startStealMillis = readStealMillis();
     long healMillis = startMillis;
@@ -96,7 +96,7 @@ final class FaultInjector {
           .join();
     } finally {
 
-      Findings.Summary after = session.getFindings().summarize();
+      Findings.Summary after = session.getFindings().getSummary();
       observer.accept(
           new Injection(
               fault,

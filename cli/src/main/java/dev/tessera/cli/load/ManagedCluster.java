@@ -25,12 +25,12 @@ import picocli.CommandLine;
 record ManagedCluster(Path directory, List<String> startArguments) {
   /** Starts the nodes that are not running, and waits for full redundancy. */
   void start() {
-    execute(
+    executeCommand(
         new ClusterStartCommand(), Stream.concat(Stream.of("--detach"), startArguments.stream()));
   }
 
   void stop() {
-    execute(new ClusterStopCommand(), Stream.empty());
+    executeCommand(new ClusterStopCommand(), Stream.empty());
   }
 
   /** Deletes the data of a stopped cluster, and keeps its logs. */
@@ -56,7 +56,7 @@ record ManagedCluster(Path directory, List<String> startArguments) {
         .toList();
   }
 
-  private void execute(Callable<Integer> command, Stream<String> arguments) {
+  private void executeCommand(Callable<Integer> command, Stream<String> arguments) {
     PrintWriter discarded = new PrintWriter(Writer.nullWriter());
     CommandLine commandLine = new CommandLine(command).setOut(discarded).setErr(discarded);
     try {

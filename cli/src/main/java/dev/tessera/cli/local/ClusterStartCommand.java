@@ -132,7 +132,7 @@ public final class ClusterStartCommand implements Callable<Integer> {
     if (firstPort != 0 && !PortAllocator.isInRange(firstPort)) {
       throw new ParameterException(command, "--first-port must be from 12000 to 29999");
     }
-    nodeArguments.validate(command.getCommandSpec());
+    nodeArguments.validateOptions(command.getCommandSpec());
   }
 
   private ClusterLayout prepareLayout(ClusterDirectory directory) throws IOException {

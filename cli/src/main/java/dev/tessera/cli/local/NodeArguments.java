@@ -62,7 +62,7 @@ final class NodeArguments {
       description = "Extra JVM option, such as gateway:-Xmx512m.")
   @Nullable List<String> jvmFlags;
 
-  void validate(CommandSpec spec) {
+  void validateOptions(CommandSpec spec) {
     Stream.of(nodeFlags, jvmFlags)
         .filter(Objects::nonNull)
         .flatMap(List::stream)

@@ -23,7 +23,7 @@ final class CapacityOptions {
       description = "Cache memory outside the Java heap. Default: half of the maximum heap size.")
   long cacheBytes = Runtime.getRuntime().maxMemory() / 2;
 
-  void validate(CommandSpec spec) {
+  void validateOptions(CommandSpec spec) {
     if (cacheBytes < 16 << 20) {
       throw new ParameterException(spec.commandLine(), "cache-size must be at least 16MiB");
     }

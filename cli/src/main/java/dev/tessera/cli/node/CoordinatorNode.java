@@ -61,7 +61,7 @@ public final class CoordinatorNode extends NodeCommand {
 
   @Override
   void validateSettings(CommandSpec commandSpec, Node.Description description) {
-    Settings.require(commandSpec, "data-dir", dataDirectory);
+    Settings.requireValue(commandSpec, "data-dir", dataDirectory);
     if (!description.coordinatorAddresses().contains(description.advertisedAddress())) {
       throw new ParameterException(
           commandSpec.commandLine(),
@@ -94,7 +94,7 @@ public final class CoordinatorNode extends NodeCommand {
     CoordinatorService.start(context, node.getServer(), disk.dataDirectory(), node.getMeters());
     CoordinatorClient coordinator = node.createCoordinatorClient(loop, disk.self());
     coordinator.start();
-    node.getLifecycle().addShutdownStep(disk.raftHost()::handOverGroups);
+    node.getLifecycle().addShutdownStep(disk::handOverGroups);
     node.getLifecycle().setReadiness(coordinator::isKeySetCurrent);
   }
 }

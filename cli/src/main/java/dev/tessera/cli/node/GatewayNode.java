@@ -87,10 +87,10 @@ public final class GatewayNode extends NodeCommand {
 
   @Override
   void validateSettings(CommandSpec commandSpec, Node.Description description) {
-    capacity.validate(commandSpec);
+    capacity.validateOptions(commandSpec);
     if (certificateFile != null || keyFile != null) {
-      Settings.require(commandSpec, "tls-cert", certificateFile);
-      Settings.require(commandSpec, "tls-key", keyFile);
+      Settings.requireValue(commandSpec, "tls-cert", certificateFile);
+      Settings.requireValue(commandSpec, "tls-key", keyFile);
     }
   }
 

@@ -55,7 +55,7 @@ final class Lifecycle {
       haltOnDefect(Thread.currentThread(), exception);
     }
     LOG.info("Stopped");
-    halt(0);
+    haltProcess(0);
   }
 
   private void runShutdownSteps() {
@@ -73,11 +73,11 @@ final class Lifecycle {
     try {
       LOG.error("Halting after an uncaught exception in thread={}", thread.getName(), defect);
     } finally {
-      halt(EXIT_DEFECT);
+      haltProcess(EXIT_DEFECT);
     }
   }
 
-  static void halt(int exitStatus) {
+  static void haltProcess(int exitStatus) {
     try {
       Logging.flushAndStop();
     } finally {

@@ -6,7 +6,6 @@ import dev.tessera.cli.support.PrivateFiles;
 import dev.tessera.cli.support.RpcLoop;
 import dev.tessera.protocol.cluster.CoordinatorClient;
 import dev.tessera.protocol.cluster.NodeInfo;
-import dev.tessera.raft.RaftHost;
 import dev.tessera.raft.identity.NodeIdentity;
 import dev.tessera.raft.jraft.JraftHost;
 import dev.tessera.raft.jraft.RaftSettings;
@@ -51,7 +50,11 @@ final class Node {
       List<String> coordinatorAddresses) {}
 
   /** The identity and the Raft replicas of a node that has a disk. */
-  record Disk(NodeRef self, Path dataDirectory, LeadershipHandover raftHost) {}
+  record Disk(NodeRef self, Path dataDirectory, JraftHost raftHost) {
+    void handOverGroups() throws InterruptedException {
+      new LeadershipHandover(raftHost).handOverGroups();
+    }
+  }
 
   private final Description description;
   private final ClusterCredentials credentials;
@@ -135,12 +138,11 @@ final class Node {
         .getRetirement()
         .thenAccept(reason -> {
           LOG.error("Stopping, because {}. Start the node again, and it rejoins empty.", reason);
-          Lifecycle.halt(1);
+          Lifecycle.haltProcess(1);
         });
-    RaftHost raftHost =
+    JraftHost raftHost =
         new JraftHost(identity, server, loop.scheduler(), loop.client(), settings, meters);
-    return new Disk(
-        identity.getSelf(), identity.getDataDirectory(), new LeadershipHandover(raftHost));
+    return new Disk(identity.getSelf(), identity.getDataDirectory(), raftHost);
   }
 
   /** Returns a coordinator client that has not started yet. */

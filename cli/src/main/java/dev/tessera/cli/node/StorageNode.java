@@ -76,8 +76,8 @@ public final class StorageNode extends NodeCommand {
 
   @Override
   void validateSettings(CommandSpec commandSpec, Node.Description description) {
-    Settings.require(commandSpec, "data-dir", dataDirectory);
-    capacity.validate(commandSpec);
+    Settings.requireValue(commandSpec, "data-dir", dataDirectory);
+    capacity.validateOptions(commandSpec);
   }
 
   @Override
@@ -149,7 +149,7 @@ public final class StorageNode extends NodeCommand {
         new GroupHost(metadata, disk.raftHost(), Node.startBlockingThread("group-host"));
     coordinator.addListener(Runnable::run, groups::updatePlacement);
     coordinator.reportGroups(metadata::describeGroups);
-    node.getLifecycle().addShutdownStep(disk.raftHost()::handOverGroups);
+    node.getLifecycle().addShutdownStep(disk::handOverGroups);
     node.getLifecycle()
         .setReadiness(() ->
             coordinator.isFormed()

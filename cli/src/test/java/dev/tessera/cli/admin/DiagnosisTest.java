@@ -34,7 +34,8 @@ class DiagnosisTest {
         0);
   }
 
-  static Diagnosis diagnose(boolean hasLeader, int degradedVolumeCount, NodeStatus... nodes) {
+  static Diagnosis diagnoseCluster(
+      boolean hasLeader, int degradedVolumeCount, NodeStatus... nodes) {
     ClusterMap map =
         new ClusterMap(
             1,
@@ -59,7 +60,7 @@ class DiagnosisTest {
   @Test
   void ignoresStoppedGatewayWhileAnotherRuns() {
     assertThat(
-            diagnose(
+            diagnoseCluster(
                 true, 0, GATEWAY, WITNESS, createNode("old", Role.GATEWAY, NodeHealth.DOWN, 0)))
         .isEqualTo(new Diagnosis(Diagnosis.Health.HEALTHY, List.of()));
   }
@@ -67,7 +68,7 @@ class DiagnosisTest {
   @Test
   void namesStorageNodeThatIsDown() {
     Diagnosis diagnosis =
-        diagnose(
+        diagnoseCluster(
             true, 0, GATEWAY, WITNESS, createNode("disk-7", Role.STORAGE, NodeHealth.DOWN, 50));
     assertThat(diagnosis.health()).isEqualTo(Diagnosis.Health.DEGRADED);
     assertThat(diagnosis.advice()).singleElement().asString().startsWith("disk-7 is down");
@@ -75,20 +76,21 @@ class DiagnosisTest {
 
   @Test
   void isDegradedUntilVolumesAreRepaired() {
-    assertThat(diagnose(true, 1, GATEWAY, WITNESS).health()).isEqualTo(Diagnosis.Health.DEGRADED);
+    assertThat(diagnoseCluster(true, 1, GATEWAY, WITNESS).health())
+        .isEqualTo(Diagnosis.Health.DEGRADED);
   }
 
   @Test
   void isUnavailableWithoutLeaderOrGateway() {
-    assertThat(diagnose(false, 0, GATEWAY, WITNESS).health())
+    assertThat(diagnoseCluster(false, 0, GATEWAY, WITNESS).health())
         .isEqualTo(Diagnosis.Health.UNAVAILABLE);
-    assertThat(diagnose(true, 0, WITNESS).health()).isEqualTo(Diagnosis.Health.UNAVAILABLE);
+    assertThat(diagnoseCluster(true, 0, WITNESS).health()).isEqualTo(Diagnosis.Health.UNAVAILABLE);
   }
 
   @Test
   void warnsOfNearlyFullDisk() {
     assertThat(
-            diagnose(
+            diagnoseCluster(
                     true,
                     0,
                     GATEWAY,

@@ -45,7 +45,7 @@ public final class Scenarios {
   }
 
   /** Runs the scenario of the settings. */
-  public void run() {
+  public void runScenario() {
     switch (scenario.kind()) {
       case MAIN, VIRAL, HOT_OBJECT, PHOTOS -> runLoad();
       case MULTIPART -> transferMultipartObject();
@@ -178,11 +178,11 @@ public final class Scenarios {
             name,
             new Content(settings.dataSet().seed(), scenario.multipartBytes()),
             session.getFindings());
-    session.send("CreateMultipartUpload", object.createStart());
+    session.sendRequest("CreateMultipartUpload", object.createStart());
     session.runToCompletion("upload", "multipart", getConnections(10), object.createUploads());
     session.runToCompletion("complete", "multipart", 1, FiniteSource.of(object.createCompletion()));
     session.runToCompletion("download", "multipart", getConnections(10), object.createDownloads());
-    session.send("DeleteObject", object.createDelete());
+    session.sendRequest("DeleteObject", object.createDelete());
   }
 
   private DataSet openDataSet(

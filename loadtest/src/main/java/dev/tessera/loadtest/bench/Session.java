@@ -71,7 +71,7 @@ public final class Session {
   }
 
   /** Creates the bucket, then runs {@code steps} and reports all phases, also after a failure. */
-  public BenchReport run(Runnable steps) {
+  public BenchReport runSteps(Runnable steps) {
     String error = null;
     try {
       createBucketIfMissing();
@@ -115,7 +115,7 @@ public final class Session {
 
   /** Takes over the data sets of an earlier run. */
   public void loadState(Path file) throws IOException {
-    dataSets.putAll(StateFile.consume(file, findings));
+    dataSets.putAll(StateFile.readAndDelete(file, findings));
   }
 
   public void saveState(Path file) throws IOException {
@@ -139,11 +139,13 @@ public final class Session {
       return existing;
     }
     AtomicBoolean isOccupied = new AtomicBoolean();
-    send(
+    sendRequest(
         "ListObjectsV2",
         new PlainRequest(
             HttpRequest.of(
-                "GET", "", "list-type=2&max-keys=1&prefix=" + HttpRequest.encode(spec.root())),
+                "GET",
+                "",
+                "list-type=2&max-keys=1&prefix=" + HttpRequest.encodeQueryValue(spec.root())),
             response -> {
               isOccupied.set(response.getBody().contains("<Contents>"));
               return response.getStatus() == 200;
@@ -181,7 +183,7 @@ public final class Session {
   }
 
   /** Sends one request, which must succeed and is not reported. */
-  void send(String name, Request request) {
+  void sendRequest(String name, Request request) {
     PhaseReport report =
         runClosedLoop(
             name,
@@ -210,7 +212,7 @@ public final class Session {
   private void createBucketIfMissing() {
     AtomicBoolean isMissing = new AtomicBoolean();
     // Unlike HeadBucket, this request gets an error code if the credentials are wrong.
-    send(
+    sendRequest(
         "Access to the bucket",
         new PlainRequest(
             HttpRequest.of("GET", "", "list-type=2&max-keys=1"),
@@ -220,7 +222,7 @@ public final class Session {
             }));
     if (isMissing.get()) {
       // 409 means that another generator has just created it.
-      send(
+      sendRequest(
           "CreateBucket",
           new PlainRequest(
               HttpRequest.of("PUT", "", ""),

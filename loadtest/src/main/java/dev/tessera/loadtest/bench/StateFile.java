@@ -26,7 +26,7 @@ final class StateFile {
    * Reads and deletes the file. If this run is killed, the next one must not check the store
    * against a state that lacks this run's writes.
    */
-  static Map<String, DataSet> consume(Path file, Findings findings) throws IOException {
+  static Map<String, DataSet> readAndDelete(Path file, Findings findings) throws IOException {
     Map<String, DataSet> dataSets = new LinkedHashMap<>();
     try (DataInputStream input =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {

@@ -38,7 +38,7 @@ public final class TimelinePage {
     StringBuilder html = new StringBuilder(HEAD);
     String error = report.bench().error();
     if (error != null) {
-      html.append("<p class='FAIL'>Incomplete: ").append(escape(error)).append("</p>");
+      html.append("<p class='FAIL'>Incomplete: ").append(escapeHtml(error)).append("</p>");
     }
     html.append("<table>").append(formatRow("th", "Promise", "Verdict", "Evidence"));
     for (Verdict verdict : report.verdicts()) {
@@ -48,7 +48,7 @@ public final class TimelinePage {
               verdict.promise(),
               verdict.outcome(),
               verdict.outcome().name().replace('_', ' '),
-              escape(verdict.evidence())));
+              escapeHtml(verdict.evidence())));
     }
     html.append("</table>");
     report
@@ -135,11 +135,11 @@ public final class TimelinePage {
 
   private static String formatRow(String cellTag, Object... cells) {
     return Arrays.stream(cells)
-        .map(cell -> "<" + cellTag + ">" + escape(cell.toString()))
+        .map(cell -> "<" + cellTag + ">" + escapeHtml(cell.toString()))
         .collect(Collectors.joining("", "\n<tr>", ""));
   }
 
-  private static String escape(String text) {
+  private static String escapeHtml(String text) {
     return text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
   }
 }

@@ -68,26 +68,26 @@ public final class Checker {
   /** Returns the version with this ETag and size, or {@link #UNKNOWN_VERSION}. */
   public int identifyVersion(int key, long startState, Etag etag, long size) {
     int startVersion = KeyState.getAcknowledgedVersion(startState);
-    if (KeyState.isPresent(startState) && matches(key, startVersion, etag, size)) {
+    if (KeyState.isPresent(startState) && matchesVersion(key, startVersion, etag, size)) {
       return startVersion;
     }
     int lowestVersion = Math.max(1, startVersion - MAX_STALE_VERSION_DISTANCE);
     for (int version = KeyState.getNextPutVersion(table.getState(key));
         version >= lowestVersion;
         version -= 2) {
-      if (matches(key, version, etag, size)) {
+      if (matchesVersion(key, version, etag, size)) {
         return version;
       }
     }
     for (int value : unresolvedWrites.getValues(key)) {
-      if (value != ABSENT && matches(key, value, etag, size)) {
+      if (value != ABSENT && matchesVersion(key, value, etag, size)) {
         return value;
       }
     }
     return UNKNOWN_VERSION;
   }
 
-  private boolean matches(int key, int version, Etag etag, long size) {
+  private boolean matchesVersion(int key, int version, Etag etag, long size) {
     return catalog.getContent(key, version).size() == size && getEtag(key, version).equals(etag);
   }
 
@@ -100,7 +100,7 @@ public final class Checker {
    */
   public void checkRead(int key, long startState, int value, String method) {
     if (value == UNKNOWN_VERSION) {
-      report(
+      reportAnomaly(
           Anomaly.CORRUPT_CONTENT,
           key,
           method + " returned an ETag and size that match no version");
@@ -121,11 +121,11 @@ public final class Checker {
             : value > startVersion && value <= endVersion;
     if (!isNewerWrite) {
       UnresolvedWrites.Explanation explanation =
-          unresolvedWrites.explain(key, value, startVersion, endVersion);
+          unresolvedWrites.explainRead(key, value, startVersion, endVersion);
       if (explanation == UnresolvedWrites.Explanation.NONE) {
         Anomaly anomaly =
-            isStartValue ? Anomaly.NON_MONOTONIC_READ : classify(startState, value, method);
-        report(anomaly, key, describeRead(method, value, startState, endVersion));
+            isStartValue ? Anomaly.NON_MONOTONIC_READ : classifyAnomaly(startState, value, method);
+        reportAnomaly(anomaly, key, describeRead(method, value, startState, endVersion));
         return;
       }
       if (explanation == UnresolvedWrites.Explanation.LATE_WRITE) {
@@ -140,7 +140,7 @@ public final class Checker {
     }
   }
 
-  private static Anomaly classify(long startState, int value, String method) {
+  private static Anomaly classifyAnomaly(long startState, int value, String method) {
     if (value == ABSENT) {
       return method.equals("LIST") ? Anomaly.LIST_OMISSION : Anomaly.LOST_WRITE;
     }
@@ -163,7 +163,7 @@ public final class Checker {
             endVersion);
   }
 
-  public void report(Anomaly anomaly, int key, String description) {
+  public void reportAnomaly(Anomaly anomaly, int key, String description) {
     findings.add(anomaly, catalog.formatName(key), description);
   }
 

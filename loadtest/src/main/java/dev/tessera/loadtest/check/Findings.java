@@ -60,15 +60,15 @@ public final class Findings {
     }
   }
 
-  /** Returns the findings since the last {@link #drain}. */
-  public synchronized Summary summarize() {
+  /** Returns the findings since the last {@link #drainSummary}. */
+  public synchronized Summary getSummary() {
     return new Summary(
         new EnumMap<>(counts), List.copyOf(examples), new TreeMap<>(lateWritesByEpochSecond));
   }
 
   /** Returns the findings since the last call, and starts a new period. */
-  public synchronized Summary drain() {
-    Summary summary = summarize();
+  public synchronized Summary drainSummary() {
+    Summary summary = getSummary();
     counts.clear();
     examples.clear();
     lateWritesByEpochSecond.clear();

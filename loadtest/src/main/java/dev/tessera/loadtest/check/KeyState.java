@@ -50,7 +50,7 @@ public final class KeyState {
   }
 
   /** Returns the state after the acknowledgement of the pending write. */
-  static long acknowledge(long state) {
+  static long acknowledgeWrite(long state) {
     long version = getIssuedVersion(state);
     return hasFlag(state, PUT_PENDING)
         ? version | (long) getLastDeleteVersion(state) << VERSION_BITS | ETAG_VALID

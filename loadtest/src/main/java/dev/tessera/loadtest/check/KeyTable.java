@@ -74,11 +74,11 @@ public final class KeyTable {
     page.updateAndGet(offset, state -> state & ~KeyState.ETAG_VALID);
     page.set(offset + 1, etag.high());
     page.set(offset + 2, etag.low());
-    page.updateAndGet(offset, KeyState::acknowledge);
+    page.updateAndGet(offset, KeyState::acknowledgeWrite);
   }
 
   public void acknowledgeDelete(int key) {
-    getPage(key).updateAndGet(getOffset(key), KeyState::acknowledge);
+    getPage(key).updateAndGet(getOffset(key), KeyState::acknowledgeWrite);
   }
 
   /** Ends the pending write without an acknowledgement. The next write reuses its version. */

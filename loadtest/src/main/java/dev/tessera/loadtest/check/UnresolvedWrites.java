@@ -53,7 +53,7 @@ final class UnresolvedWrites {
     return List.copyOf(attemptsByKey.getOrDefault(key, Map.of()).keySet());
   }
 
-  synchronized Explanation explain(int key, int value, int firstVersion, int lastVersion) {
+  synchronized Explanation explainRead(int key, int value, int firstVersion, int lastVersion) {
     Attempts attempts = attemptsByKey.getOrDefault(key, Map.of()).get(value);
     if (attempts == null) {
       return Explanation.NONE;

@@ -55,7 +55,7 @@ final class Connection extends ByteToMessageDecoder {
     boolean wasSent = parser != null;
     exchange = null;
     parser = null;
-    client.remove(this);
+    client.removeConnection(this);
     if (channel != null) {
       channel.close();
     }
@@ -93,7 +93,7 @@ final class Connection extends ByteToMessageDecoder {
     if (response.closesConnection || input.isReadable()) {
       abort("closed");
     } else {
-      client.release(this);
+      client.releaseConnection(this);
     }
     client.onResponse(current, response);
   }

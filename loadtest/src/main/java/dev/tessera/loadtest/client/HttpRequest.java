@@ -18,7 +18,7 @@ public record HttpRequest(
   }
 
   /** Percent-encodes a query value as SigV4 requires. */
-  public static String encode(String value) {
+  public static String encodeQueryValue(String value) {
     return URLEncoder.encode(value, UTF_8)
         .replace("+", "%20")
         .replace("*", "%2A")

@@ -63,7 +63,7 @@ public final class S3Client {
   }
 
   /** Starts a call, on an endpoint other than {@code excludedEndpointIndex} if one is available. */
-  public void send(Call call, int excludedEndpointIndex, CallListener listener) {
+  public void sendCall(Call call, int excludedEndpointIndex, CallListener listener) {
     startAttempt(new Exchange(call, listener, excludedEndpointIndex));
   }
 
@@ -125,11 +125,11 @@ public final class S3Client {
         request, endpoints.get(endpointIndex).host, System.currentTimeMillis() / 1000);
   }
 
-  void release(Connection connection) {
+  void releaseConnection(Connection connection) {
     endpoints.get(connection.endpointIndex).idleConnections.addLast(connection);
   }
 
-  void remove(Connection connection) {
+  void removeConnection(Connection connection) {
     if (connections.remove(connection)) {
       endpoints.get(connection.endpointIndex).idleConnections.remove(connection);
     }

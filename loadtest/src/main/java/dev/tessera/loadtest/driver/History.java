@@ -23,7 +23,7 @@ public final class History implements Closeable {
     writer = Files.newBufferedWriter(file);
   }
 
-  void record(
+  void recordAttempt(
       Request request, int endpointIndex, long startNanos, String result, boolean isSuccess) {
     StringBuilder json = new StringBuilder(256);
     json.append("{\"start\":").append(toEpochMicros(startNanos));
@@ -35,10 +35,10 @@ public final class History implements Closeable {
         .append(isSuccess ? result : result.replaceAll("[^\\w .:]", "?"))
         .append('"');
     request.appendVersions(json, isSuccess);
-    write(json.append("}\n").toString());
+    writeLine(json.append("}\n").toString());
   }
 
-  private synchronized void write(String line) {
+  private synchronized void writeLine(String line) {
     try {
       writer.write(line);
     } catch (IOException e) {

@@ -56,7 +56,7 @@ public final class PhaseRunner {
         specs.stream().map(spec -> new Traffic(spec, target, random, history)).toList();
     try {
       if (warmUp.isPositive()) {
-        traffics.forEach(traffic -> traffic.restart(Pace::warmUpRate));
+        traffics.forEach(traffic -> traffic.restartSchedule(Pace::warmUpRate));
         sampleUntil(
             "warm-up",
             traffics,
@@ -66,14 +66,14 @@ public final class PhaseRunner {
       }
       ServerMonitor monitor = new ServerMonitor(servers);
       double initialGeneratorCpuSeconds = readOwnCpuSeconds();
-      traffics.forEach(traffic -> traffic.restart(Pace::rate));
+      traffics.forEach(traffic -> traffic.restartSchedule(Pace::rate));
       long startEpochMillis = System.currentTimeMillis();
       long startNanos = System.nanoTime();
       CompletableFuture.anyOf(interrupted, endSignal.get())
           .whenComplete((_, _) -> traffics.forEach(Traffic::stop));
       CompletableFuture<?> finished =
           CompletableFuture.allOf(
-              traffics.stream().map(Traffic::whenFinished).toArray(CompletableFuture[]::new));
+              traffics.stream().map(Traffic::getCompletion).toArray(CompletableFuture[]::new));
       double seconds = sampleUntil(name, traffics, startNanos, finished, monitor::sampleCpu);
 
       Map<String, Double> serverCpuSeconds = monitor.sampleCpu();
@@ -92,7 +92,7 @@ public final class PhaseRunner {
           serverCpuSeconds,
           generatorCpuSeconds,
           monitor.fetchCacheHitRate(),
-          findings.drain(),
+          findings.drainSummary(),
           reports);
     } finally {
       traffics.forEach(Traffic::close);
@@ -134,7 +134,7 @@ public final class PhaseRunner {
       CompletableFuture<?> end,
       Runnable onSample) {
     double previousSeconds = 0;
-    int printedExampleCount = findings.summarize().examples().size();
+    int printedExampleCount = findings.getSummary().examples().size();
     for (int index = 1; ; index++) {
       Duration remaining =
           SAMPLE_INTERVAL.multipliedBy(index).minusNanos(System.nanoTime() - startNanos);
@@ -160,7 +160,7 @@ public final class PhaseRunner {
       if (isLast) {
         return seconds;
       }
-      Findings.Summary summary = findings.summarize();
+      Findings.Summary summary = findings.getSummary();
       progress.println(line + " | violations " + summary.countViolations());
       // The report would lose these if the run were killed.
       summary.examples().stream()

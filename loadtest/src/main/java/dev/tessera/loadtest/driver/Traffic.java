@@ -20,7 +20,7 @@ final class Traffic implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final List<Worker> workers = new ArrayList<>();
   private final List<TrafficReport.Sample> timeline = new ArrayList<>();
-  private Tally total = new Tally();
+  private Statistics total = new Statistics();
 
   Traffic(TrafficSpec spec, Target target, SplittableRandom random, @Nullable History history) {
     this.spec = spec;
@@ -42,27 +42,28 @@ final class Traffic implements AutoCloseable {
   }
 
   /** Starts the traffic, or restarts its schedule, and discards the statistics so far. */
-  void restart(ToDoubleFunction<Pace> selectRate) {
+  void restartSchedule(ToDoubleFunction<Pace> selectRate) {
     double ratePerConnection = selectRate.applyAsDouble(spec.pace()) / spec.pace().connections();
-    total = new Tally();
+    total = new Statistics();
     timeline.clear();
-    workers.forEach(worker -> worker.eventLoop.execute(() -> worker.restart(ratePerConnection)));
+    workers.forEach(
+        worker -> worker.eventLoop.execute(() -> worker.restartSchedule(ratePerConnection)));
   }
 
   void stop() {
     workers.forEach(worker -> worker.eventLoop.execute(worker::stop));
   }
 
-  CompletableFuture<Void> whenFinished() {
+  CompletableFuture<Void> getCompletion() {
     return CompletableFuture.allOf(
         workers.stream().map(worker -> worker.finished).toArray(CompletableFuture[]::new));
   }
 
   /** Adds a timeline sample of the requests that ended since the previous one. */
   TrafficReport.Sample takeSample(double startSeconds, double endSeconds) {
-    Tally tally = drainWorkers();
-    total.add(tally);
-    TrafficReport.Sample sample = TrafficReport.Sample.of(tally, startSeconds, endSeconds);
+    Statistics statistics = drainWorkers();
+    total.add(statistics);
+    TrafficReport.Sample sample = TrafficReport.Sample.of(statistics, startSeconds, endSeconds);
     timeline.add(sample);
     return sample;
   }
@@ -75,12 +76,12 @@ final class Traffic implements AutoCloseable {
     return TrafficReport.of(spec, total, seconds, timeline);
   }
 
-  private Tally drainWorkers() {
-    Tally sum = new Tally();
+  private Statistics drainWorkers() {
+    Statistics sum = new Statistics();
     workers.stream()
-        .map(worker -> CompletableFuture.supplyAsync(worker::drainTally, worker.eventLoop))
+        .map(worker -> CompletableFuture.supplyAsync(worker::drainStatistics, worker.eventLoop))
         .toList()
-        .forEach(tally -> sum.add(tally.join()));
+        .forEach(statistics -> sum.add(statistics.join()));
     return sum;
   }
 

@@ -42,14 +42,14 @@ public record TrafficReport(
       double p99Millis,
       double p999Millis,
       double maxMillis) {
-    static OperationReport of(Tally.OperationTally tally, double seconds) {
-      Histogram latency = tally.latencyMicros;
+    static OperationReport of(Statistics.OperationStatistics statistics, double seconds) {
+      Histogram latency = statistics.latencyMicros;
       return new OperationReport(
           latency.getTotalCount(),
-          tally.failedCount,
+          statistics.failedCount,
           latency.getTotalCount() / seconds,
-          tally.objectCount / seconds,
-          tally.byteCount / 1e6 / seconds,
+          statistics.objectCount / seconds,
+          statistics.byteCount / 1e6 / seconds,
           getMillis(latency, 50),
           getMillis(latency, 90),
           getMillis(latency, 99),
@@ -68,17 +68,17 @@ public record TrafficReport(
       double p50Millis,
       double p99Millis,
       double longestMillis) {
-    static Sample of(Tally tally, double startSeconds, double endSeconds) {
-      Tally.OperationTally sum = tally.sumOperations();
+    static Sample of(Statistics statistics, double startSeconds, double endSeconds) {
+      Statistics.OperationStatistics sum = statistics.sumOperations();
       return new Sample(
           startSeconds,
           endSeconds,
           sum.latencyMicros.getTotalCount(),
           sum.failedCount,
-          tally.count503s(),
+          statistics.count503s(),
           getMillis(sum.latencyMicros, 50),
           getMillis(sum.latencyMicros, 99),
-          tally.longestRequestNanos / 1e6);
+          statistics.longestRequestNanos / 1e6);
     }
 
     public double computeRate() {
@@ -86,11 +86,12 @@ public record TrafficReport(
     }
   }
 
-  static TrafficReport of(TrafficSpec spec, Tally tally, double seconds, List<Sample> timeline) {
+  static TrafficReport of(
+      TrafficSpec spec, Statistics statistics, double seconds, List<Sample> timeline) {
     Map<String, OperationReport> operations = new LinkedHashMap<>();
-    tally.operations.forEach((operation, counts) ->
+    statistics.operations.forEach((operation, counts) ->
         operations.put(operation.getLabel(), OperationReport.of(counts, seconds)));
-    Tally.OperationTally sum = tally.sumOperations();
+    Statistics.OperationStatistics sum = statistics.sumOperations();
     long succeeded = sum.latencyMicros.getTotalCount();
     return new TrafficReport(
         spec.name(),
@@ -98,12 +99,12 @@ public record TrafficReport(
         spec.pace().connections(),
         succeeded,
         sum.failedCount,
-        tally.unsentCount,
-        (double) succeeded / Math.max(1, succeeded + sum.failedCount + tally.unsentCount),
+        statistics.unsentCount,
+        (double) succeeded / Math.max(1, succeeded + sum.failedCount + statistics.unsentCount),
         succeeded / seconds,
-        tally.longestRequestNanos / 1e6,
-        tally.count503s(),
-        tally.failedAttempts,
+        statistics.longestRequestNanos / 1e6,
+        statistics.count503s(),
+        statistics.failedAttempts,
         operations,
         List.copyOf(timeline));
   }

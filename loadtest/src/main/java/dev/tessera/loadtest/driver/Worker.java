@@ -19,7 +19,7 @@ final class Worker {
   private static final long MIN_TIMER_NANOS = 100_000;
 
   private static final long IDLE_RETRY_NANOS = 1_000_000;
-  private static final int MAX_SKIPPED_TURN_COUNT = 64;
+  private static final int MAX_SKIPPED_REQUEST_COUNT = 64;
 
   final EventLoop eventLoop;
   final CompletableFuture<Void> finished = new CompletableFuture<>();
@@ -29,7 +29,7 @@ final class Worker {
   private final int connectionLimit;
 
   private final @Nullable History history;
-  private Tally tally = new Tally();
+  private Statistics statistics = new Statistics();
   private double meanArrivalGapNanos;
   private int inFlightCount;
   private long scheduleStartNanos;
@@ -53,10 +53,10 @@ final class Worker {
     this.history = history;
   }
 
-  /** Starts or restarts the arrival schedule, with no backlog and an empty tally. */
-  void restart(double ratePerConnection) {
+  /** Starts or restarts the arrival schedule, with no backlog and empty statistics. */
+  void restartSchedule(double ratePerConnection) {
     meanArrivalGapNanos = ratePerConnection == 0 ? 0 : 1e9 / (ratePerConnection * connectionLimit);
-    tally = new Tally();
+    statistics = new Statistics();
     scheduleStartNanos = System.nanoTime();
     nextArrivalNanos = scheduleStartNanos + drawArrivalGapNanos();
     sendDueRequests();
@@ -66,15 +66,15 @@ final class Worker {
   void stop() {
     long backlogNanos = System.nanoTime() - nextArrivalNanos;
     if (isOpenLoop() && !isStopped && inFlightCount == connectionLimit && backlogNanos > 0) {
-      tally.unsentCount += (long) (backlogNanos / meanArrivalGapNanos);
+      statistics.unsentCount += (long) (backlogNanos / meanArrivalGapNanos);
     }
     isStopped = true;
     sendDueRequests();
   }
 
-  Tally drainTally() {
-    Tally drained = tally;
-    tally = new Tally();
+  Statistics drainStatistics() {
+    Statistics drained = statistics;
+    statistics = new Statistics();
     return drained;
   }
 
@@ -87,7 +87,7 @@ final class Worker {
   }
 
   private void sendDueRequests() {
-    int skippedTurnCount = 0;
+    int skippedRequestCount = 0;
     while (inFlightCount < connectionLimit && !isStopped && !source.isExhausted()) {
       long intendedStartNanos = nextArrivalNanos;
       if (isOpenLoop()) {
@@ -100,8 +100,9 @@ final class Worker {
       }
       Request request = source.createRequest();
       if (request != null) {
-        send(request, isOpenLoop() ? intendedStartNanos : System.nanoTime(), S3Client.NO_ENDPOINT);
-      } else if (++skippedTurnCount == MAX_SKIPPED_TURN_COUNT) {
+        sendRequest(
+            request, isOpenLoop() ? intendedStartNanos : System.nanoTime(), S3Client.NO_ENDPOINT);
+      } else if (++skippedRequestCount == MAX_SKIPPED_REQUEST_COUNT) {
         setTimer(IDLE_RETRY_NANOS);
         return;
       }
@@ -124,9 +125,9 @@ final class Worker {
     }
   }
 
-  private void send(Request request, long intendedStartNanos, int excludedEndpointIndex) {
+  private void sendRequest(Request request, long intendedStartNanos, int excludedEndpointIndex) {
     inFlightCount++;
-    client.send(
+    client.sendCall(
         request,
         excludedEndpointIndex,
         new CallListener() {
@@ -134,10 +135,10 @@ final class Worker {
           public void onAttemptEnd(
               int endpointIndex, long startNanos, String result, boolean isSuccess) {
             if (!isSuccess) {
-              tally.failedAttempts.merge(result, 1L, Long::sum);
+              statistics.failedAttempts.merge(result, 1L, Long::sum);
             }
             if (history != null) {
-              history.record(request, endpointIndex, startNanos, result, isSuccess);
+              history.recordAttempt(request, endpointIndex, startNanos, result, isSuccess);
             }
           }
 
@@ -154,18 +155,18 @@ final class Worker {
     inFlightCount--;
     // A request from the warm-up counts only with its time inside the measurement.
     long latencyNanos = Math.min(nowNanos - intendedStartNanos, nowNanos - scheduleStartNanos);
-    tally.longestRequestNanos = Math.max(tally.longestRequestNanos, latencyNanos);
-    Tally.OperationTally operationTally = tally.get(request.getOperation());
+    statistics.longestRequestNanos = Math.max(statistics.longestRequestNanos, latencyNanos);
+    Statistics.OperationStatistics operation = statistics.getOperation(request.getOperation());
     if (isSuccess) {
-      operationTally.latencyMicros.recordValue(latencyNanos / 1000);
-      operationTally.byteCount += request.getByteCount();
-      operationTally.objectCount += request.getObjectCount();
+      operation.latencyMicros.recordValue(latencyNanos / 1000);
+      operation.byteCount += request.getByteCount();
+      operation.objectCount += request.getObjectCount();
       Request followUp = isStopped ? null : source.createFollowUp(request);
       if (followUp != null) {
-        send(followUp, nowNanos, endpointIndex);
+        sendRequest(followUp, nowNanos, endpointIndex);
       }
     } else {
-      operationTally.failedCount++;
+      operation.failedCount++;
       source.onFailure();
     }
     sendDueRequests();

@@ -19,7 +19,7 @@ final class ListCursor {
   }
 
   /** Moves to the next entry, and returns whether there is one. */
-  boolean advance() {
+  boolean moveToNextEntry() {
     entryStart = xml.indexOf("<Contents>", entryEnd);
     entryEnd = entryStart < 0 ? -1 : xml.indexOf("</Contents>", entryStart);
     if (entryEnd < 0) {

@@ -39,7 +39,8 @@ final class ListRequest implements Request {
             + "&prefix="
             + getName().replace("/", "%2F");
     if (firstKey % dataSet.catalog.getKeysPerPrefix() != 0) {
-      query += "&start-after=" + HttpRequest.encode(dataSet.catalog.formatName(firstKey - 1));
+      query +=
+          "&start-after=" + HttpRequest.encodeQueryValue(dataSet.catalog.formatName(firstKey - 1));
     }
     Arrays.setAll(startStates, index -> dataSet.table.getState(firstKey + index));
     return HttpRequest.of("GET", "", query);
@@ -51,10 +52,11 @@ final class ListRequest implements Request {
       return false;
     }
     int nextKey = firstKey;
-    for (ListCursor cursor = new ListCursor(dataSet, response.getBody()); cursor.advance(); ) {
+    for (ListCursor cursor = new ListCursor(dataSet, response.getBody());
+        cursor.moveToNextEntry(); ) {
       int key = cursor.parseKey();
       if (key < nextKey || key >= prefixEndKey || ++entryCount > pageSize) {
-        dataSet.checker.report(
+        dataSet.checker.reportAnomaly(
             Anomaly.INVALID_RESPONSE,
             firstKey,
             "LIST entry "

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Draws requests on one data set according to a {@link Workload}. */
 public final class MixSource implements RequestSource {
   private static final int MAX_KEY_DRAW_COUNT = 16;
-  private static final int MAX_READ_BACK_DEBT = 64;
+  private static final int MAX_EXTRA_READ_COUNT = 64;
 
   /** The share of conditional GETs of a rewritten key that carry the previous version's ETag. */
   private static final double OUTDATED_ETAG_SHARE = 0.25;
@@ -18,8 +18,8 @@ public final class MixSource implements RequestSource {
   private final Workload workload;
   private final RandomGenerator random;
 
-  /** Read-backs that were sent out of turn. Each cancels a later read, which preserves the mix. */
-  private final Map<Operation, Integer> readBackDebt = new EnumMap<>(Operation.class);
+  /** Read-backs that the mix did not draw. Each cancels a later read, which preserves the mix. */
+  private final Map<Operation, Integer> extraReadCounts = new EnumMap<>(Operation.class);
 
   public MixSource(DataSet dataSet, Workload workload, RandomGenerator random) {
     this.dataSet = dataSet;
@@ -33,8 +33,8 @@ public final class MixSource implements RequestSource {
     if (!operation.isRead()) {
       return createWrite(operation);
     }
-    if (readBackDebt.getOrDefault(operation, 0) > 0) {
-      readBackDebt.merge(operation, -1, Integer::sum);
+    if (extraReadCounts.getOrDefault(operation, 0) > 0) {
+      extraReadCounts.merge(operation, -1, Integer::sum);
       return null;
     }
     return createRead(operation, drawKey(workload.skew()), false);
@@ -48,10 +48,10 @@ public final class MixSource implements RequestSource {
     dataSet.recordWrite(write.key);
     Operation operation =
         random.nextDouble() < workload.readBack() ? workload.mix().drawRead(random) : null;
-    if (operation == null || readBackDebt.getOrDefault(operation, 0) >= MAX_READ_BACK_DEBT) {
+    if (operation == null || extraReadCounts.getOrDefault(operation, 0) >= MAX_EXTRA_READ_COUNT) {
       return null;
     }
-    readBackDebt.merge(operation, 1, Integer::sum);
+    extraReadCounts.merge(operation, 1, Integer::sum);
     return createRead(operation, write.key, true);
   }
 

@@ -40,7 +40,7 @@ public final class MultipartObject {
     return new PlainRequest(
         HttpRequest.of("POST", name, "uploads="),
         response -> {
-          uploadQuery = "uploadId=" + HttpRequest.encode(response.getElement("UploadId"));
+          uploadQuery = "uploadId=" + HttpRequest.encodeQueryValue(response.getElement("UploadId"));
           return response.getStatus() == 200;
         });
   }

@@ -66,13 +66,13 @@ final class ReadRequest implements Request {
     } else if (response.getStatus() != 200) {
       return false;
     } else if (value == cachedVersion) {
-      dataSet.checker.report(
+      dataSet.checker.reportAnomaly(
           Anomaly.INVALID_RESPONSE, key, "GET returned 200 although If-None-Match has its ETag");
     }
     if (comparator != null && value != Checker.UNKNOWN_VERSION) {
       byteCount = response.getContentLength();
       if (!comparator.isEqual()) {
-        dataSet.checker.report(
+        dataSet.checker.reportAnomaly(
             Anomaly.CORRUPT_CONTENT,
             key,
             "GET returned the ETag of version " + value + " with another body");

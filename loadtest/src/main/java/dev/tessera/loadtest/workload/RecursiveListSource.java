@@ -46,9 +46,9 @@ public final class RecursiveListSource implements RequestSource {
       String token =
           continuationToken == null
               ? ""
-              : "continuation-token=" + HttpRequest.encode(continuationToken) + "&";
+              : "continuation-token=" + HttpRequest.encodeQueryValue(continuationToken) + "&";
       return HttpRequest.of(
-          "GET", "", token + "list-type=2&prefix=" + HttpRequest.encode(getName()));
+          "GET", "", token + "list-type=2&prefix=" + HttpRequest.encodeQueryValue(getName()));
     }
 
     @Override
@@ -58,12 +58,12 @@ public final class RecursiveListSource implements RequestSource {
       }
       continuationToken = null;
       for (ListCursor cursor = new ListCursor(dataSet, response.getBody());
-          cursor.advance();
+          cursor.moveToNextEntry();
           entryCount++) {
         int key = cursor.parseKey();
         String name = cursor.getName();
         if (key == Catalog.UNKNOWN_KEY || name.compareTo(previousName) <= 0) {
-          dataSet.checker.report(
+          dataSet.checker.reportAnomaly(
               Anomaly.INVALID_RESPONSE,
               0,
               "recursive LIST entry " + name + " is out of order or was never written");

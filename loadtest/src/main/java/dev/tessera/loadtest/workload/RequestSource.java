@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Supplies the requests of one event loop. */
 public interface RequestSource {
-  /** Returns the next request, or null to skip this turn. */
+  /** Returns the next request, or null to skip this arrival. */
   @Nullable Request createRequest();
 
   /** Returns a request to send at once, through another gateway, after one has succeeded. */

@@ -61,7 +61,7 @@ final class WriteRequest implements Request {
     } else {
 
       if (!etag.equals(Etag.parse(response.getEtag()))) {
-        dataSet.checker.report(
+        dataSet.checker.reportAnomaly(
             Anomaly.CORRUPT_CONTENT,
             key,
             "PUT returned ETag " + response.getEtag() + ", expected " + etag);

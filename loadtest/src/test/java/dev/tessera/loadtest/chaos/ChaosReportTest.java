@@ -130,7 +130,7 @@ class ChaosReportTest {
     List<PhaseReport> phases =
         List.of(
             new PhaseReport(
-                "load", 0, 40, 100, null, Map.of(), 0, null, loadFindings.drain(), traffic),
+                "load", 0, 40, 100, null, Map.of(), 0, null, loadFindings.drainSummary(), traffic),
             new PhaseReport(
                 "verify-get",
                 0,
@@ -140,7 +140,7 @@ class ChaosReportTest {
                 Map.of(),
                 0,
                 null,
-                verificationFindings.drain(),
+                verificationFindings.drainSummary(),
                 traffic));
     return ChaosReport.of(new BenchReport(0, null, phases), List.of(injections), 0);
   }

@@ -18,10 +18,10 @@ class CheckerTest {
 
   @Test
   void permitsEveryVersionThatOverlapsTheRead() {
-    put();
+    putObject();
     long startState = table.getState(KEY);
-    delete();
-    put();
+    deleteObject();
+    putObject();
     table.tryBeginPut(KEY);
 
     for (int value : new int[] {1, Checker.ABSENT, 3, 5}) {
@@ -33,15 +33,15 @@ class CheckerTest {
 
   @Test
   void forbidsOldVersionOncePendingWriteWasSeen() {
-    put();
+    putObject();
     table.tryBeginPut(KEY);
     long concurrentStartState = table.getState(KEY);
-    read(1);
-    read(3);
+    readValue(1);
+    readValue(3);
     checker.checkRead(KEY, concurrentStartState, 1, "GET");
     assertFindings();
 
-    read(1);
+    readValue(1);
     assertFindings(Anomaly.NON_MONOTONIC_READ);
   }
 
@@ -50,51 +50,51 @@ class CheckerTest {
     table.tryBeginPut(KEY);
     checker.addUnresolvedWrite(KEY);
     table.acknowledgePut(KEY, checker.getEtag(KEY, 1));
-    put();
-    read(1);
-    read(1);
+    putObject();
+    readValue(1);
+    readValue(1);
     assertFindings(Anomaly.LATE_WRITE);
 
-    read(3);
+    readValue(3);
     assertFindings(Anomaly.NON_MONOTONIC_READ);
 
-    delete();
-    read(1);
+    deleteObject();
+    readValue(1);
     assertFindings(Anomaly.RESURRECTION);
   }
 
   @Test
   void permitsAbandonedDeleteToTakeEffectAfterLaterPut() {
-    put();
+    putObject();
     table.tryBeginDelete(KEY);
     checker.addUnresolvedWrite(KEY);
     table.abandonWrite(KEY);
-    read(1);
-    put();
-    read(Checker.ABSENT);
+    readValue(1);
+    putObject();
+    readValue(Checker.ABSENT);
     assertFindings(Anomaly.LATE_WRITE);
 
-    put();
-    read(Checker.ABSENT);
+    putObject();
+    readValue(Checker.ABSENT);
     assertFindings(Anomaly.LOST_WRITE);
   }
 
   @Test
   void unresolvedWriteExcusesNoOtherVersion() {
-    put();
+    putObject();
     table.tryBeginPut(KEY);
     checker.addUnresolvedWrite(KEY);
     table.acknowledgePut(KEY, checker.getEtag(KEY, 3));
 
-    read(1);
+    readValue(1);
 
     assertFindings(Anomaly.STALE_READ);
   }
 
   @Test
   void identifiesVersionsOfEqualSizeByEtag() {
-    put();
-    put();
+    putObject();
+    putObject();
     long state = table.getState(KEY);
 
     assertThat(
@@ -108,23 +108,23 @@ class CheckerTest {
         .isEqualTo(Checker.UNKNOWN_VERSION);
   }
 
-  private void put() {
+  private void putObject() {
     assertThat(table.tryBeginPut(KEY)).isTrue();
     table.acknowledgePut(
         KEY, checker.getEtag(KEY, KeyState.getNextPutVersion(table.getState(KEY))));
   }
 
-  private void delete() {
+  private void deleteObject() {
     assertThat(table.tryBeginDelete(KEY)).isTrue();
     table.acknowledgeDelete(KEY);
   }
 
-  private void read(int value) {
+  private void readValue(int value) {
     checker.checkRead(KEY, table.getState(KEY), value, "GET");
   }
 
   private void assertFindings(Anomaly... expected) {
-    assertThat(findings.drain().examples())
+    assertThat(findings.drainSummary().examples())
         .extracting(Findings.Finding::anomaly)
         .containsExactly(expected);
   }

@@ -56,7 +56,7 @@ class DataSetTest {
     DataSet dataSet = createDataSet(keyCount, keyCount, NameOrder.INTERLEAVED, SMALL_SIZES);
     RequestSource preload = FiniteSource.createPreload(dataSet);
     while (!preload.isExhausted()) {
-      acknowledge(dataSet, preload.createRequest());
+      acknowledgeRequest(dataSet, preload.createRequest());
     }
     MixSource source =
         new MixSource(dataSet, new Workload(Mix.parse(Mix.MAIN), 0.99, 0.1, 1, 1000), random);
@@ -67,7 +67,7 @@ class DataSetTest {
           request != null;
           request = source.createFollowUp(request)) {
         counts.merge(request.getOperation(), 1, Integer::sum);
-        acknowledge(dataSet, request);
+        acknowledgeRequest(dataSet, request);
       }
     }
 
@@ -142,7 +142,7 @@ class DataSetTest {
     }
   }
 
-  private static void acknowledge(DataSet dataSet, Request request) {
+  private static void acknowledgeRequest(DataSet dataSet, Request request) {
     if (request instanceof WriteRequest write) {
       HttpRequest http = write.createRequest();
       if (http.method().equals("DELETE")) {

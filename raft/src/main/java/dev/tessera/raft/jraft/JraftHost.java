@@ -164,6 +164,11 @@ public final class JraftHost implements RaftHost {
     }
   }
 
+  /** Returns the replicas that are open now. Callable from any thread. */
+  public List<RaftReplica<?>> getOpenReplicas() {
+    return List.copyOf(replicas.values().stream().filter(replica -> !replica.isClosed()).toList());
+  }
+
   private void stopReplicas(String reason) {
     IOException cause = new IOException("The node ID is retired: " + reason);
     replicas.values().forEach(replica -> replica.stopWithFailure(cause));

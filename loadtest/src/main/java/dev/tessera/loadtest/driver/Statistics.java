@@ -7,16 +7,16 @@ import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 
 /** Counts and latencies of a period. Not thread-safe. */
-final class Tally {
+final class Statistics {
   private static final int SIGNIFICANT_DIGITS = 2;
 
-  static final class OperationTally {
+  static final class OperationStatistics {
     final Histogram latencyMicros = new Histogram(SIGNIFICANT_DIGITS);
     long failedCount;
     long byteCount;
     long objectCount;
 
-    void add(OperationTally other) {
+    void add(OperationStatistics other) {
       latencyMicros.add(other.latencyMicros);
       failedCount += other.failedCount;
       byteCount += other.byteCount;
@@ -24,19 +24,19 @@ final class Tally {
     }
   }
 
-  final Map<Operation, OperationTally> operations = new EnumMap<>(Operation.class);
+  final Map<Operation, OperationStatistics> operations = new EnumMap<>(Operation.class);
   final Map<String, Long> failedAttempts = new TreeMap<>();
   long longestRequestNanos;
 
   /** Open-loop arrivals that still waited for a connection when the traffic stopped. */
   long unsentCount;
 
-  OperationTally get(Operation operation) {
-    return operations.computeIfAbsent(operation, _ -> new OperationTally());
+  OperationStatistics getOperation(Operation operation) {
+    return operations.computeIfAbsent(operation, _ -> new OperationStatistics());
   }
 
-  OperationTally sumOperations() {
-    OperationTally sum = new OperationTally();
+  OperationStatistics sumOperations() {
+    OperationStatistics sum = new OperationStatistics();
     operations.values().forEach(sum::add);
     return sum;
   }
@@ -48,8 +48,8 @@ final class Tally {
         .sum();
   }
 
-  void add(Tally other) {
-    other.operations.forEach((operation, tally) -> get(operation).add(tally));
+  void add(Statistics other) {
+    other.operations.forEach((operation, statistics) -> getOperation(operation).add(statistics));
     other.failedAttempts.forEach((result, count) -> failedAttempts.merge(result, count, Long::sum));
     longestRequestNanos = Math.max(longestRequestNanos, other.longestRequestNanos);
     unsentCount += other.unsentCount;
