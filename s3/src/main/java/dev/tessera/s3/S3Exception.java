@@ -1,14 +1,24 @@
 package dev.tessera.s3;
 
-/** A request failure that is reported to the client. It is routine, so it has no stack trace. */
-public final class S3Exception extends RuntimeException {
+import java.util.concurrent.CompletionException;
+
+/**
+ * A request failure that is reported to the client. It is routine, so it has no stack trace. A
+ * future would wrap any other type in a {@link CompletionException}, which has one.
+ */
+public final class S3Exception extends CompletionException {
   private final S3Error error;
   private final String detail;
 
   S3Exception(S3Error error, String detail) {
-    super(error.getCode() + ": " + detail, null, false, false);
+    super(error.getCode() + ": " + detail, null);
     this.error = error;
     this.detail = detail;
+  }
+
+  @Override
+  public synchronized Throwable fillInStackTrace() {
+    return this;
   }
 
   public S3Error getError() {

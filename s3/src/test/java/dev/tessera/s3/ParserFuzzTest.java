@@ -190,10 +190,8 @@ class ParserFuzzTest {
   private static void allowRefusal(Runnable parser) {
     try {
       parser.run();
-    } catch (S3Exception | CompletionException e) {
-      assertThat((e instanceof CompletionException ? e.getCause() : e) instanceof S3Exception)
-          .as("%s is a refusal", e)
-          .isTrue();
+    } catch (CompletionException failure) {
+      assertThat(failure).isInstanceOf(S3Exception.class);
     }
   }
 

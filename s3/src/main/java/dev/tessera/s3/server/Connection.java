@@ -50,7 +50,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private static final int TIMEOUT_CHECKS_PER_PERIOD = 4;
 
-  @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace or other state.
+  @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace.
   private static final S3Exception DISCONNECTED =
       S3Error.INCOMPLETE_BODY.withMessage("The connection closed before the end of the body.");
 
