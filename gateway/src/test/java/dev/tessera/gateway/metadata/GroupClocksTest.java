@@ -9,7 +9,9 @@ import dev.tessera.rpc.Scheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class GroupClocksTest implements Scheduler {
@@ -78,6 +80,39 @@ class GroupClocksTest implements Scheduler {
     assertThat(clocks.getCurrent().getLocalDeadlineMillis()).isGreaterThan(localClockMillis);
   }
 
+  @Test
+  void closesOnceWhenTheGroupsReportOneGapSeparately() {
+    IntStream.rangeClosed(1, 17).forEach(groupId -> observeClock(groupId, 1_000, true));
+    for (int groupId = 1; groupId <= 17; groupId++) {
+      localClockMillis += 100;
+      assertThat(clocks.getCurrent().groupClocks().values()).containsOnly(1_000L);
+      // A replica that was cut off too still reports the old time.
+      observeClock(17, 1_000, true);
+      observeClock(groupId, 21_000, true);
+      closeRequests.forEach(request -> request.complete(Empty.INSTANCE));
+    }
+
+    assertThat(closeRequests).hasSize(1);
+    assertThat(clocks.getCurrent().groupClocks().values()).containsOnly(21_000L);
+  }
+
+  @Test
+  void closesAgainForAGroupThatReportsItsGapAfterTheWait() {
+    observeClock(1, 1_000, true);
+    observeClock(2, 1_000, true);
+    observeClock(1, 21_000, true);
+    localClockMillis = 2_000;
+    clocks.observeClocks(List.of());
+    closeRequests.getFirst().complete(Empty.INSTANCE);
+    assertThat(clocks.getCurrent().groupClocks()).isEqualTo(Map.of(1, 21_000L, 2, 1_000L));
+
+    observeClock(2, 23_000, true);
+    observeClock(1, 23_000, true);
+
+    assertThat(closeRequests).hasSize(2);
+    assertThat(clocks.getCurrent().getGroupClock(2)).isEqualTo(1_000);
+  }
+
   @Override
   public void execute(Runnable task) {
     task.run();
@@ -94,10 +129,14 @@ class GroupClocksTest implements Scheduler {
   }
 
   private void observeClock(long clockMillis, boolean confirming) {
+    observeClock(1, clockMillis, confirming);
+  }
+
+  private void observeClock(int groupId, long clockMillis, boolean confirming) {
     clocks.observeClocks(
         List.of(
             new GroupStatus(
-                1,
+                groupId,
                 EpochRecord.INITIAL,
                 0,
                 clockMillis,
