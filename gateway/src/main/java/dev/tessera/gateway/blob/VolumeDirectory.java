@@ -5,6 +5,7 @@ import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -73,10 +74,10 @@ final class VolumeDirectory {
     return zones.getOrDefault(node.id(), "");
   }
 
-  /** Returns the nodes in {@code zone} that are a replica of some volume. */
-  List<NodeRef> listReplicasInZone(String zone) {
+  /** Returns the nodes that are a replica of some volume. */
+  Collection<NodeRef> listReplicas() {
     getMap();
-    return replicas.values().stream().filter(node -> getZone(node).equals(zone)).toList();
+    return replicas.values();
   }
 
   /** Returns whether the coordinator has missed the node's heartbeats. This is only a hint. */

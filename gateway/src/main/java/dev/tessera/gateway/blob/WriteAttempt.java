@@ -150,6 +150,11 @@ final class WriteAttempt {
     } else if (firstRequest && RpcException.hasCode(failure, RpcException.Code.DISCONNECTED)) {
       // An idle connection may have closed while the node is healthy.
       sendRequest(node, false);
+    } else if (waitingNodes.size() == target.nodes().size()
+        && RpcException.hasCode(failure, RpcException.Code.TIMEOUT)) {
+      // No replica has answered, so the first timeout is no reason to skip that one alone.
+      reportWaitingNodesSlow();
+      finishAttempt(false);
     } else {
       abandonNode(node, State.DOWN);
     }
@@ -164,9 +169,7 @@ final class WriteAttempt {
     if (getElapsedMillis()
             >= slowAfterMillis + (wasRefused() ? lastRefusalMillis + MIN_SLOW_MILLIS : 0)
         && (waitingNodes.size() == 1 || context.selector().canAvoid(waitingNodes))) {
-      waitingNodes.stream()
-          .filter(node -> context.health().getState(node).compareTo(State.SLOW) < 0)
-          .forEach(node -> context.health().reportFailure(node, State.SLOW));
+      reportWaitingNodesSlow();
     }
     // Another attempt may have reached its limit first.
     if (waitingNodes.stream().allMatch(context.health()::isLagging)) {
@@ -177,6 +180,12 @@ final class WriteAttempt {
       }
     }
     scheduleSlowCheck();
+  }
+
+  private void reportWaitingNodesSlow() {
+    waitingNodes.stream()
+        .filter(node -> context.health().getState(node).compareTo(State.SLOW) < 0)
+        .forEach(node -> context.health().reportFailure(node, State.SLOW));
   }
 
   private void abandonNode(NodeRef node, State state) {

@@ -14,6 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,10 +28,17 @@ import org.slf4j.LoggerFactory;
  * <p>A failed write starts a round of probes to other nodes of the zone. If most of them fail, the
  * zone's nodes are avoided, except those that have answered since. Rounds repeat until no probe of
  * one fails.
+ *
+ * <p>Probes also fail when this gateway is overloaded. Each round therefore probes other zones as a
+ * control. It finds no failure unless nearly all of those answer, and its timeout is a multiple of
+ * their latency.
  */
 final class ZoneHealth {
   private static final int SAMPLE_SIZE = 5;
-  private static final long PROBE_TIMEOUT_MILLIS = 600;
+  private static final long MIN_PROBE_TIMEOUT_MILLIS = 600;
+  private static final int CONTROL_LATENCY_FACTOR = 4;
+  private static final long TIMEOUT_STEP_MILLIS = 50;
+  private static final long RPC_TIMEOUT_MILLIS = 10_000;
   private static final long ROUND_INTERVAL_MILLIS = 500;
   private static final Logger LOG = LoggerFactory.getLogger(ZoneHealth.class);
 
@@ -73,17 +82,41 @@ final class ZoneHealth {
   }
 
   private void startRound(String zone, NodeRef failedNode) {
-    List<NodeRef> nodes = new ArrayList<>(directory.listReplicasInZone(zone));
     Set<Integer> reachableIds = failedZones.getOrDefault(zone, Set.of());
-    nodes.removeIf(node -> node.id() == failedNode.id() || reachableIds.contains(node.id()));
-    if (nodes.isEmpty()) {
+    List<NodeRef> sample =
+        drawSample(node ->
+            directory.getZone(node).equals(zone)
+                && node.id() != failedNode.id()
+                && !reachableIds.contains(node.id()));
+    List<NodeRef> controls =
+        drawSample(node -> !directory.getZone(node).equals(zone) && !isAvoided(node));
+    if (sample.isEmpty() || controls.isEmpty()) {
       endSampling(zone);
       return;
     }
+    Round round = new Round(zone, failedNode, sample.size(), controls.size());
+    sample.forEach(node -> sendProbe(node, reachable -> round.recordProbe(node, reachable)));
+    controls.forEach(node -> sendProbe(node, round::recordControl));
+  }
+
+  private List<NodeRef> drawSample(Predicate<NodeRef> filter) {
+    List<NodeRef> nodes = new ArrayList<>(directory.listReplicas());
+    nodes.removeIf(filter.negate());
     Collections.shuffle(nodes, random);
-    List<NodeRef> sample = nodes.subList(0, Math.min(nodes.size(), SAMPLE_SIZE));
-    Round round = new Round(zone, failedNode, sample.size());
-    sample.forEach(round::sendProbe);
+    return nodes.subList(0, Math.min(nodes.size(), SAMPLE_SIZE));
+  }
+
+  /** An empty read needs no disk access, so a busy disk does not fail the probe. */
+  private void sendProbe(NodeRef node, Consumer<Boolean> onReachability) {
+    Futures.onComplete(
+        client.call(
+            node.address(), BlobRpc.READ_SMALL_BLOBS, new ReadBlobs(List.of()), RPC_TIMEOUT_MILLIS),
+        result -> {
+          result.payload().release();
+          onReachability.accept(true);
+        },
+        failure ->
+            onReachability.accept(RpcException.hasCode(failure, RpcException.Code.OVERLOADED)));
   }
 
   private void endSampling(String zone) {
@@ -100,54 +133,76 @@ final class ZoneHealth {
   private final class Round {
     private final String zone;
     private final NodeRef failedNode;
+    private final long startMillis = scheduler.getMillis();
     private final int probeCount;
     private final int maxFailureCount;
     private final Set<Integer> reachableIds = new HashSet<>();
     private int failureCount;
+    private int awaitedControlCount;
+    private int spareControlCount;
     private boolean decided;
 
-    Round(String zone, NodeRef failedNode, int probeCount) {
+    Round(String zone, NodeRef failedNode, int probeCount, int controlCount) {
       this.zone = zone;
       this.failedNode = failedNode;
       this.probeCount = probeCount;
       // The stricter limit for recovery keeps a partly failed zone from flapping.
       maxFailureCount = failedZones.containsKey(zone) ? 0 : probeCount / 2;
+      spareControlCount = controlCount / 4;
+      awaitedControlCount = controlCount - spareControlCount;
     }
 
-    /** An empty read needs no disk access, so a busy disk does not fail the probe. */
-    void sendProbe(NodeRef node) {
-      Futures.onComplete(
-          client.call(
-              node.address(),
-              BlobRpc.READ_SMALL_BLOBS,
-              new ReadBlobs(List.of()),
-              PROBE_TIMEOUT_MILLIS),
-          result -> {
-            result.payload().release();
-            recordProbe(node, true);
-          },
-          failure ->
-              recordProbe(node, RpcException.hasCode(failure, RpcException.Code.OVERLOADED)));
-    }
-
-    private void recordProbe(NodeRef node, boolean reachable) {
+    void recordProbe(NodeRef node, boolean reachable) {
       if (reachable) {
         reachableIds.add(node.id());
       } else {
         failureCount++;
       }
+      decideRound();
+    }
+
+    void recordControl(boolean reachable) {
+      if (!reachable) {
+        spareControlCount--;
+      } else if (--awaitedControlCount == 0) {
+        long elapsedMillis = scheduler.getMillis() - startMillis;
+        scheduleTimeout(
+            Math.max(MIN_PROBE_TIMEOUT_MILLIS, CONTROL_LATENCY_FACTOR * elapsedMillis)
+                - elapsedMillis);
+      }
+      decideRound();
+    }
+
+    /** Counts in steps, so that a stall of this event loop does not use up the timeout. */
+    private void scheduleTimeout(long remainingMillis) {
+      if (remainingMillis <= 0) {
+        failureCount = probeCount - reachableIds.size();
+        decideRound();
+      } else if (!decided) {
+        scheduler.schedule(
+            TIMEOUT_STEP_MILLIS, () -> scheduleTimeout(remainingMillis - TIMEOUT_STEP_MILLIS));
+      }
+    }
+
+    private void decideRound() {
       if (!decided && reachableIds.size() >= probeCount - maxFailureCount) {
         decided = true;
         endSampling(zone);
-      } else if (!decided && failureCount > maxFailureCount) {
-        decided = true;
+      } else if (!decided && spareControlCount < 0) {
+        scheduleNextRound();
+      } else if (!decided && awaitedControlCount <= 0 && failureCount > maxFailureCount) {
         markFailed();
-        scheduler.schedule(ROUND_INTERVAL_MILLIS, () -> startRound(zone, failedNode));
+        scheduleNextRound();
       }
       Set<Integer> zoneReachableIds = failedZones.get(zone);
       if (zoneReachableIds != null && zoneReachableIds.addAll(reachableIds)) {
         changeCount++;
       }
+    }
+
+    private void scheduleNextRound() {
+      decided = true;
+      scheduler.schedule(ROUND_INTERVAL_MILLIS, () -> startRound(zone, failedNode));
     }
 
     private void markFailed() {

@@ -26,7 +26,9 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,7 +40,7 @@ class ZoneLossTest implements RpcClient {
 
   private final VirtualScheduler scheduler = new VirtualScheduler();
   private final MeterRegistry metrics = new SimpleMeterRegistry();
-  private final ClusterMap map = createMap();
+  private ClusterMap map = createMap(ZONE_SIZE);
   private final BlobClient client =
       new ReplicatedBlobClient(
           scheduler,
@@ -54,6 +56,9 @@ class ZoneLossTest implements RpcClient {
 
   private boolean dropsPackets;
   private int failedCallCount;
+
+  /** The latency of a call to a node that is up. */
+  private LongSupplier latencyMillis = () -> 2;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -89,6 +94,41 @@ class ZoneLossTest implements RpcClient {
     isDown = id -> id <= ZONE_SIZE * lostPercent / 100;
     assertThat(writeBlobs(20)).isLessThan(2_500);
     assertThat(countNewTwoCopyWrites()).isZero();
+  }
+
+  /** One machine is lost, so that zone 0 is sampled again and again. */
+  @ParameterizedTest
+  @CsvSource({"700, 900", "300, 1500", "100, 1200"})
+  void writesThreeCopiesWhileTheGatewayIsOverloaded(int minLatencyMillis, int maxLatencyMillis) {
+    SplittableRandom random = new SplittableRandom(1);
+    latencyMillis = () -> random.nextLong(minLatencyMillis, maxLatencyMillis);
+    isDown = id -> id <= 24;
+
+    writeBlobs(300);
+
+    assertThat(failedCallCount).isPositive();
+    assertThat(getTwoCopyCount()).isZero();
+  }
+
+  @Test
+  void findsLostZoneWhileTheGatewayIsOverloaded() {
+    latencyMillis = () -> 700;
+    dropsPackets = true;
+    isDown = id -> id <= ZONE_SIZE;
+
+    assertThat(writeBlobs(20)).isLessThan(12_000);
+    assertThat(writeBlobs(5)).isLessThan(1_600);
+  }
+
+  @Test
+  void writesThreeCopiesAfterEveryReplicaTimedOut() {
+    map = createMap(1);
+    latencyMillis = () -> 6_000;
+    scheduler.schedule(5_500, () -> latencyMillis = () -> 300);
+
+    writeBlobs(10);
+
+    assertThat(getTwoCopyCount()).isZero();
   }
 
   private double countNewTwoCopyWrites() {
@@ -137,25 +177,30 @@ class ZoneLossTest implements RpcClient {
               (request instanceof ReadBlobs
                   ? new ReadResult(List.of(), Unpooled.EMPTY_BUFFER)
                   : new WriteResult(WriteStatus.STORED, 0));
-      scheduler.schedule(2, () -> result.complete(response));
+      scheduler.schedule(latencyMillis.getAsLong(), () -> result.complete(response));
+      scheduler.schedule(
+          timeoutMillis,
+          () ->
+              result.completeExceptionally(
+                  new RpcException(RpcException.Code.TIMEOUT, "No response")));
     }
     return result;
   }
 
-  private static ClusterMap createMap() {
+  private static ClusterMap createMap(int zoneSize) {
     List<NodeInfo> nodes = new ArrayList<>();
-    for (int id = 1; id <= 3 * ZONE_SIZE; id++) {
+    for (int id = 1; id <= 3 * zoneSize; id++) {
       NodeRef ref = new NodeRef(id, Integer.toString(id));
       nodes.add(
           new NodeInfo(
-              ref, "", NodeInfo.Role.STORAGE, "zone" + (id - 1) / ZONE_SIZE, "", true, false));
+              ref, "", NodeInfo.Role.STORAGE, "zone" + (id - 1) / zoneSize, "", true, false));
     }
     Random random = new Random(1);
     List<Volume> volumes = new ArrayList<>();
     for (int id = 1; id <= VOLUME_COUNT; id++) {
       List<NodeRef> replicas =
           IntStream.range(0, 3)
-              .mapToObj(zone -> nodes.get(zone * ZONE_SIZE + random.nextInt(ZONE_SIZE)).ref())
+              .mapToObj(zone -> nodes.get(zone * zoneSize + random.nextInt(zoneSize)).ref())
               .toList();
       volumes.add(new Volume(id, 1, replicas, true));
     }
