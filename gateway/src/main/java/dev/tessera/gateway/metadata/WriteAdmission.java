@@ -10,25 +10,35 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sheds the writes of a hot prefix that exceed the cluster's capacity, on one event loop. It limits
- * each prefix's writes in flight, from admission to verdict, so it covers the blob and metadata
- * stages alike. The limit falls while three quarters of the hot writes are slow for several
- * windows, which means a standing queue and not a burst or a pause. A prefix with a low request
- * rate is never shed, however slow its uploads are.
+ * Sheds the writes of a prefix that exceed the cluster's capacity, on one event loop. Two limits
+ * apply to each prefix.
+ *
+ * <ul>
+ *   <li>Writes from admission to verdict, which covers the blob and metadata stages alike. It
+ *       applies only at a high request rate, because it cannot tell slow clients from a queue.
+ *   <li>Commits that wait for their group. It applies at any rate, because a flood that is spread
+ *       over hundreds of event loops has a low rate on each of them.
+ * </ul>
  */
 final class WriteAdmission {
-  static final long WINDOW_MILLIS = 100;
-  static final long TARGET_LATENCY_MILLIS = 50;
-  static final int HOT_WRITES_PER_WINDOW = 50;
+  private static final long WINDOW_MILLIS = 100;
+  private static final int HOT_WRITES_PER_WINDOW = 50;
+  private static final long TARGET_WRITE_MILLIS = 50;
 
   /** Fewer writes in flight make smaller batches, which lowers the capacity itself. */
-  static final int MIN_LIMIT = 256;
+  private static final int MIN_WRITE_LIMIT = 256;
 
-  static final int MAX_LIMIT = 1_024;
-  private static final int MIN_SLOW_WINDOW_COUNT = 3;
+  static final int MAX_WRITE_LIMIT = 1_024;
+
+  /** Far above the latency of a saturated group, so that small batches cannot cause it. */
+  private static final long TARGET_COMMIT_MILLIS = 250;
+
+  /** Above the concurrency of one ordinary client. */
+  private static final int MIN_COMMIT_LIMIT = 16;
 
   private static final class PrefixLoad {
-    private int inFlightCount;
+    private int writeCount;
+    private int commitCount;
     private int offeredCount;
     private int previousOfferedCount;
 
@@ -36,21 +46,21 @@ final class WriteAdmission {
     boolean startWindow() {
       previousOfferedCount = offeredCount;
       offeredCount = 0;
-      return inFlightCount > 0 || previousOfferedCount > HOT_WRITES_PER_WINDOW;
+      return writeCount > 0 || commitCount > 0 || previousOfferedCount > HOT_WRITES_PER_WINDOW;
     }
   }
 
   private final Scheduler scheduler;
   private final Counter shedWrites;
+  private final InFlightLimit writeLimit =
+      new InFlightLimit(TARGET_WRITE_MILLIS, MIN_WRITE_LIMIT, MAX_WRITE_LIMIT);
+  private final InFlightLimit commitLimit =
+      new InFlightLimit(
+          TARGET_COMMIT_MILLIS, MIN_COMMIT_LIMIT, RoutedWrites.MAX_PENDING_WRITE_COUNT);
 
   /** The prefixes that are hot, or have a write in flight or in this window. */
   private final Map<Integer, PrefixLoad> loadsByHash = new HashMap<>();
 
-  private int limit = MAX_LIMIT;
-  private int peakInFlightCount;
-  private int slowWindowCount;
-  private int finishedCount;
-  private int quickCount;
   private long windowStartMillis;
 
   WriteAdmission(Scheduler scheduler, MeterRegistry metrics) {
@@ -65,39 +75,44 @@ final class WriteAdmission {
     if (startMillis - windowStartMillis >= WINDOW_MILLIS) {
       startWindow(startMillis);
     }
-    PrefixLoad load = loadsByHash.computeIfAbsent(KeyHashes.hashParent(key), _ -> new PrefixLoad());
+    PrefixLoad load = getLoad(key);
     boolean hot = Math.max(++load.offeredCount, load.previousOfferedCount) > HOT_WRITES_PER_WINDOW;
-    peakInFlightCount = Math.max(peakInFlightCount, load.inFlightCount);
-    if (hot && load.inFlightCount >= limit) {
+    boolean writeLimitReached = writeLimit.isReachedBy(load.writeCount);
+    if (commitLimit.isReachedBy(load.commitCount) || (hot && writeLimitReached)) {
       shedWrites.increment();
       return null;
     }
-    load.inFlightCount++;
+    load.writeCount++;
     return () -> {
-      load.inFlightCount--;
+      load.writeCount--;
       if (hot) {
-        finishedCount++;
-        quickCount += scheduler.getMillis() - startMillis <= TARGET_LATENCY_MILLIS ? 1 : 0;
+        writeLimit.recordLatency(startMillis, scheduler.getMillis());
       }
     };
   }
 
+  /** Counts a mutation of {@code key} as waiting for its group, until the returned action runs. */
+  Runnable beginCommit(ObjectKey key) {
+    long startMillis = scheduler.getMillis();
+    PrefixLoad load = getLoad(key);
+    // Other prefixes may be in other groups, whose latency would hide the queue.
+    boolean busy = ++load.commitCount > MIN_COMMIT_LIMIT / 2;
+    return () -> {
+      load.commitCount--;
+      if (busy) {
+        commitLimit.recordLatency(startMillis, scheduler.getMillis());
+      }
+    };
+  }
+
+  private PrefixLoad getLoad(ObjectKey key) {
+    return loadsByHash.computeIfAbsent(KeyHashes.hashParent(key), _ -> new PrefixLoad());
+  }
+
   private void startWindow(long nowMillis) {
-    // A window in which nothing finished is a failover, which should delay writes, not shed them.
-    // The quickest write alone would not do: a DELETE passes a queue of blob writes.
-    boolean slow = 4 * quickCount < finishedCount;
-    slowWindowCount = slow ? slowWindowCount + 1 : 0;
-    if (nowMillis - windowStartMillis >= 2 * WINDOW_MILLIS) {
-      limit = MAX_LIMIT;
-    } else if (slowWindowCount >= MIN_SLOW_WINDOW_COUNT) {
-      limit = Math.max(MIN_LIMIT, Math.min(limit, peakInFlightCount) * 3 / 4);
-    } else if (!slow) {
-      limit = Math.min(MAX_LIMIT, limit + limit / 8);
-    }
+    writeLimit.startWindow(nowMillis);
+    commitLimit.startWindow(nowMillis);
     loadsByHash.values().removeIf(load -> !load.startWindow());
-    peakInFlightCount = 0;
-    finishedCount = 0;
-    quickCount = 0;
     windowStartMillis = nowMillis;
   }
 }

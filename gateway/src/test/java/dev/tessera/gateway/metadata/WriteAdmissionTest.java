@@ -65,7 +65,7 @@ class WriteAdmissionTest {
       backlog.remove().run();
       Optional.ofNullable(admission.admitWrite(HOT)).ifPresent(Runnable::run);
     }
-    assertThat(backlog.size()).isLessThan(WriteAdmission.MAX_LIMIT / 2);
+    assertThat(backlog.size()).isLessThan(WriteAdmission.MAX_WRITE_LIMIT / 2);
   }
 
   @Test
@@ -85,12 +85,12 @@ class WriteAdmissionTest {
 
   @Test
   void holdsWritesThroughAStallUpToTheBound() {
-    assertThat(offerWrites(2_000, 1, 0)).isEqualTo(WriteAdmission.MAX_LIMIT);
+    assertThat(offerWrites(2_000, 1, 0)).isEqualTo(WriteAdmission.MAX_WRITE_LIMIT);
   }
 
   @Test
   void neverShedsSlowUploadsAtALowRate() {
-    for (int count = 0; count < 2 * WriteAdmission.MAX_LIMIT; count++) {
+    for (int count = 0; count < 2 * WriteAdmission.MAX_WRITE_LIMIT; count++) {
       nowMillis += 10;
       assertThat(admission.admitWrite(HOT)).isNotNull();
     }

@@ -1,0 +1,63 @@
+package dev.tessera.gateway.metadata;
+
+/**
+ * A limit on operations in flight that follows their latency. It falls while three quarters of them
+ * are slow for several windows, which means a standing queue and not a burst or a pause.
+ */
+final class InFlightLimit {
+  private static final int MIN_SLOW_WINDOW_COUNT = 3;
+
+  /** Operations finish in batches, so a shorter time without one says nothing about the queue. */
+  private static final long MAX_SAMPLE_AGE_MILLIS = 1_000;
+
+  private final long targetLatencyMillis;
+  private final int minLimit;
+  private final int maxLimit;
+  private int limit;
+  private int peakInFlightCount;
+  private int slowWindowCount;
+  private int finishedCount;
+  private int quickCount;
+  private long lastFinishMillis;
+
+  InFlightLimit(long targetLatencyMillis, int minLimit, int maxLimit) {
+    this.targetLatencyMillis = targetLatencyMillis;
+    this.minLimit = minLimit;
+    this.maxLimit = maxLimit;
+    this.limit = maxLimit;
+  }
+
+  /**
+   * Returns whether {@code inFlightCount} has reached the limit, and records it for this window.
+   */
+  boolean isReachedBy(int inFlightCount) {
+    peakInFlightCount = Math.max(peakInFlightCount, inFlightCount);
+    return inFlightCount >= limit;
+  }
+
+  void recordLatency(long startMillis, long endMillis) {
+    finishedCount++;
+    quickCount += endMillis - startMillis <= targetLatencyMillis ? 1 : 0;
+    lastFinishMillis = endMillis;
+  }
+
+  /** Adjusts the limit to the latencies recorded since the last call. */
+  void startWindow(long nowMillis) {
+    if (nowMillis - lastFinishMillis > MAX_SAMPLE_AGE_MILLIS) {
+      // The load has ended, or this is a failover, which should delay operations, not shed them.
+      slowWindowCount = 0;
+      limit = maxLimit;
+    } else if (4 * quickCount < finishedCount) {
+      // The quickest operation alone would not do: a DELETE passes a queue of blob writes.
+      if (++slowWindowCount >= MIN_SLOW_WINDOW_COUNT) {
+        limit = Math.max(minLimit, Math.min(limit, peakInFlightCount) * 3 / 4);
+      }
+    } else if (finishedCount > 0) {
+      slowWindowCount = 0;
+      limit = Math.min(maxLimit, limit + limit / 8);
+    }
+    peakInFlightCount = 0;
+    finishedCount = 0;
+    quickCount = 0;
+  }
+}
