@@ -25,6 +25,7 @@ final class NodeSelector {
       case KILL_WITNESS, PAUSE_WITNESS, CUT_OFF_WITNESS ->
           List.of(findBusiestNode(status, "witness", GroupRow::witness));
       case KILL_ALL_WITNESSES, PAUSE_ALL_WITNESSES -> getNodes(status, "witness");
+      case KILL_ALL_GATEWAYS -> getNodes(status, "gateway");
       case KILL_GATEWAY, PAUSE_GATEWAY -> List.of(drawNode(getNodes(status, "gateway")));
       case KILL_LEADER,
           PAUSE_LEADER,

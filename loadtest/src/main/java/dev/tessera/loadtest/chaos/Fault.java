@@ -15,6 +15,8 @@ public enum Fault {
   PAUSE_ALL_WITNESSES,
   KILL_GATEWAY,
   PAUSE_GATEWAY,
+  /** The gateways return with empty caches. */
+  KILL_ALL_GATEWAYS,
   KILL_LEADER,
   PAUSE_LEADER,
   KILL_FOLLOWER,
