@@ -76,3 +76,19 @@ With the 3 s attempt timeout, an abandoned write sometimes commits after its ret
 removes a newer object. This is linearizable, and inside the 5 s write deadline plus the 3 s clock step that a gateway tolerates. By
 that arithmetic I concluded that a client timeout above 8 s avoids it. That was wrong: both figures are on the group's clock, which stands
 still without a leader, and [the independent check](independent-check.md) saw late writes with a 12 s timeout.
+
+## Review: ways in which a faulty cluster passed
+I read the harness with one question: which defect would leave every verdict at PASS? No run had pointed to any of these.
+
+| Gap | Change | Rejected |
+|---|---|---|
+| Healing is `cluster start`, which starts *every* node that is down. A node that halted on an invariant during a failover, the likeliest moment, was restarted in silence. Only a crash between two faults was seen. | After healing, every node that the fault did not kill must have its old PID. | Searching the logs, which misses a native crash and the OOM killer. |
+| A request belonged to the fault during which it *ended*. The wait for normal latency also looks only at ended requests, so a few that hung after a witness fault were charged to the next fault, outside P4. For the same reason a total outage had a "before heal" of a few milliseconds. | A later sample with longest latency L that ends at e proves a request of age at least L - (e - t) at time t. Both figures include that bound. It is low by up to a second, and never high. | Charging the whole request to the fault in which it started: that blames a fault for requests that the next one has blocked. |
+| With a fault shorter than 5 s, P4 passed without any failover. `ChaosIT` used 3 s. | `NOT_EXERCISED` unless the outage was under half of such a fault. `ChaosIT` uses 6 s. | |
+| `--move-ranges` ignores failed moves, and passed with none. | The run is incomplete. | |
+| An empty truncated LIST page covered no key, yet counted as a verified request. | It counts as failed. | A violation: S3 permits the page. |
+
+Figures for "before heal" from earlier runs are too low wherever the outage lasted until the heal.
+
+Left as it is: a read that spans a whole acknowledged write and sees the next, pending one marks nothing as replaced, so a later
+read of the version between them escapes the P3 check. Marking it is unsound after a write with an unknown outcome, whose version is reused.

@@ -26,6 +26,8 @@ Sized for 2 cores and 4 GiB, the ten nodes held 3.2 GiB of anonymous memory afte
 - A PID counts only if its command line has a marker derived from the node's directory. That excludes reused PIDs,
   zombies in containers without an init process, and the nodes of a copied directory.
 - Ports come from 12000 to 30000. An ephemeral port can be taken by an outgoing connection while its node is down.
+  I assumed that the ephemeral range starts at 32,768, and a machine with 16,384 to 32,767 [aborted a chaos run](scaling.md). The launcher now reads
+  the range and draws among the other ports. If there are none it warns and goes on, because 1024 to 65535 is a common setting, and refusing to start would be worse than the rare collision.
 - Shutdown hands over leadership and halts, without closing RocksDB. Recovery must work after SIGKILL anyway, and closing
   native stores under running threads adds a way to crash.
 

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 public record Diagnosis(Health health, List<String> advice) {
   /** From best to worst. */
   public enum Health {
-    /** Any one node can stop without an outage. */
+    /** Redundancy is complete, and a witness and a gateway run. */
     HEALTHY,
     /** Requests are served, with less redundancy than configured. */
     DEGRADED,
