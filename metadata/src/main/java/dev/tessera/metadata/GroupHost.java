@@ -3,13 +3,13 @@ package dev.tessera.metadata;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.metadata.leader.NodeContext;
+import dev.tessera.metadata.leader.ReplicaRpc;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
-import dev.tessera.protocol.metadata.GroupStatus;
-import dev.tessera.protocol.metadata.GroupSurvey;
 import dev.tessera.raft.RaftHost;
 import dev.tessera.raft.RaftReplica;
+import dev.tessera.rpc.Futures;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,10 +25,7 @@ public final class GroupHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupHost.class);
   private static final String NAME_PREFIX = "metadata-";
   private static final long CHECK_PERIOD_MILLIS = 1_000;
-  private static final long DESCRIBE_TIMEOUT_MILLIS = 500;
-
-  /** Time for the commit of an addition for which the replica had caught up before it closed. */
-  private static final long SECOND_CHECK_DELAY_MILLIS = 1_000;
+  private static final long CONFIRMATION_TIMEOUT_MILLIS = 1_000;
 
   private final MetadataService service;
   private final NodeContext node;
@@ -42,7 +38,7 @@ public final class GroupHost {
   /** Confined to {@link #executor}. */
   private final Set<String> groupsOnDisk;
 
-  /** The closed replicas that await their second check. Confined to {@link #executor}. */
+  /** The closed replicas that await their second confirmation. Confined to {@link #executor}. */
   private final Set<Integer> leavingGroupIds = new HashSet<>();
 
   /** {@code executor} has one thread, which may block. */
@@ -57,7 +53,7 @@ public final class GroupHost {
             CHECK_PERIOD_MILLIS,
             () -> {
               updatePlacement(node.clusterMap().get());
-              service.describeGroups().forEach(this::destroyIfRemoved);
+              service.describeGroups().forEach(group -> destroyIfRemoved(group.groupId()));
             });
   }
 
@@ -105,56 +101,51 @@ public final class GroupHost {
             executor);
   }
 
-  private void destroyIfRemoved(GroupStatus local) {
-    checkRemoval(local)
+  private void destroyIfRemoved(int groupId) {
+    confirmRemoval(groupId)
         .thenAccept(removed -> {
           if (removed) {
-            executor.execute(() -> closeRemovedReplica(local));
+            executor.execute(() -> closeRemovedReplica(groupId));
           }
         });
   }
 
-  /**
-   * Returns whether a leader that is not behind {@code local} has committed this node's removal.
-   */
-  private CompletableFuture<Boolean> checkRemoval(GroupStatus local) {
-    GroupPlacement placement = node.findPlacement(local.groupId());
+  /** Returns whether the group's leader confirms this node's removal. Needs the scheduler. */
+  private CompletableFuture<Boolean> confirmRemoval(int groupId) {
+    GroupPlacement placement = node.findPlacement(groupId);
     if (placement == null || placement.replicas().contains(node.self())) {
       return completedFuture(false);
     }
-    return GroupSurvey.describeGroups(
-            node.rpc(), placement.replicas().stream(), DESCRIBE_TIMEOUT_MILLIS)
-        .thenApply(statuses -> statuses.stream().anyMatch(remote -> hasRemovedSelf(remote, local)));
-  }
-
-  private boolean hasRemovedSelf(GroupStatus remote, GroupStatus local) {
-    return remote.groupId() == local.groupId()
-        && remote.leading()
-        && remote.record().epoch() >= local.record().epoch()
-        && Stream.concat(remote.record().fenceSet().stream(), remote.voters().stream())
-            .noneMatch(replica -> replica.id() == node.self().id());
+    ReplicaRpc.RemovalRequest request = new ReplicaRpc.RemovalRequest(groupId, node.self());
+    return Futures.collectSuccesses(
+            placement.replicas().stream()
+                .map(replica ->
+                    node.rpc()
+                        .call(
+                            replica.address(),
+                            ReplicaRpc.CONFIRM_REMOVAL,
+                            request,
+                            CONFIRMATION_TIMEOUT_MILLIS))
+                .toList())
+        .thenApply(confirmations -> !confirmations.isEmpty());
   }
 
   /**
-   * A leader with a newer map may be adding this replica again. It cannot add a closed one, so only
-   * a second check, after the close, permits the deletion.
+   * A leader with a newer map may add this replica again after its confirmation. It cannot add a
+   * closed one, so only a second confirmation, after the close, permits the deletion.
    */
-  private void closeRemovedReplica(GroupStatus local) {
+  private void closeRemovedReplica(int groupId) {
     RaftReplica<ApplyResult> raftReplica =
-        isPlacedElsewhere(local.groupId()) ? openReplicas.remove(local.groupId()) : null;
+        isPlacedElsewhere(groupId) ? openReplicas.remove(groupId) : null;
     if (raftReplica == null) {
       return;
     }
-    leavingGroupIds.add(local.groupId());
-    service.removeReplica(local.groupId());
+    leavingGroupIds.add(groupId);
+    service.removeReplica(groupId);
     raftReplica.close();
-    node.scheduler()
-        .schedule(
-            SECOND_CHECK_DELAY_MILLIS,
-            () ->
-                checkRemoval(local)
-                    .thenAcceptAsync(
-                        removed -> finishRemoval(local.groupId(), raftReplica, removed), executor));
+    completedFuture(groupId)
+        .thenComposeAsync(this::confirmRemoval, node.scheduler())
+        .thenAcceptAsync(removed -> finishRemoval(groupId, raftReplica, removed), executor);
   }
 
   /** The next periodic check opens the replica again, unless it is destroyed here. */

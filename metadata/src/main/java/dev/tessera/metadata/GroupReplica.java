@@ -91,6 +91,10 @@ public final class GroupReplica {
     return current;
   }
 
+  boolean isLeading() {
+    return leader != null;
+  }
+
   void fenceEpoch(int epoch) {
     fencedEpoch.accumulateAndGet(epoch, Math::max);
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tessera.metadata.leader.GroupLeader;
 import dev.tessera.metadata.leader.MoveRpc;
 import dev.tessera.metadata.leader.NodeContext;
+import dev.tessera.metadata.leader.ReplicaRpc;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.QueryEvaluator;
 import dev.tessera.metadata.state.RangeRows;
@@ -20,8 +21,6 @@ import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
-import dev.tessera.protocol.metadata.WriteRequest;
-import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
@@ -77,7 +76,10 @@ public final class MetadataService {
                         state
                             .changeLog()
                             .readPage(view, request.startIndex(), request.endIndex())));
-    server.register(MetadataRpc.RELAY_WRITE, scheduler, this::relayWrite);
+    server.register(
+        MetadataRpc.RELAY_WRITE,
+        scheduler,
+        request -> relayToLeader(request.groupId(), MetadataRpc.WRITE, request));
     server.register(WitnessRpc.RELAY_VALIDATE, scheduler, this::relayValidation);
     server.register(
         MetadataRpc.WRITE, scheduler, request -> getLeader(request.groupId()).write(request));
@@ -103,7 +105,15 @@ public final class MetadataService {
     server.register(
         MoveRpc.ADOPT,
         scheduler,
-        request -> getLeader(request.groupId()).adoptRange(request.adoption()));
+        request ->
+            getReplica(request.groupId()).isLeading()
+                ? adoptRange(request)
+                : relayToLeader(request.groupId(), MoveRpc.RELAYED_ADOPT, request));
+    server.register(MoveRpc.RELAYED_ADOPT, scheduler, this::adoptRange);
+    server.register(
+        ReplicaRpc.CONFIRM_REMOVAL,
+        scheduler,
+        request -> getLeader(request.groupId()).confirmRemoval(request.node()));
     scheduler.scheduleRepeating(
         READ_EXPIRY_PERIOD_MILLIS, () -> replicas.values().forEach(GroupReplica::expireReads));
     scheduler.scheduleRepeating(
@@ -212,14 +222,19 @@ public final class MetadataService {
     return forwardCall(record.witness().node(), WitnessRpc.VALIDATE, request);
   }
 
-  private CompletableFuture<WriteResult> relayWrite(WriteRequest request) {
-    NodeRef leader = getReplica(request.groupId()).getRecord().leader();
+  private CompletableFuture<Empty> adoptRange(MoveRpc.AdoptRequest request) {
+    return getLeader(request.groupId()).adoptRange(request.adoption());
+  }
+
+  private <Q, R> CompletableFuture<R> relayToLeader(
+      int groupId, RpcMethod<Q, R> method, Q request) {
+    NodeRef leader = getReplica(groupId).getRecord().leader();
     if (leader.id() == 0) {
       throw new RpcException(
           RpcException.Code.UNAVAILABLE,
-          "This replica of groupId=" + request.groupId() + " has no epoch yet");
+          "This replica of groupId=" + groupId + " has no epoch yet");
     }
-    return forwardCall(leader, MetadataRpc.WRITE, request);
+    return forwardCall(leader, method, request);
   }
 
   /**

@@ -31,6 +31,8 @@ final class StorageNode extends WitnessNode implements RaftHost {
   /** The durable state of each replica, by name. It is usually behind the applied state. */
   private final Map<String, SimulatedReplica.Checkpoint> disk = new TreeMap<>();
 
+  private MetadataService service;
+
   StorageNode(Cluster cluster, String address) {
     super(cluster, address);
     nodeId = cluster.allocateNodeId();
@@ -52,7 +54,7 @@ final class StorageNode extends WitnessNode implements RaftHost {
     Scheduler scheduler = process.createThread();
     List<Scheduler> readThreads = List.of(process.createThread(), process.createThread());
     InstantSource wallClock = () -> Instant.ofEpochMilli(scheduler.getMillis());
-    MetadataService service =
+    service =
         new MetadataService(
             new NodeContext(
                 getSelf(),
@@ -84,6 +86,10 @@ final class StorageNode extends WitnessNode implements RaftHost {
         new SimulatedReplica(group, this, groupName, (StateMachine<ApplyResult>) stateMachine);
     group.addReplica(replica);
     return (RaftReplica<R>) replica;
+  }
+
+  MetadataService getMetadataService() {
+    return service;
   }
 
   Map<String, SimulatedReplica.Checkpoint> getDisk() {

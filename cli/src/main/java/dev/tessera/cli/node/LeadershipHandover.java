@@ -4,6 +4,8 @@ import dev.tessera.raft.RaftReplica;
 import dev.tessera.raft.jraft.JraftHost;
 import dev.tessera.rpc.NodeRef;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Transfers the leadership of a node's Raft groups at shutdown. */
@@ -28,21 +30,20 @@ final class LeadershipHandover {
         poll < MAX_ATTEMPTS * POLLS_PER_ATTEMPT && !led.stream().allMatch(this::hasOtherLeader);
         poll++) {
       if (poll % POLLS_PER_ATTEMPT == 0) {
-        // Each attempt has another target, and different groups start with different ones.
+        // Different groups prefer different successors.
         for (int index = 0; index < led.size(); index++) {
-          transferLeadership(led.get(index), index + poll / POLLS_PER_ATTEMPT);
+          resignLeadership(led.get(index), index);
         }
       }
       Thread.sleep(POLL_INTERVAL);
     }
   }
 
-  private void transferLeadership(RaftReplica<?> replica, int targetIndex) {
-    List<NodeRef> others =
-        replica.getVoters().stream().filter(voter -> !voter.equals(host.getSelf())).toList();
-    if (isLeading(replica) && !others.isEmpty()) {
-      replica.transferLeadership(others.get(targetIndex % others.size()));
-    }
+  private void resignLeadership(RaftReplica<?> replica, int rotation) {
+    List<NodeRef> successors = new ArrayList<>(replica.getVoters());
+    successors.remove(host.getSelf());
+    Collections.rotate(successors, rotation);
+    replica.resignLeadership(successors);
   }
 
   private boolean isLeading(RaftReplica<?> replica) {

@@ -10,6 +10,7 @@ import dev.tessera.cli.support.RpcLoop;
 import dev.tessera.coordinator.RecordFile;
 import dev.tessera.metadata.GroupHost;
 import dev.tessera.metadata.MetadataService;
+import dev.tessera.metadata.PeerCatchUp;
 import dev.tessera.metadata.leader.NodeContext;
 import dev.tessera.metadata.state.ObjectRowCache;
 import dev.tessera.protocol.cluster.ClusterMap;
@@ -150,6 +151,7 @@ public final class StorageNode extends NodeCommand {
     coordinator.addListener(Runnable::run, groups::updatePlacement);
     coordinator.reportGroups(metadata::describeGroups);
     node.getLifecycle().addShutdownStep(disk::handOverGroups);
+    node.getLifecycle().addShutdownStep(() -> new PeerCatchUp(metadata).awaitPeers().join());
     node.getLifecycle()
         .setReadiness(() ->
             coordinator.isFormed()

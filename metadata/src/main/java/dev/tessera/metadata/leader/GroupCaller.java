@@ -4,9 +4,11 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -33,24 +35,25 @@ final class GroupCaller {
     }
     // The previous leader of a group whose replicas are changing may be outside the placement, but
     // it hands over as soon as the new replicas vote.
-    return callReplica(placement.replicas(), placement.replicas().size(), method, request);
+    return callReplica(placement.replicas(), new ArrayList<>(), method, request);
   }
 
   private <Q> CompletableFuture<Empty> callReplica(
-      List<NodeRef> replicas, int attemptCount, RpcMethod<Q, Empty> method, Q request) {
-    return term.call(
-            replicas.get(replicaIndex % replicas.size()).address(),
-            method,
-            request,
-            CALL_TIMEOUT_MILLIS)
+      List<NodeRef> replicas, List<String> errors, RpcMethod<Q, Empty> method, Q request) {
+    String address = replicas.get(replicaIndex % replicas.size()).address();
+    return term.call(address, method, request, CALL_TIMEOUT_MILLIS)
         .exceptionallyCompose(failure -> {
           if (RpcException.hasCode(failure, RpcException.Code.INVALID)) {
             return failedFuture(failure);
           }
           replicaIndex = (replicaIndex + 1) % replicas.size();
-          return attemptCount > 1
-              ? callReplica(replicas, attemptCount - 1, method, request)
-              : failedFuture(failure);
+          errors.add(address + ": " + Futures.unwrap(failure).getMessage());
+          return errors.size() < replicas.size()
+              ? callReplica(replicas, errors, method, request)
+              : failedFuture(
+                  new RpcException(
+                      RpcException.Code.UNAVAILABLE,
+                      "No leader of groupId=" + groupId + " answered: " + errors));
         });
   }
 }

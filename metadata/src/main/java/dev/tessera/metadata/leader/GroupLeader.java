@@ -12,6 +12,7 @@ import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,7 @@ public final class GroupLeader {
   private final WriteQueue queue = new WriteQueue();
   private final EpochSupervisor epochs;
   private final RangeMover mover;
+  private final ReplicaReconciler replicas;
   private final LoadMeter load;
   private @Nullable WritePipeline pipeline;
 
@@ -37,6 +39,7 @@ public final class GroupLeader {
     this.term = term;
     this.epochs = new EpochSupervisor(term, new Events());
     this.mover = new RangeMover(term, epochs);
+    this.replicas = new ReplicaReconciler(term, epochs);
     this.load = new LoadMeter(term.getNode().random(), term.getMillis());
   }
 
@@ -49,10 +52,7 @@ public final class GroupLeader {
         });
     term.repeatTask(TICK_PERIOD_MILLIS, "The clock tick", this::stampClock);
     term.repeatTask(MAINTENANCE_PERIOD_MILLIS, "The witness search", epochs::improveWitness);
-    term.repeatTask(
-        MAINTENANCE_PERIOD_MILLIS,
-        "The replica change",
-        new ReplicaReconciler(term, epochs)::runStep);
+    term.repeatTask(MAINTENANCE_PERIOD_MILLIS, "The replica change", replicas::runStep);
     term.repeatTask(
         MAINTENANCE_PERIOD_MILLIS, "The garbage drain", new GarbageDrain(term)::drainQueue);
     term.repeatTask(
@@ -128,6 +128,10 @@ public final class GroupLeader {
 
   public CompletableFuture<Empty> adoptRange(RangeChange.Adopt adoption) {
     return mover.adoptRange(adoption);
+  }
+
+  public CompletableFuture<Empty> confirmRemoval(NodeRef node) {
+    return replicas.confirmRemoval(node);
   }
 
   private CompletableFuture<?> stampClock() {

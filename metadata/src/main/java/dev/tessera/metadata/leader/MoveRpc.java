@@ -6,7 +6,7 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcMethod;
 
-/** The procedures of range moves. Each goes to a group's leader. */
+/** The procedures of range moves. Each goes to a group's leader, except where noted. */
 public final class MoveRpc {
   /** To the source: moves a range, and completes when the destination owns it. */
   public static final RpcMethod<MoveRequest, Empty> MOVE_RANGE =
@@ -18,9 +18,16 @@ public final class MoveRpc {
   public static final RpcMethod<ImportRequest, Empty> IMPORT =
       RpcMethod.of(61, "import", ImportRequest.class, Empty.class).onBulkLane();
 
-  /** To the destination, after the handoff: completes when it has adopted the range. */
+  /**
+   * To any replica of the destination, after the handoff: completes when the group has adopted the
+   * range. A follower relays it, because nobody serves the range until the leader has received it.
+   */
   public static final RpcMethod<AdoptRequest, Empty> ADOPT =
       RpcMethod.of(62, "adopt", AdoptRequest.class, Empty.class);
+
+  /** An {@link #ADOPT} from a follower, which is not relayed again. */
+  public static final RpcMethod<AdoptRequest, Empty> RELAYED_ADOPT =
+      RpcMethod.of(63, "relayedAdopt", AdoptRequest.class, Empty.class);
 
   private MoveRpc() {}
 

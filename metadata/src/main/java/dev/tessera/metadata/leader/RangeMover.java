@@ -35,6 +35,7 @@ final class RangeMover {
   private final LeaderTerm term;
   private final EpochSupervisor epochs;
   private @Nullable RangeCopy copy;
+  private CompletableFuture<Empty> adoptionChange = completedFuture(Empty.INSTANCE);
   private boolean busy;
 
   /** Whether a batch has failed since the last {@code StartMove} was proposed. */
@@ -102,11 +103,12 @@ final class RangeMover {
 
   /** On the destination: takes over a range that its source has handed off. Idempotent. */
   CompletableFuture<Empty> adoptRange(RangeChange.Adopt adoption) {
-    CompletableFuture<Empty> changed =
-        term.getState().moves().isImporting(adoption.id())
-            ? epochs.changeEpoch("it adopts a range", () -> completedFuture(adoption))
-            : completedFuture(Empty.INSTANCE);
-    return changed.thenApply(_ -> {
+    // A source retries while this group is slow, and each further epoch change would pause it
+    // again.
+    if (adoptionChange.isDone() && term.getState().moves().isImporting(adoption.id())) {
+      adoptionChange = epochs.changeEpoch("it adopts a range", () -> completedFuture(adoption));
+    }
+    return adoptionChange.thenApply(_ -> {
       MoveState moves = term.getState().moves();
       if (moves.isImporting(adoption.id()) || !moves.hasSeen(adoption.id())) {
         throw new RpcException(

@@ -1,14 +1,17 @@
 package dev.tessera.metadata.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Moves a group's replicas toward the coordinator's placement, one step at a time: add a voter,
@@ -73,6 +76,33 @@ final class ReplicaReconciler {
       term.getLog().transferLeadership(target.getFirst());
     }
     return completedFuture(Empty.INSTANCE);
+  }
+
+  /**
+   * Implements {@link ReplicaRpc#CONFIRM_REMOVAL}. The ReadIndex shows that no later leader was
+   * elected before the call. The removal fails while a change of voters is uncommitted.
+   */
+  CompletableFuture<Empty> confirmRemoval(NodeRef node) {
+    return term.completeOnScheduler(term.getLog().awaitReadIndex())
+        .thenCompose(_ ->
+            isFormerReplica(node)
+                ? term.getLog().removeReplica(node)
+                : failedFuture(
+                    new RpcException(
+                        RpcException.Code.UNAVAILABLE,
+                        "node=" + node + " may be a replica of groupId=" + term.getGroupId())));
+  }
+
+  private boolean isFormerReplica(NodeRef node) {
+    GroupPlacement placement = term.getNode().findPlacement(term.getGroupId());
+    return term.isActive()
+        && placement != null
+        && Stream.of(
+                placement.replicas(),
+                term.getState().record().fenceSet(),
+                term.getLog().getVoters())
+            .flatMap(List::stream)
+            .noneMatch(replica -> replica.id() == node.id());
   }
 
   /**

@@ -126,7 +126,10 @@ public final class JraftHost implements RaftHost {
       JraftReplica<R> replica =
           startReplica(groupName, founders.contains(self) ? founders : List.of(), stateMachine);
       replicas.put(groupName, replica);
-      resources.identity().getRetirement().thenAccept(this::stopReplicas);
+      CompletableFuture<String> retirement = resources.identity().getRetirement();
+      if (retirement.isDone()) {
+        stopReplicas(retirement.join());
+      }
       return replica;
     } catch (IOException exception) {
       throw new UncheckedIOException("Cannot open the replica of group=" + groupName, exception);

@@ -59,8 +59,10 @@ final class Membership {
           }
           followers.forget(replica);
           long startNanos = System.nanoTime();
-          node.addLearners(
-              List.of(peer), continueWith(result, () -> awaitLearner(replica, startNanos, result)));
+          // This also drops a learner that an abandoned addition has left.
+          node.resetLearners(
+              additions.keySet().stream().map(PeerIds::toPeerId).toList(),
+              continueWith(result, () -> awaitLearner(replica, startNanos, result)));
         });
     return result.whenComplete((_, _) -> additions.remove(replica, result));
   }

@@ -4,6 +4,7 @@ import static dev.tessera.raft.jraft.TestGroup.hasSucceeded;
 import static dev.tessera.raft.jraft.TestGroup.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -92,6 +93,22 @@ class ReplicationTest {
     group.restartNode(leader);
     group.assertComplete(leader);
     assertThat(leader.state.listKeys()).doesNotContain("lost");
+  }
+
+  @Test
+  void additionDropsTheLearnerOfAnAbandonedAddition() throws IOException {
+    TestNode abandoned = group.addNode();
+    assertThat(hasSucceeded(group.awaitLeader().replica.addVoter(abandoned.self))).isFalse();
+    TestNode added = group.addNode();
+    added.openReplica(group.founders);
+    group.changeMembership(replica -> replica.addVoter(added.self));
+
+    abandoned.openReplica(group.founders);
+    group.writeKeys(10, 16);
+    await()
+        .during(TestGroup.ELECTION_OBSERVATION)
+        .failFast(() -> abandoned.state.entryCount > 0)
+        .until(() -> abandoned.state.entryCount == 0);
   }
 
   @Test

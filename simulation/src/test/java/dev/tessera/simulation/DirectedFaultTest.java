@@ -1,0 +1,165 @@
+package dev.tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.metadata.PeerCatchUp;
+import dev.tessera.metadata.leader.MoveRpc;
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.RangeChange;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Fault sequences whose timing is too narrow for the random scenarios. Each runs on many seeds. */
+class DirectedFaultTest {
+  private static final int SEED_COUNT = 20;
+  private static final int TIMEOUT_MILLIS = 10_000;
+
+  private Simulator simulator;
+  private Cluster cluster;
+  private SimulatedGroup group;
+
+  static LongStream generateSeeds() {
+    return LongStream.range(0, SEED_COUNT);
+  }
+
+  /** {@link SimulatedReplica#destroy} reports the violation. */
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void keepsAReplicaThatTheLeaderAddsAgainSlowly(long seed) {
+    startCluster(seed);
+    GroupPlacement original = cluster.getPlacement(group);
+    StorageNode leader = group.getLeader().getNode();
+    NodeRef removed = getFollowers().getFirst().getSelf();
+    List<NodeRef> replaced = new ArrayList<>(original.replicas());
+    replaced.set(replaced.indexOf(removed), findOtherNode(original.replicas()).getSelf());
+    ClusterMap mapWithout = replaceReplicas(leader.getMap(), replaced);
+    cluster.getNodes().forEach(node -> node.receiveMap(mapWithout));
+    runUntil(() -> !group.getLeader().getVoters().contains(removed));
+
+    // Only the leader learns that the replica returns, and it is slow to apply the addition.
+    leader.receiveMap(replaceReplicas(mapWithout, original.replicas()));
+    group.getLeader().stallApplication(5_000);
+
+    simulator.runFor(TIMEOUT_MILLIS);
+    assertThat(simulator.getPathCount(RarePath.VOTER_REMOVED)).isPositive();
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void adoptsARangeWhileTheTwoLeadersCannotReachEachOther(long seed) {
+    startCluster(seed);
+    SimulatedGroup destination = cluster.getGroup(2);
+    StorageNode sourceLeader = group.getLeader().getNode();
+    destination.getVotingReplicas().stream()
+        .filter(replica -> !replica.getNode().equals(sourceLeader))
+        .findFirst()
+        .ifPresent(destination::electLeader);
+    simulator.runFor(1_000);
+    KeyRange range = group.getRecord().ranges().getFirst().range();
+    group.addObserver((_, command, _, _) -> {
+      if (command instanceof GroupCommand.Open open
+          && open.rangeChange() instanceof RangeChange.HandOff) {
+        StorageNode destinationLeader = destination.getLeader().getNode();
+        cluster.getNetwork().blockLink(sourceLeader, destinationLeader);
+        cluster.getNetwork().blockLink(destinationLeader, sourceLeader);
+      }
+    });
+
+    Scheduler thread = sourceLeader.getProcess().getServerThread();
+    thread.execute(() ->
+        sourceLeader
+            .createClient(thread)
+            .call(
+                sourceLeader.getAddress(),
+                MoveRpc.MOVE_RANGE,
+                new MoveRpc.MoveRequest(group.getId(), range, destination.getId()),
+                TIMEOUT_MILLIS));
+
+    runUntil(() -> destination.getRecord().ownsRange(range));
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void delaysAPlannedStopUntilThePeerHasCaughtUp(long seed) {
+    startCluster(seed);
+    getFollowers().getFirst().stallApplication(5_000);
+    simulator.runFor(2_000);
+    List<CompletableFuture<Empty>> stops =
+        Stream.of(group.getLeader(), getFollowers().getLast())
+            .map(DirectedFaultTest::awaitPeers)
+            .toList();
+
+    simulator.runFor(2_000);
+    assertThat(stops).noneMatch(CompletableFuture::isDone);
+    simulator.runFor(2_000);
+    assertThat(stops).allMatch(CompletableFuture::isDone);
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void plannedStopDoesNotWaitForAPeerThatIsDown(long seed) {
+    startCluster(seed);
+    getFollowers().getFirst().getNode().crash();
+    simulator.runFor(3_000);
+    CompletableFuture<Empty> stop = awaitPeers(group.getLeader());
+
+    simulator.runFor(1_500);
+    assertThat(stop).isCompleted();
+  }
+
+  private static CompletableFuture<Empty> awaitPeers(SimulatedReplica replica) {
+    return new PeerCatchUp(replica.getNode().getMetadataService()).awaitPeers();
+  }
+
+  private void startCluster(long seed) {
+    simulator = new Simulator(seed, false);
+    cluster = new Cluster(simulator, new SimulatedNetwork(simulator, (_, _, _) -> _ -> {}));
+    cluster.start();
+    group = cluster.getGroup(1);
+    // After this, leadership no longer moves to the preferred replica of a new group.
+    simulator.runFor(8_000);
+  }
+
+  private void runUntil(BooleanSupplier condition) {
+    simulator.runUntil(
+        Invariant.LIVENESS,
+        TIMEOUT_MILLIS,
+        () -> condition.getAsBoolean() ? null : "the condition is false");
+  }
+
+  private List<SimulatedReplica> getFollowers() {
+    return group.getVotingReplicas().stream()
+        .filter(replica -> !replica.equals(group.getLeader()))
+        .toList();
+  }
+
+  private StorageNode findOtherNode(List<NodeRef> excluded) {
+    return cluster.getStorageNodes().stream()
+        .filter(node -> !excluded.contains(node.getSelf()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the successor of {@code map} in which {@link #group} has {@code replicas}. */
+  private ClusterMap replaceReplicas(ClusterMap map, List<NodeRef> replicas) {
+    List<GroupPlacement> groups = new ArrayList<>(map.groups());
+    GroupPlacement old = groups.getFirst();
+    groups.set(
+        0,
+        new GroupPlacement(
+            old.id(), old.founders(), old.initialRanges(), replicas, old.preferredWitness()));
+    return new ClusterMap(map.version() + 1, map.nodes(), groups, map.volumes());
+  }
+}
