@@ -61,7 +61,7 @@ public final class GroupReplica {
     node.scheduler()
         .execute(() -> {
           log = replicatedLog;
-          catchUp(replicatedLog);
+          awaitCatchUp(replicatedLog);
           updateLeader(leaderTerm);
         });
   }
@@ -154,12 +154,12 @@ public final class GroupReplica {
         currentLeader == null ? 0 : currentLeader.getReadsPerSecond());
   }
 
-  private void catchUp(ReplicatedLog<ApplyResult> replicatedLog) {
+  private void awaitCatchUp(ReplicatedLog<ApplyResult> replicatedLog) {
     if (!stopped) {
       Futures.onComplete(
           replicatedLog.awaitReadIndex(),
           _ -> caughtUp = true,
-          _ -> node.scheduler().schedule(CATCH_UP_RETRY_MILLIS, () -> catchUp(replicatedLog)));
+          _ -> node.scheduler().schedule(CATCH_UP_RETRY_MILLIS, () -> awaitCatchUp(replicatedLog)));
     }
   }
 

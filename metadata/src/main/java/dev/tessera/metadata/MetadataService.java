@@ -82,7 +82,9 @@ public final class MetadataService {
         request -> relayToLeader(request.groupId(), MetadataRpc.WRITE, request));
     server.register(WitnessRpc.RELAY_VALIDATE, scheduler, this::relayValidation);
     server.register(
-        MetadataRpc.WRITE, scheduler, request -> getLeader(request.groupId()).write(request));
+        MetadataRpc.WRITE,
+        scheduler,
+        request -> getLeader(request.groupId()).enqueueWrite(request));
     server.register(
         MetadataRpc.REPORT_CORRUPT_WITNESS,
         scheduler,

@@ -128,7 +128,7 @@ final class Node {
     NodeIdentity identity = NodeIdentity.open(directory);
     lifecycle.addShutdownStep(identity);
     DirectoryBinding.checkOrCreate(directory, description.role(), description.advertisedAddress());
-    identity.verify(
+    identity.verifyDisk(
         description.advertisedAddress(),
         description.coordinatorAddresses(),
         server,

@@ -58,7 +58,7 @@ public final class GroupLeader {
     term.repeatTask(
         UPLOAD_EXPIRY_PERIOD_MILLIS,
         "The upload expiry",
-        new UploadExpiry(term, this::write)::expireUploads);
+        new UploadExpiry(term, this::enqueueWrite)::expireUploads);
     RangeBalancer balancer = new RangeBalancer(term, mover);
     term.repeatTask(
         LOAD_WINDOW_MILLIS,
@@ -71,7 +71,7 @@ public final class GroupLeader {
   }
 
   public void stop() {
-    term.end();
+    term.endTerm();
     stopPipeline();
     while (!queue.isEmpty()) {
       WriteQueue.failWrites(
@@ -89,7 +89,7 @@ public final class GroupLeader {
     return load.getLastWindow().readsPerSecond();
   }
 
-  public CompletableFuture<WriteResult> write(WriteRequest request) {
+  public CompletableFuture<WriteResult> enqueueWrite(WriteRequest request) {
     long startMillis = term.getMillis();
     CompletableFuture<WriteResult> result = queue.addRequest(request);
     Futures.onComplete(

@@ -80,7 +80,7 @@ public final class LeaderTerm {
     return active;
   }
 
-  void end() {
+  void endTerm() {
     active = false;
   }
 

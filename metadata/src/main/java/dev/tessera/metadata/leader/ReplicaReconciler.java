@@ -106,7 +106,7 @@ final class ReplicaReconciler {
   }
 
   /**
-   * The first election ignores the preference. Correcting it at once spares a handover under load.
+   * The first election ignores the preference. Correcting it at once avoids a handover under load.
    */
   private boolean isNewGroup() {
     return term.getState().clockMillis() < NEW_GROUP_MILLIS;

@@ -43,7 +43,7 @@ final class BatchTransaction {
     this.uploads = new UploadChanges(view);
   }
 
-  MutationStatus apply(Mutation mutation) {
+  MutationStatus applyMutation(Mutation mutation) {
     ObjectKey key = mutation.key();
     KeyRange range =
         switch (mutation) {

@@ -38,7 +38,7 @@ public record ChangeLog(long startIndex, long endIndex, long weight) {
    * Adds a record and returns the new bounds. A small batch joins a small batch before it. An
    * {@code Open}, where a replay starts, stays alone.
    */
-  ChangeLog append(ChangeRecord record, KeyValueView view, WriteSet changes) {
+  ChangeLog appendRecord(ChangeRecord record, KeyValueView view, WriteSet changes) {
     if (endIndex > startIndex && isMergeable(record)) {
       ChangeRecord last =
           CODEC.decode(

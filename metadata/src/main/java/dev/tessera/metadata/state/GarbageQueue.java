@@ -24,7 +24,7 @@ public record GarbageQueue(long startIndex, long endIndex) {
     return startIndex == endIndex;
   }
 
-  GarbageQueue append(List<BlobRef> blobs, long clockMillis, WriteSet changes) {
+  GarbageQueue appendBlobs(List<BlobRef> blobs, long clockMillis, WriteSet changes) {
     if (blobs.isEmpty()) {
       return this;
     }

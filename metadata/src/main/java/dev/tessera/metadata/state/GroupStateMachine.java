@@ -67,7 +67,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     GroupCommand command = GroupCommand.CODEC.decode(entry);
     ApplyResult result =
         new StateTransition(state, addRowCache(current, state), history, changes)
-            .apply(command, index, term);
+            .applyCommand(command, index, term);
     updateRowCache(command, result.state().version(), changes);
     current.write(changes, index);
     publishState(result.state());

@@ -38,7 +38,7 @@ public final class ObjectRowCache {
   }
 
   /**
-   * The entries of one replica over a stretch of its log in which only batches changed objects. A
+   * The entries of one replica over an interval of its log in which only batches changed objects. A
    * batch enters before the store has it, so an entry that is not newer than a view is current
    * there.
    */
@@ -116,7 +116,7 @@ public final class ObjectRowCache {
         return view.openCursor(start, end);
       }
 
-      /** Returns no bytes for an absent row, and null if the entry does not tell. */
+      /** Returns no bytes for an absent row, and null if the entry is too new or has no value. */
       private byte @Nullable [] copyValue(ByteBuffer entry) {
         if (entry.getLong() > version || entry.get() == TOO_LONG) {
           return null;

@@ -46,13 +46,13 @@ public final class QueryEvaluator {
     int objectIndex = 0;
     for (Query query : queries) {
       results.add(
-          evaluate(
+          evaluateQuery(
               query, query instanceof Query.GetObject ? objectValues.get(objectIndex++) : null));
     }
     return results;
   }
 
-  private QueryResult evaluate(Query query, byte @Nullable [] objectValue) {
+  private QueryResult evaluateQuery(Query query, byte @Nullable [] objectValue) {
     if (!record.ownsRange(query.range())) {
       return new QueryResult.WrongRange();
     }

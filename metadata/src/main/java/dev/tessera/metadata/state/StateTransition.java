@@ -43,7 +43,7 @@ final class StateTransition {
     this.moves = state.moves();
   }
 
-  ApplyResult apply(GroupCommand command, long index, long term) {
+  ApplyResult applyCommand(GroupCommand command, long index, long term) {
     boolean accepted = true;
     switch (command) {
       case GroupCommand.Batch batch -> accepted = applyBatch(batch, term);
@@ -94,7 +94,7 @@ final class StateTransition {
     for (int index = 0; index < writeResults.size(); index++) {
       markSuperseded(batch.requests().get(index), writeResults.get(index), transaction);
     }
-    garbage = garbage.append(transaction.saveTo(changes), clockMillis, changes);
+    garbage = garbage.appendBlobs(transaction.saveTo(changes), clockMillis, changes);
     history.saveBatch(version, clockMillis, changes);
     return true;
   }
@@ -112,7 +112,7 @@ final class StateTransition {
     }
     List<MutationStatus> statuses = new ArrayList<>(request.mutations().size());
     for (Mutation mutation : request.mutations()) {
-      statuses.add(transaction.apply(mutation));
+      statuses.add(transaction.applyMutation(mutation));
     }
     history.addVerdict(request, statuses);
     return new WriteResult.Applied(version, statuses, new ArrayList<>());
@@ -144,7 +144,7 @@ final class StateTransition {
   }
 
   private void advanceVersion(long newVersion, int[] hashes) {
-    changeLog = changeLog.append(ChangeRecord.of(newVersion, version, hashes), view, changes);
+    changeLog = changeLog.appendRecord(ChangeRecord.of(newVersion, version, hashes), view, changes);
     version = newVersion;
   }
 

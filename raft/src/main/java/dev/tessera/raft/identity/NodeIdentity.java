@@ -69,7 +69,9 @@ public final class NodeIdentity implements AutoCloseable {
   private volatile @Nullable String address;
   private volatile Supplier<Set<String>> peerAddresses = Set::of;
 
-  /** An unconfirmed generation stands still: an isolated old disk must not pass the real one. */
+  /**
+   * An unconfirmed generation does not advance: an isolated old disk must not pass the real one.
+   */
   private volatile boolean confirmed;
 
   private NodeIdentity(Path directory, FileChannel lockFile, Stored stored) {
@@ -108,7 +110,7 @@ public final class NodeIdentity implements AutoCloseable {
    * <p>A node that does not answer now is asked again each second, and checks each Raft message
    * from this node, so no answer is required.
    */
-  public void verify(
+  public void verifyDisk(
       String ownAddress,
       List<String> coordinatorAddresses,
       RpcServer server,
@@ -145,12 +147,14 @@ public final class NodeIdentity implements AutoCloseable {
         TimeUnit.MILLISECONDS);
   }
 
-  /** Returns the node's ID and address. Valid after {@link #verify}. */
+  /** Returns the node's ID and address. Valid after {@link #verifyDisk}. */
   public NodeRef getSelf() {
-    return new NodeRef(state.nodeId(), requireNonNull(address, "Call verify before getSelf"));
+    return new NodeRef(state.nodeId(), requireNonNull(address, "Call verifyDisk before getSelf"));
   }
 
-  /** Returns the directory for all data that belongs to this ID. Valid after {@link #verify}. */
+  /**
+   * Returns the directory for all data that belongs to this ID. Valid after {@link #verifyDisk}.
+   */
   public Path getDataDirectory() {
     return directory.resolve("node-" + getSelf().id());
   }
@@ -174,7 +178,7 @@ public final class NodeIdentity implements AutoCloseable {
    */
   public boolean admitReport(NodeRef sender, DiskReport report) {
     if (state.progress().isRolledBackFrom(report.ofReceiver())) {
-      retire(LATER_GENERATION_SEEN);
+      retireId(LATER_GENERATION_SEEN);
     }
     return !retiring.get()
         && ledger.recordProgress(sender, PeerLedger.NODE_SCOPE, report.progress());
@@ -186,15 +190,15 @@ public final class NodeIdentity implements AutoCloseable {
   }
 
   /**
-   * Completes with the reason if the ID is retired after {@link #verify}. The node must then stop;
-   * its next start has a new ID and an empty data directory.
+   * Completes with the reason if the ID is retired after {@link #verifyDisk}. The node must then
+   * stop; its next start has a new ID and an empty data directory.
    */
   public CompletableFuture<String> getRetirement() {
     return retirement;
   }
 
   /** Gives up the ID, because the disk has lost state that other nodes rely on. Does not block. */
-  public void retire(String reason) {
+  public void retireId(String reason) {
     if (retiring.getAndSet(true)) {
       return;
     }
@@ -238,7 +242,7 @@ public final class NodeIdentity implements AutoCloseable {
         .sendReports(addresses)
         .thenAccept(verdict -> {
           if (verdict == GenerationExchange.Verdict.ROLLED_BACK) {
-            retire(LATER_GENERATION_SEEN);
+            retireId(LATER_GENERATION_SEEN);
           } else if (verdict == GenerationExchange.Verdict.ACCEPTED) {
             confirmed = true;
           }

@@ -57,7 +57,7 @@ final class Followers {
             System.nanoTime()));
   }
 
-  @Nullable Follower get(NodeRef node) {
+  @Nullable Follower findFollower(NodeRef node) {
     return followers.get(node.id());
   }
 
@@ -68,7 +68,7 @@ final class Followers {
     NodeRef selected = null;
     long highestIndex = -1;
     for (NodeRef candidate : candidates) {
-      Follower follower = get(candidate);
+      Follower follower = findFollower(candidate);
       if (follower != null
           && follower.canLead()
           && condition.test(follower)
@@ -86,7 +86,7 @@ final class Followers {
         .anyMatch(follower -> follower.disk().full() && follower.hasRespondedWithin(EXPIRY_NANOS));
   }
 
-  void forget(NodeRef node) {
+  void removeFollower(NodeRef node) {
     followers.remove(node.id());
   }
 

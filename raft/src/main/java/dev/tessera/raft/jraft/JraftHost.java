@@ -142,7 +142,7 @@ public final class JraftHost implements RaftHost {
     try {
       disk = ReplicaDisk.load(directory, groupName, founders);
     } catch (CorruptDataException votesLost) {
-      resources.identity().retire(String.valueOf(votesLost.getMessage()));
+      resources.identity().retireId(String.valueOf(votesLost.getMessage()));
       resources.identity().getRetirement().join();
       throw votesLost;
     }

@@ -209,7 +209,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
   CompletableFuture<Envelope> handleRequest(Envelope envelope) {
     return isRunning()
         ? inbound.handleRequest(envelope)
-        : failedFuture(pendingResults.describeStop());
+        : failedFuture(pendingResults.createStoppedException());
   }
 
   @Override

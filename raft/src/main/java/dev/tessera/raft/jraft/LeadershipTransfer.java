@@ -69,7 +69,7 @@ final class LeadershipTransfer {
    */
   void resignLeadership(List<NodeRef> successors) {
     NodeRef mostApplied = followers.findMostApplied(successors, _ -> true);
-    Followers.Follower follower = mostApplied == null ? null : followers.get(mostApplied);
+    Followers.Follower follower = mostApplied == null ? null : followers.findFollower(mostApplied);
     if (mostApplied == null || follower == null || !canStartAttempt()) {
       return;
     }
@@ -92,13 +92,13 @@ final class LeadershipTransfer {
   }
 
   private boolean isPreferable(NodeRef target) {
-    Followers.Follower follower = followers.get(target);
+    Followers.Follower follower = followers.findFollower(target);
     return follower != null && follower.canLead() && !follower.disk().slow();
   }
 
   private void awaitTarget(
       NodeRef target, long committedIndex, long deadlineNanos, Runnable onStarted) {
-    Followers.Follower follower = followers.get(target);
+    Followers.Follower follower = followers.findFollower(target);
     boolean eligible = follower != null && follower.canLead();
     boolean caughtUp = follower != null && follower.appliedIndex() >= committedIndex;
     awaitingTarget = eligible && !caughtUp && deadlineNanos - System.nanoTime() > 0;

@@ -57,7 +57,7 @@ final class Membership {
             confirmConfiguration(result);
             return;
           }
-          followers.forget(replica);
+          followers.removeFollower(replica);
           long startNanos = System.nanoTime();
           // This also drops a learner that an abandoned addition has left.
           node.resetLearners(
@@ -69,7 +69,7 @@ final class Membership {
 
   private void awaitLearner(NodeRef replica, long startNanos, CompletableFuture<Empty> result) {
     PeerId peer = PeerIds.toPeerId(replica);
-    Followers.Follower learner = followers.get(replica);
+    Followers.Follower learner = followers.findFollower(replica);
     long lastResponseNanos = learner == null ? startNanos : learner.responseNanos();
     if (!node.listLearners().contains(peer)) {
       throw new IllegalStateException("The learner was removed: " + replica);
@@ -119,7 +119,7 @@ final class Membership {
             node.removeLearners(List.of(peer), done);
           }
         });
-    return result.whenComplete((_, _) -> followers.forget(replica));
+    return result.whenComplete((_, _) -> followers.removeFollower(replica));
   }
 
   /** Succeeds if the leader's newest configuration is committed: JRaft refuses a change before. */

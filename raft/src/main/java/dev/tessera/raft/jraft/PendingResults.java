@@ -28,7 +28,7 @@ final class PendingResults {
   /** Starts {@code operation} unless the replica has stopped or has too many pending ones. */
   <T> CompletableFuture<T> trackResult(Supplier<CompletableFuture<T>> operation) {
     if (!running.getAsBoolean()) {
-      return failedFuture(describeStop());
+      return failedFuture(createStoppedException());
     }
     if (results.size() >= ReplicaOptions.MAX_PENDING_PROPOSALS) {
       return failedFuture(
@@ -39,22 +39,22 @@ final class PendingResults {
     try {
       result = operation.get();
     } catch (IllegalStateException nodeStopping) {
-      return failedFuture(describeStop());
+      return failedFuture(createStoppedException());
     }
     long resultId = nextResultId.getAndIncrement();
     results.put(resultId, result);
     result.whenComplete((_, _) -> results.remove(resultId));
     if (!running.getAsBoolean()) {
-      result.completeExceptionally(describeStop());
+      result.completeExceptionally(createStoppedException());
     }
     return result;
   }
 
   void failAll() {
-    results.values().forEach(result -> result.completeExceptionally(describeStop()));
+    results.values().forEach(result -> result.completeExceptionally(createStoppedException()));
   }
 
-  RpcException describeStop() {
+  RpcException createStoppedException() {
     return new RpcException(
         RpcException.Code.UNAVAILABLE, "The replica of group=" + groupName + " has stopped");
   }

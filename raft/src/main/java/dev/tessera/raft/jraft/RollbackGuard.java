@@ -57,7 +57,7 @@ final class RollbackGuard {
               .formatted(groupName, own.start(), envelope.sender().id(), seen.position());
       if (own.start().sequence() < seen.position().sequence()) {
         failure.report(new IOException("The vote file has rolled back: " + reason));
-        identity.retire(reason);
+        identity.retireId(reason);
       } else {
         failure.report(new CorruptDataException("The end of the log is missing: " + reason));
       }

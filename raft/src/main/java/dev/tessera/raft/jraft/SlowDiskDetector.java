@@ -29,7 +29,7 @@ final class SlowDiskDetector {
     // The election must succeed without this node, whose vote would wait for its disk.
     List<Map.Entry<NodeRef, Long>> matches = new ArrayList<>();
     for (NodeRef voter : voters) {
-      Followers.Follower follower = followers.get(voter);
+      Followers.Follower follower = followers.findFollower(voter);
       if (!voter.equals(self) && follower != null && !follower.disk().slow()) {
         matches.add(Map.entry(voter, follower.matchIndex()));
       }

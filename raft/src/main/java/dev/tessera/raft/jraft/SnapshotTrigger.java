@@ -87,7 +87,8 @@ final class SnapshotTrigger {
   private boolean isLogNeeded(long index) {
     return followers.isAnyBehind(index)
         || driver.getVoters().stream()
-            .anyMatch(voter -> !voter.equals(driver.getLeader()) && followers.get(voter) == null);
+            .anyMatch(voter ->
+                !voter.equals(driver.getLeader()) && followers.findFollower(voter) == null);
   }
 
   private void startPeriod() {

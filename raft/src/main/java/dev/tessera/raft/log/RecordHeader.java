@@ -14,7 +14,7 @@ record RecordHeader(long index, long batchIndex, int payloadLength, int payloadC
   static final int BYTES = 28;
   private static final int CHECKSUM_OFFSET = 24;
 
-  static RecordHeader describePayload(long index, long batchIndex, byte[] payload) {
+  static RecordHeader ofPayload(long index, long batchIndex, byte[] payload) {
     return new RecordHeader(
         index, batchIndex, payload.length, computePayloadChecksum(ByteBuffer.wrap(payload)));
   }

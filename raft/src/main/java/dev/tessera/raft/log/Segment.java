@@ -40,14 +40,14 @@ final class Segment {
   }
 
   /** Names a new segment, without creating its file. */
-  static Segment createName(Path directory, long firstIndex) {
+  static Segment ofNewFile(Path directory, long firstIndex) {
     long salt = SALTS.nextLong();
     String name = String.format(Locale.ROOT, "%019d-%016x.log", firstIndex, salt);
     return new Segment(directory.resolve(name), firstIndex, salt);
   }
 
   /** Returns the segment that {@code file} holds, not yet loaded, or null for any other file. */
-  static @Nullable Segment parseName(Path file) {
+  static @Nullable Segment ofExistingFile(Path file) {
     Matcher name = FILE_NAME.matcher(String.valueOf(file.getFileName()));
     return name.matches()
         ? new Segment(
@@ -67,7 +67,7 @@ final class Segment {
       ByteBuffer payload = RecordHeader.readPayload(content, getEndOffset(), salt, getEndIndex());
       if (payload == null) {
         if (endIndex != Long.MAX_VALUE || hasLaterBatch(content)) {
-          throw describeCorruption(getEndIndex());
+          throw createCorruptionException(getEndIndex());
         }
         return;
       }
@@ -116,7 +116,7 @@ final class Segment {
     if (Files.notExists(file)) {
       return null; // The file was recycled during the read.
     }
-    throw describeCorruption(index);
+    throw createCorruptionException(index);
   }
 
   synchronized void addRecord(int payloadLength) {
@@ -145,7 +145,7 @@ final class Segment {
     return getEndOffset() - offsets[Math.clamp(index + 1 - firstIndex, 0, recordCount)];
   }
 
-  private CorruptDataException describeCorruption(long index) {
+  private CorruptDataException createCorruptionException(long index) {
     return new CorruptDataException("Log record index=" + index + " is corrupt in file=" + file);
   }
 }

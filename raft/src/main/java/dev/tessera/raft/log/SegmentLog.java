@@ -46,7 +46,7 @@ public final class SegmentLog implements AutoCloseable {
   /** Creates an empty log whose first index is 1. */
   public static void create(Path directory) throws IOException {
     DurableFiles.createDirectories(directory);
-    Files.createFile(Segment.createName(directory, 1).file);
+    Files.createFile(Segment.ofNewFile(directory, 1).file);
     DurableFiles.syncPath(directory);
   }
 
@@ -60,7 +60,7 @@ public final class SegmentLog implements AutoCloseable {
     SegmentLog log = new SegmentLog(directory, segmentBytes);
     if (Files.isDirectory(directory)) {
       for (Path file : DurableFiles.listDirectory(directory)) {
-        Segment segment = Segment.parseName(file);
+        Segment segment = Segment.ofExistingFile(file);
         if (segment != null && log.segments.put(segment.firstIndex, segment) != null) {
           throw new CorruptDataException("Two log segments have the first index of file=" + file);
         }
@@ -175,7 +175,7 @@ public final class SegmentLog implements AutoCloseable {
 
   private void startSegment(long firstIndex, @Nullable Segment recycled) throws IOException {
     close();
-    Segment segment = Segment.createName(directory, firstIndex);
+    Segment segment = Segment.ofNewFile(directory, firstIndex);
     if (recycled == null) {
       Files.createFile(segment.file);
       DurableFiles.syncPath(directory);

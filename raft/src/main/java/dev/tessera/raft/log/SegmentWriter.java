@@ -36,7 +36,7 @@ final class SegmentWriter implements AutoCloseable {
     long batchIndex = segment.getEndIndex();
     long index = batchIndex;
     for (byte[] payload : payloads) {
-      RecordHeader.describePayload(index++, batchIndex, payload).writeTo(batch, segment.salt);
+      RecordHeader.ofPayload(index++, batchIndex, payload).writeTo(batch, segment.salt);
       batch.put(payload);
     }
     try {

@@ -126,7 +126,7 @@ final class Database {
   /** Waits for readers and closes the instance. If one never finishes, the instance stays open. */
   void close() throws IOException {
     closing = true;
-    tombstones.cancel();
+    tombstones.cancelCompaction();
     invalidateSnapshot();
     references.release();
     try {

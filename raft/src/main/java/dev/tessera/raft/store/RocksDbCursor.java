@@ -91,7 +91,7 @@ final class RocksDbCursor implements KeyValueView.Cursor {
     }
   }
 
-  /** Times the stretch since the last seek. */
+  /** Reports the scan since the last seek, if it was slow. */
   private void endScan() {
     long nowNanos = System.nanoTime();
     if (seekKey != null && nowNanos - seekNanos > TombstoneCompactor.SLOW_SCAN_NANOS) {

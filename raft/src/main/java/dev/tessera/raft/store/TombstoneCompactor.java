@@ -69,7 +69,7 @@ final class TombstoneCompactor {
     }
   }
 
-  /** Returns where the stretch from {@code start} that is mostly tombstones ends, or null. */
+  /** Returns where the key range from {@code start} that is mostly tombstones ends, or null. */
   private byte @Nullable [] findSparseEnd(byte[] start, byte[] end) throws RocksDBException {
     database.rocks.setPerfLevel(PerfLevel.ENABLE_COUNT);
     try (Slice upperBound = new Slice(end);
@@ -96,7 +96,7 @@ final class TombstoneCompactor {
   }
 
   /** Ends a running compaction soon. */
-  void cancel() {
+  void cancelCompaction() {
     options.setCanceled(true);
   }
 

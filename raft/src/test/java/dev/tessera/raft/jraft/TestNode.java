@@ -73,7 +73,7 @@ final class TestNode {
     server = new NettyRpcServer(loops, address, CREDENTIALS);
     address = server.getAddress();
     identity = NodeIdentity.open(directory);
-    identity.verify(address, coordinatorAddresses, server, scheduler, client);
+    identity.verifyDisk(address, coordinatorAddresses, server, scheduler, client);
     self = identity.getSelf();
     RaftSettings settings =
         new RaftSettings(
