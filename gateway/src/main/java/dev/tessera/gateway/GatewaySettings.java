@@ -10,7 +10,7 @@ import java.nio.file.Path;
 /** The settings of a {@link Gateway}. Start with {@link #of}. */
 public record GatewaySettings(
     ServerSettings server, Dispatcher.Settings operations, boolean accessLog) {
-  private static final int INLINE_THRESHOLD_BYTES = 1024;
+
   private static final long DEFAULT_IDLE_TIMEOUT_MILLIS = 60_000;
 
   /** Outside the transfer budgets a connection buffers at most about this much. */
@@ -31,16 +31,14 @@ public record GatewaySettings(
             Integer.MAX_VALUE);
     return new GatewaySettings(
         new ServerSettings(listenAddress, null, maxConnections, DEFAULT_IDLE_TIMEOUT_MILLIS),
-        new Dispatcher.Settings(region, null, INLINE_THRESHOLD_BYTES),
+        new Dispatcher.Settings(region, null),
         false);
   }
 
   /** Also accepts {@code <bucket>.<domain>} as the host. */
   public GatewaySettings withDomain(String domain) {
     return new GatewaySettings(
-        server,
-        new Dispatcher.Settings(operations.region(), domain, operations.inlineThresholdBytes()),
-        accessLog);
+        server, new Dispatcher.Settings(operations.region(), domain), accessLog);
   }
 
   /** Serves HTTPS from PEM files, which are reloaded when they change. */

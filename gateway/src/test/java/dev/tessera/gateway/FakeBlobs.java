@@ -37,7 +37,7 @@ final class FakeBlobs {
   BlobClient createClient(EventLoop loop) {
     return new BlobClient() {
       @Override
-      public CompletableFuture<BlobRef> write(ByteBuf data) {
+      public CompletableFuture<BlobRef> writeBlob(ByteBuf data) {
         assertThat(loop.inEventLoop()).isTrue();
         assertThat(data.readableBytes()).isBetween(1, BlobRef.MAX_LENGTH);
         byte[] bytes = ByteBufUtil.getBytes(data);
@@ -49,7 +49,7 @@ final class FakeBlobs {
       }
 
       @Override
-      public CompletableFuture<ByteBuf> read(BlobRef blob, int offset, int length) {
+      public CompletableFuture<ByteBuf> readBlob(BlobRef blob, int offset, int length) {
         assertThat(loop.inEventLoop()).isTrue();
         readBytes.addAndGet(length);
         return CompletableFuture.supplyAsync(
@@ -65,7 +65,7 @@ final class FakeBlobs {
       }
 
       @Override
-      public Runnable retain(List<BlobRef> retained) {
+      public Runnable retainBlobs(List<BlobRef> retained) {
         return beginUpload();
       }
 

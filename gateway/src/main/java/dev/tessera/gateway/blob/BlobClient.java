@@ -14,16 +14,16 @@ public interface BlobClient {
    * Stores 1 to {@link BlobRef#MAX_LENGTH} bytes durably on a volume's replicas. Releases {@code
    * data}.
    */
-  CompletableFuture<BlobRef> write(ByteBuf data);
+  CompletableFuture<BlobRef> writeBlob(ByteBuf data);
 
   /** Reads verified bytes of a blob, from the cache if possible. The caller releases the buffer. */
-  CompletableFuture<ByteBuf> read(BlobRef blob, int offset, int length);
+  CompletableFuture<ByteBuf> readBlob(BlobRef blob, int offset, int length);
 
   /**
    * Keeps {@code blobs} readable, even if their object is deleted, until the returned action runs.
    * A download that reads more than one blob holds this.
    */
-  Runnable retain(List<BlobRef> blobs);
+  Runnable retainBlobs(List<BlobRef> blobs);
 
   /**
    * Keeps the blobs written from now on from being collected as orphans, until the returned action

@@ -54,7 +54,7 @@ final class BlobReader {
   }
 
   /** Returns the verified bytes of {@code range}, which the caller releases. */
-  CompletableFuture<ByteBuf> read(BlobRange range) {
+  CompletableFuture<ByteBuf> readRange(BlobRange range) {
     if (pendingCount >= MAX_PENDING_READS) {
       return failedFuture(
           new RpcException(
@@ -115,7 +115,7 @@ final class BlobReader {
     }
 
     @Override
-    public void hedge() {
+    public void sendHedge() {
       if (future.isDone()) {
         return;
       }
@@ -130,7 +130,7 @@ final class BlobReader {
     }
 
     @Override
-    public void reroute(NodeRef node) {
+    public void rerouteFromNode(NodeRef node) {
       outstandingCount--;
       askedNodes.remove(node);
       if (deleted && outstandingCount == 0) {

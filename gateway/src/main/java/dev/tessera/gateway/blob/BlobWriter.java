@@ -69,7 +69,7 @@ final class BlobWriter {
     twoCopyCounter = metrics.counter("tessera.blob.two.copy.writes");
   }
 
-  CompletableFuture<BlobRef> write(ByteBuf data) {
+  CompletableFuture<BlobRef> writeBlob(ByteBuf data) {
     if (pendingBytes > MAX_PENDING_BYTES) {
       data.release();
       return failedFuture(

@@ -27,7 +27,7 @@ final class LeaseRenewer {
     this.directory = directory;
   }
 
-  Runnable retain(List<BlobRef> blobs) {
+  Runnable retainBlobs(List<BlobRef> blobs) {
     long downloadId = nextDownloadId++;
     downloads.put(downloadId, blobs);
     return () -> downloads.remove(downloadId);

@@ -33,10 +33,10 @@ final class ReadQueue {
     void handleMiss(@Nullable ReadStatus status);
 
     /** Called repeatedly while the request is overdue. */
-    void hedge();
+    void sendHedge();
 
     /** Called when the read leaves the queue of an overdue {@code node} without being sent. */
-    void reroute(NodeRef node);
+    void rerouteFromNode(NodeRef node);
   }
 
   /** The usual latency of one size class over all nodes. */
@@ -138,8 +138,8 @@ final class ReadQueue {
         overdueCount++;
       }
       hedgeTimer = scheduler.schedule(latency.getHedgeMillis(), this::hedgeReads);
-      reads.forEach(Read::hedge);
-      queue.drain().forEach(read -> read.reroute(node));
+      reads.forEach(Read::sendHedge);
+      queue.drain().forEach(read -> read.rerouteFromNode(node));
     }
 
     private void handleResult(ReadResult result) {

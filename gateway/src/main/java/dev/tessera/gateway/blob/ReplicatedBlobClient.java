@@ -73,18 +73,18 @@ public final class ReplicatedBlobClient implements BlobClient {
   }
 
   @Override
-  public CompletableFuture<BlobRef> write(ByteBuf data) {
+  public CompletableFuture<BlobRef> writeBlob(ByteBuf data) {
     int length = data.readableBytes();
     if (length == 0 || length > BlobRef.MAX_LENGTH) {
       data.release();
       throw new IllegalArgumentException(
           "Blob length=%d is outside [1, %d]".formatted(length, BlobRef.MAX_LENGTH));
     }
-    return (length <= BlobRef.MAX_SMALL_LENGTH ? smallWriter : largeWriter).write(data);
+    return (length <= BlobRef.MAX_SMALL_LENGTH ? smallWriter : largeWriter).writeBlob(data);
   }
 
   @Override
-  public CompletableFuture<ByteBuf> read(BlobRef blob, int offset, int length) {
+  public CompletableFuture<ByteBuf> readBlob(BlobRef blob, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, blob.length());
     if (length == 0) {
       return completedFuture(Unpooled.EMPTY_BUFFER);
@@ -92,7 +92,7 @@ public final class ReplicatedBlobClient implements BlobClient {
     if (!blob.isSmall()) {
       BlobRange range = BlobRange.ofBytes(blob, offset, length);
       return largeReader
-          .read(range)
+          .readRange(range)
           .thenApply(data -> data.slice(offset - range.getDataOffset(), length));
     }
     ByteBuf cached = ByteBufAllocator.DEFAULT.directBuffer(length);
@@ -113,7 +113,7 @@ public final class ReplicatedBlobClient implements BlobClient {
 
   private void fetchSmallBlob(BlobRef blob, List<Waiter> blobWaiters) {
     Futures.onComplete(
-        smallReader.read(BlobRange.ofBlob(blob)),
+        smallReader.readRange(BlobRange.ofBlob(blob)),
         data -> {
           waiters.remove(blob);
           cache.put(blob, data.nioBuffer());
@@ -129,8 +129,8 @@ public final class ReplicatedBlobClient implements BlobClient {
   }
 
   @Override
-  public Runnable retain(List<BlobRef> blobs) {
-    return leases.retain(blobs);
+  public Runnable retainBlobs(List<BlobRef> blobs) {
+    return leases.retainBlobs(blobs);
   }
 
   @Override

@@ -66,7 +66,7 @@ final class GroupWriter {
             this::sendBatch);
   }
 
-  CompletableFuture<MutationStatus> write(Mutation mutation, WriteDeadline deadline) {
+  CompletableFuture<MutationStatus> writeMutation(Mutation mutation, WriteDeadline deadline) {
     PendingWrite write =
         new PendingWrite(
             mutation,

@@ -50,7 +50,7 @@ final class Listings {
       return checkBucketOpen(prefix).thenApply(_ -> List.of());
     }
     return reads
-        .read(
+        .readQuery(
             new Query.ListUploads(
                 prefix, range, start.isBefore(prefix) ? "" : afterUploadId, maxEntries),
             Requester.ALWAYS_WAITING)
@@ -60,7 +60,7 @@ final class Listings {
             return completedFuture(segment.uploads());
           }
           return listUploads(prefix, segment.end(), "", maxEntries - segment.uploads().size())
-              .thenApply(later -> concatenate(segment.uploads(), later));
+              .thenApply(later -> concatenateLists(segment.uploads(), later));
         });
   }
 
@@ -70,7 +70,7 @@ final class Listings {
       return completedFuture(new ObjectPage(earlierEntries, null));
     }
     return reads
-        .read(query, requester)
+        .readQuery(query, requester)
         .thenCompose(result -> {
           QueryResult.ObjectSegment segment = (QueryResult.ObjectSegment) result;
           ObjectPage page = segment.decodePage();
@@ -78,7 +78,7 @@ final class Listings {
           if (last && earlierEntries.isEmpty()) {
             return completedFuture(page);
           }
-          List<ObjectPage.Entry> entries = concatenate(earlierEntries, page.entries());
+          List<ObjectPage.Entry> entries = concatenateLists(earlierEntries, page.entries());
           ObjectKey afterEntries = ObjectPage.getPositionAfter(entries, query.range().start());
           if (last) {
             return completedFuture(
@@ -102,14 +102,14 @@ final class Listings {
 
   /** An empty range needs no scan, but a deleted bucket must still fail. */
   private CompletableFuture<?> checkBucketOpen(ObjectKey prefix) {
-    return reads.read(new Query.GetObject(prefix), Requester.ALWAYS_WAITING);
+    return reads.readQuery(new Query.GetObject(prefix), Requester.ALWAYS_WAITING);
   }
 
   private static KeyRange getRemainingRange(ObjectKey prefix, ObjectKey start) {
     return new KeyRange(start.isBefore(prefix) ? prefix : start, prefix.getPrefixEnd());
   }
 
-  private static <T> List<T> concatenate(List<T> first, List<T> second) {
+  private static <T> List<T> concatenateLists(List<T> first, List<T> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 }

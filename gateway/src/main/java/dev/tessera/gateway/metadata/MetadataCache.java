@@ -21,7 +21,8 @@ public final class MetadataCache {
   private static final int PAGE_BYTES_PER_INDEX_SLOT = 1024;
 
   // A value is asOf, the group ID, and the result. That of an absent object is empty, and that of
-  // a page starts with the length of its end key.
+  // a page starts with the length of its end key. The derived codec would triple the time of
+  // decoding a hit, and double its allocation (journal/gateway-cpu.md).
   private static final int AS_OF_OFFSET = 0;
   private static final int GROUP_ID_OFFSET = Long.BYTES;
   private static final int RESULT_OFFSET = GROUP_ID_OFFSET + Integer.BYTES;
@@ -42,9 +43,18 @@ public final class MetadataCache {
     this.misses = metrics.counter("tessera.cache.misses");
   }
 
+  /**
+   * Returns the {@code key} of {@code query} for the lookups. That of a listing costs an encoding.
+   */
+  static byte[] createKey(Query query) {
+    return query instanceof Query.GetObject(ObjectKey key)
+        ? key.bytes()
+        : QUERY_CODEC.encode(query);
+  }
+
   /** Returns whether {@code query} probably has an entry, valid or not. */
-  boolean isProbablyPresent(Query query) {
-    return getRing(query).isProbablyPresent(createKey(query));
+  boolean isProbablyPresent(Query query, byte[] key) {
+    return getRing(query).isProbablyPresent(key);
   }
 
   /**
@@ -52,10 +62,11 @@ public final class MetadataCache {
    * to {@code minVersion}. Then nothing has changed it up to {@code through} either, and recording
    * that keeps it valid when its witness slots are reused.
    */
-  @Nullable CacheEntry findValidEntry(Query query, int groupId, long minVersion, long through) {
+  @Nullable CacheEntry findValidEntry(
+      Query query, byte[] key, int groupId, long minVersion, long through) {
     return getRing(query)
         .read(
-            createKey(query),
+            key,
             value -> {
               long asOf = value.getLong(AS_OF_OFFSET);
               if (value.getInt(GROUP_ID_OFFSET) != groupId || asOf < minVersion) {
@@ -70,8 +81,8 @@ public final class MetadataCache {
   }
 
   void putEntry(Query query, int groupId, CacheEntry entry) {
-    ByteBuffer value = encodeResult(entry.result());
-    if (value != null) {
+    if (isCacheable(entry.result())) {
+      ByteBuffer value = encodeResult(entry.result());
       getRing(query)
           .put(
               createKey(query),
@@ -84,11 +95,13 @@ public final class MetadataCache {
   }
 
   static boolean isCacheable(QueryResult result) {
-    return encodeResult(result) != null;
+    return result instanceof QueryResult.FoundObject
+        || result instanceof QueryResult.Absent
+        || result instanceof QueryResult.ObjectSegment;
   }
 
-  /** Returns a value with an unset header, or null if {@code result} is not cacheable. */
-  private static @Nullable ByteBuffer encodeResult(QueryResult result) {
+  /** Returns a value with an unset header. */
+  private static ByteBuffer encodeResult(QueryResult result) {
     return switch (result) {
       case QueryResult.Absent _ -> allocateValue(0);
       case QueryResult.FoundObject(byte[] object) -> allocateValue(object.length).put(object);
@@ -97,7 +110,7 @@ public final class MetadataCache {
               .putInt(end.bytes().length)
               .put(end.bytes())
               .put(page);
-      default -> null;
+      default -> throw new IllegalArgumentException("result=" + result + " is not cacheable");
     };
   }
 
@@ -123,11 +136,5 @@ public final class MetadataCache {
 
   private RingCache getRing(Query query) {
     return query instanceof Query.GetObject ? objects : pages;
-  }
-
-  private static byte[] createKey(Query query) {
-    return query instanceof Query.GetObject(ObjectKey key)
-        ? key.bytes()
-        : QUERY_CODEC.encode(query);
   }
 }

@@ -44,7 +44,7 @@ final class RoutedWrites {
     this.listener = listener;
   }
 
-  CompletableFuture<MutationStatus> write(Mutation mutation, WriteDeadline deadline) {
+  CompletableFuture<MutationStatus> writeMutation(Mutation mutation, WriteDeadline deadline) {
     if (pendingCount == MAX_PENDING_WRITE_COUNT) {
       return failedFuture(
           new RpcException(
@@ -122,7 +122,7 @@ final class RoutedWrites {
             route.groupId(),
             groupId -> new GroupWriter(groupId, calls, random.nextLong(), listener));
     Futures.onComplete(
-        writer.write(createMutation.apply(route), deadline),
+        writer.writeMutation(createMutation.apply(route), deadline),
         status -> {
           if (status == MutationStatus.WRONG_RANGE) {
             retry.accept(route.groupId());

@@ -32,7 +32,7 @@ final class ValidatedReads {
     this.audit = new CacheAudit(calls, metrics);
   }
 
-  CompletableFuture<QueryResult> read(Query query, Requester requester) {
+  CompletableFuture<QueryResult> readQuery(Query query, Requester requester) {
     if (pendingCount == MAX_PENDING_READ_COUNT) {
       return failedFuture(
           new RpcException(
@@ -111,6 +111,7 @@ final class ValidatedReads {
   private final class Attempt implements EpochChannel.Reader {
     private final PendingRead read;
     private final Query query;
+    private final byte[] cacheKey;
     private final long arrivalVersion;
     private final EpochChannel channel;
     private @Nullable CacheEntry entry;
@@ -124,13 +125,14 @@ final class ValidatedReads {
     Attempt(PendingRead read, Route route, EpochChannel channel) {
       this.read = read;
       this.query = read.query().clipTo(route.getEnd());
+      this.cacheKey = MetadataCache.createKey(query);
       this.arrivalVersion = route.owned().arrivalVersion();
       this.channel = channel;
     }
 
     void start() {
       channel.validate(this);
-      if (!cache.isProbablyPresent(query)) {
+      if (!cache.isProbablyPresent(query, cacheKey)) {
         startRefill();
       }
     }
@@ -186,7 +188,8 @@ final class ValidatedReads {
       }
       CacheEntry candidate = entry;
       if (candidate == null || candidate.asOf() < minVersion) {
-        candidate = cache.findValidEntry(query, channel.getGroupId(), minVersion, through);
+        candidate =
+            cache.findValidEntry(query, cacheKey, channel.getGroupId(), minVersion, through);
       }
       if (candidate == null) {
         startRefill();

@@ -48,7 +48,7 @@ public final class ValidatingMetadataClient implements MetadataClient {
   @Override
   public CompletableFuture<Optional<ObjectRecord>> getObject(ObjectKey key, Requester requester) {
     return reads
-        .read(new Query.GetObject(key), requester)
+        .readQuery(new Query.GetObject(key), requester)
         .thenApply(result ->
             result instanceof QueryResult.FoundObject found
                 ? Optional.of(found.decodeObject())
@@ -65,7 +65,7 @@ public final class ValidatingMetadataClient implements MetadataClient {
   public CompletableFuture<Optional<Upload>> getUpload(
       ObjectKey key, String uploadId, boolean includeParts) {
     return reads
-        .read(new Query.GetUpload(key, uploadId, includeParts), Requester.ALWAYS_WAITING)
+        .readQuery(new Query.GetUpload(key, uploadId, includeParts), Requester.ALWAYS_WAITING)
         .thenApply(result -> ((QueryResult.UploadSegment) result).uploads().stream().findAny());
   }
 
@@ -88,7 +88,7 @@ public final class ValidatingMetadataClient implements MetadataClient {
   @Override
   public CompletableFuture<MutationStatus> writeMutation(
       Mutation mutation, WriteDeadline deadline) {
-    return writes.write(mutation, deadline);
+    return writes.writeMutation(mutation, deadline);
   }
 
   @Override

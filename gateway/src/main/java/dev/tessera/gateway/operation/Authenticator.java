@@ -27,7 +27,7 @@ final class Authenticator {
   }
 
   /** Completes once {@code request} has its access key and its body has the signed framing. */
-  CompletableFuture<?> authenticate(Request request) {
+  CompletableFuture<?> authenticateRequest(Request request) {
     long nowSeconds = System.currentTimeMillis() / 1000;
     String legacyId = request.head.getParameter(LegacySignature.ACCESS_KEY_PARAMETER);
     if (legacyId != null) {

@@ -13,7 +13,7 @@ final class Authorizer {
   private Authorizer() {}
 
   /** Checks the request's own path. Operations check the keys that a body or header names. */
-  static void authorize(AccessKey key, Operation operation, S3Request request) {
+  static void authorizeRequest(AccessKey key, Operation operation, S3Request request) {
     String bucket = request.bucket();
     boolean allowed =
         switch (operation) {
@@ -46,27 +46,27 @@ final class Authorizer {
   }
 
   /** Throws unless {@code key} has {@code permission} on the object {@code name}. */
-  static void require(AccessKey key, String bucket, String name, Permission permission) {
+  static void requirePermission(AccessKey key, String bucket, String name, Permission permission) {
     if (!isAllowed(key, bucket, name, permission)) {
       throw createDenial(key, bucket);
     }
   }
 
   static boolean hasAnyGrant(AccessKey key, String bucket, Permission permission) {
-    return key.grants().stream().anyMatch(grant -> covers(grant, bucket, permission));
+    return key.grants().stream().anyMatch(grant -> coversBucket(grant, bucket, permission));
   }
 
   private static boolean isAllowed(
       AccessKey key, String bucket, String name, Permission permission) {
     for (Grant grant : key.grants()) {
-      if (covers(grant, bucket, permission) && name.startsWith(grant.prefix())) {
+      if (coversBucket(grant, bucket, permission) && name.startsWith(grant.prefix())) {
         return true;
       }
     }
     return false;
   }
 
-  private static boolean covers(Grant grant, String bucket, Permission permission) {
+  private static boolean coversBucket(Grant grant, String bucket, Permission permission) {
     return (grant.bucket().equals("*") || grant.bucket().equals(bucket))
         && grant.permission().compareTo(permission) >= 0;
   }

@@ -1,7 +1,5 @@
 package dev.tessera.gateway.operation;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.tessera.gateway.blob.BlobClient;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.protocol.cluster.BucketRegistry;
@@ -18,9 +16,4 @@ public record Backends(
     MetadataClient metadata,
     BlobClient blobs,
     BucketRegistry buckets,
-    Supplier<CompletableFuture<?>> refreshAccessKeys) {
-  /** For an access key lookup that is always up to date. */
-  public Backends(MetadataClient metadata, BlobClient blobs, BucketRegistry buckets) {
-    this(metadata, blobs, buckets, () -> completedFuture(true));
-  }
-}
+    Supplier<CompletableFuture<?>> refreshAccessKeys) {}

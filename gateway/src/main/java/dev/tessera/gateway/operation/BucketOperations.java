@@ -28,7 +28,7 @@ record BucketOperations(Store store, BucketRegistry registry, String region) {
   private static final String DEFAULT_REGION = "us-east-1";
 
   /** Lists the buckets on which the access key has a grant. */
-  CompletableFuture<S3Response> list(Request request) {
+  CompletableFuture<S3Response> listBuckets(Request request) {
     S3Request head = request.head;
     String prefix = head.getParameter("prefix", "");
     String token = head.getParameter("continuation-token", "");
@@ -74,7 +74,7 @@ record BucketOperations(Store store, BucketRegistry registry, String region) {
         });
   }
 
-  CompletableFuture<S3Response> create(Request request) {
+  CompletableFuture<S3Response> createBucket(Request request) {
     String name = request.head.bucket();
     return store
         .readBody(request, MAX_CONFIGURATION_BYTES, Function.identity())
@@ -104,7 +104,7 @@ record BucketOperations(Store store, BucketRegistry registry, String region) {
         });
   }
 
-  CompletableFuture<S3Response> head(Request request) {
+  CompletableFuture<S3Response> headBucket(Request request) {
     return requireBucket(request)
         .thenApply(_ -> new S3Response(200).setHeader("x-amz-bucket-region", region));
   }
@@ -123,7 +123,7 @@ record BucketOperations(Store store, BucketRegistry registry, String region) {
   }
 
   /** Lists one key first, so that an attempt on a bucket in use closes nothing. */
-  CompletableFuture<S3Response> delete(Request request) {
+  CompletableFuture<S3Response> deleteBucket(Request request) {
     BucketResolver buckets = store.buckets();
     return store
         .readEmptyBody(request)
@@ -136,7 +136,7 @@ record BucketOperations(Store store, BucketRegistry registry, String region) {
                         .thenCompose(empty -> {
                           Failures.checkStatus(
                               empty ? MutationStatus.OK : MutationStatus.BUCKET_NOT_EMPTY);
-                          return buckets.delete(bucket).thenApply(_ -> new S3Response(204));
+                          return buckets.deleteBucket(bucket).thenApply(_ -> new S3Response(204));
                         })));
   }
 

@@ -32,12 +32,12 @@ final class BucketResolver {
   }
 
   /** Returns the cached bucket, which may be deleted, or else the current one. */
-  CompletableFuture<Bucket> resolve(String name) {
+  CompletableFuture<Bucket> resolveBucket(String name) {
     Bucket cached = registry.getCachedBucket(name);
-    return cached != null ? completedFuture(cached) : fetch(name);
+    return cached != null ? completedFuture(cached) : fetchBucket(name);
   }
 
-  CompletableFuture<Bucket> fetch(String name) {
+  CompletableFuture<Bucket> fetchBucket(String name) {
     return registry
         .fetchBucket(name)
         .thenApply(bucket -> bucket.orElseThrow(Failures::createNoSuchBucket));
@@ -45,7 +45,7 @@ final class BucketResolver {
 
   /** Runs {@code action}, and again with the current bucket each time that it finds one closed. */
   <T> CompletableFuture<T> withBucket(String name, Function<Bucket, CompletableFuture<T>> action) {
-    return attempt(name, resolve(name), action, 1);
+    return attemptAction(name, resolveBucket(name), action, 1);
   }
 
   /** Lists one entry, which also proves that the ID is open. */
@@ -57,7 +57,7 @@ final class BucketResolver {
   }
 
   /** Deletes a bucket, or fails with the reason why it remains. */
-  CompletableFuture<?> delete(Bucket bucket) {
+  CompletableFuture<?> deleteBucket(Bucket bucket) {
     return registry
         .startDeletion(bucket)
         .thenCompose(started -> decideDeletion(started.orElseThrow(Failures::createNoSuchBucket)))
@@ -74,7 +74,7 @@ final class BucketResolver {
                 : completedFuture(bucket.isPresent()));
   }
 
-  private <T> CompletableFuture<T> attempt(
+  private <T> CompletableFuture<T> attemptAction(
       String name,
       CompletableFuture<Bucket> bucket,
       Function<Bucket, CompletableFuture<T>> action,
@@ -83,9 +83,9 @@ final class BucketResolver {
         .thenCompose(action)
         .exceptionallyCompose(failure ->
             Futures.unwrap(failure) instanceof BucketClosedException && attemptNumber < MAX_ATTEMPTS
-                ? attempt(
+                ? attemptAction(
                     name,
-                    fetch(name).thenCompose(this::resolveBucketState),
+                    fetchBucket(name).thenCompose(this::resolveBucketState),
                     action,
                     attemptNumber + 1)
                 : failedFuture(failure));

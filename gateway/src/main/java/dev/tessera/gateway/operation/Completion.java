@@ -73,7 +73,7 @@ record Completion(List<ListedPart> listedParts) {
   }
 
   /** Checks the list against the uploaded parts and the headers of {@code head}. */
-  ObjectRecord assemble(Upload upload, S3Request head) {
+  ObjectRecord assembleObject(Upload upload, S3Request head) {
     List<PartRecord> parts = selectParts(upload);
     long size = parts.stream().mapToLong(part -> part.summary().size()).sum();
     if (size > MAX_OBJECT_BYTES) {

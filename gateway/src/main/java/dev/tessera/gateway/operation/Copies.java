@@ -40,28 +40,28 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
     boolean replacesTags = isReplaced(head, "x-amz-tagging-directive");
     ChecksumAlgorithm requestedAlgorithm = DeclaredChecksum.findRequestedAlgorithm(head);
     boolean inPlace = source.equals(new Source(head.bucket(), head.key()));
-    Condition requestedCondition = WriteConditions.parse(head);
+    Condition requestedCondition = WriteConditions.parseCondition(head);
     // A copy in place must not undo a write that commits while it reads.
     boolean guarded = inPlace && requestedCondition.equals(Condition.NONE);
     if (inPlace && !replacesHeaders && !replacesTags && requestedAlgorithm == null) {
       throw S3Error.INVALID_REQUEST.withMessage(
           "A copy of an object to itself must replace its metadata, tags or checksum.");
     }
-    return copy(
+    return withSourceObject(
             request,
             source,
             object -> {
               NewObject target =
                   new NewObject(
                       head.key(),
-                      replacesHeaders ? StoredHeaders.extract(head) : object.headers(),
+                      replacesHeaders ? StoredHeaders.extractHeaders(head) : object.headers(),
                       replacesTags ? Tagging.parseHeader(head) : object.tags(),
                       guarded ? new Condition(object.summary().etag(), false) : requestedCondition);
               ChecksumAlgorithm algorithm =
                   requestedAlgorithm == null && object.checksum() != null
                       ? Checksums.getAlgorithm(object.checksum())
                       : requestedAlgorithm;
-              return read(
+              return withSourceBytes(
                       request,
                       object,
                       new ByteRange(0, object.summary().size()),
@@ -71,7 +71,7 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
                               target,
                               bytes,
                               PayloadDigests.createUnchecked(algorithm),
-                              Limits.ofInlineThreshold(store.inlineThresholdBytes())))
+                              Limits.ofInlineThreshold(Store.MAX_INLINE_BYTES)))
                   .exceptionallyCompose(failure ->
                       failedFuture(
                           guarded && Failures.hasError(failure, S3Error.PRECONDITION_FAILED)
@@ -88,7 +88,7 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
   CompletableFuture<S3Response> copyPart(Request request) {
     Source source = parseSource(request);
     String rangeHeader = request.head.getHeader("x-amz-copy-source-range");
-    return copy(
+    return withSourceObject(
             request,
             source,
             object -> {
@@ -97,7 +97,7 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
                   rangeHeader == null
                       ? new ByteRange(0, size)
                       : ByteRange.parseCopyRange(rangeHeader, size);
-              return read(
+              return withSourceBytes(
                   request,
                   object,
                   range,
@@ -109,7 +109,7 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
                     createResult("CopyPartResult", part.summary()), part.checksum())));
   }
 
-  private <T> CompletableFuture<T> copy(
+  private <T> CompletableFuture<T> withSourceObject(
       Request request, Source source, Function<ObjectRecord, CompletableFuture<T>> write) {
     return store
         .readEmptyBody(request)
@@ -127,7 +127,7 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
                     })));
   }
 
-  private <T> CompletableFuture<T> read(
+  private <T> CompletableFuture<T> withSourceBytes(
       Request request,
       ObjectRecord object,
       ByteRange range,
@@ -189,7 +189,7 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
       throw S3Error.INVALID_ARGUMENT.withMessage(
           "x-amz-copy-source must have the form bucket/key.");
     }
-    Authorizer.require(
+    Authorizer.requirePermission(
         request.getAccessKey(), parts[0], Names.checkKeyLength(parts[1]), Permission.READ);
     return new Source(parts[0], parts[1]);
   }

@@ -42,7 +42,7 @@ final class Cors {
   CompletableFuture<S3Response> getConfiguration(Request request) {
     return store
         .buckets()
-        .fetch(request.head.bucket())
+        .fetchBucket(request.head.bucket())
         .thenApply(bucket -> {
           CorsConfiguration configuration = findConfiguration(bucket);
           if (configuration == null) {
@@ -57,14 +57,14 @@ final class Cors {
     return store
         .readXml(request, CorsConfiguration.MAX_DOCUMENT_BYTES, CorsConfiguration.ROOT)
         .thenCompose(document ->
-            configure(
+            storeConfiguration(
                 request,
                 CorsConfiguration.parse(document).toXml().finishDocument().toString(UTF_8),
                 200));
   }
 
   CompletableFuture<S3Response> deleteConfiguration(Request request) {
-    return store.readEmptyBody(request).thenCompose(_ -> configure(request, null, 204));
+    return store.readEmptyBody(request).thenCompose(_ -> storeConfiguration(request, null, 204));
   }
 
   /** Answers without authentication. {@link #addHeaders} then adds the rule's headers. */
@@ -100,11 +100,11 @@ final class Cors {
     }
   }
 
-  private CompletableFuture<S3Response> configure(
+  private CompletableFuture<S3Response> storeConfiguration(
       Request request, @Nullable String document, int status) {
     return store
         .buckets()
-        .fetch(request.head.bucket())
+        .fetchBucket(request.head.bucket())
         .thenCompose(bucket -> registry.configureBucket(bucket, CONFIGURATION_NAME, document))
         .exceptionallyCompose(failure ->
             failedFuture(

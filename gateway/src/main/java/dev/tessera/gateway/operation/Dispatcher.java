@@ -42,7 +42,7 @@ public final class Dispatcher implements RequestHandler {
    *
    * @param domain the host name whose subdomains name buckets, or null
    */
-  public record Settings(String region, @Nullable String domain, int inlineThresholdBytes) {}
+  public record Settings(String region, @Nullable String domain) {}
 
   public Dispatcher(
       Settings settings,
@@ -56,8 +56,7 @@ public final class Dispatcher implements RequestHandler {
         new Store(
             backends.metadata(),
             new BucketResolver(backends.buckets(), backends.metadata()),
-            transfers,
-            settings.inlineThresholdBytes);
+            transfers);
     authenticator = new Authenticator(accessKeys, backends.refreshAccessKeys());
     buckets = new BucketOperations(store, backends.buckets(), settings.region);
     reads = new ObjectReads(store);
@@ -78,13 +77,13 @@ public final class Dispatcher implements RequestHandler {
     try {
       request = new Request(exchange, S3Request.parse(exchange.getRequest(), domain));
     } catch (S3Exception e) {
-      respond(exchange, null, S3Response.ofError(e, exchange.getRequestId()), startNanos);
+      sendResponse(exchange, null, S3Response.ofError(e, exchange.getRequestId()), startNanos);
       return;
     }
     Futures.onComplete(
-        completedFuture(request).thenCompose(this::process),
+        completedFuture(request).thenCompose(this::processRequest),
         response ->
-            respond(
+            sendResponse(
                 exchange,
                 request,
                 store.transfers().tryReserveDocument(response)
@@ -95,12 +94,12 @@ public final class Dispatcher implements RequestHandler {
                 startNanos),
         failure -> {
           S3Exception error = Failures.toS3Exception(failure, exchange.getRequestId());
-          respond(
+          sendResponse(
               exchange, request, S3Response.ofError(error, exchange.getRequestId()), startNanos);
         });
   }
 
-  private CompletableFuture<S3Response> process(Request request) {
+  private CompletableFuture<S3Response> processRequest(Request request) {
     S3Request head = request.head;
     HttpMethod method = head.method();
     if (!method.equals(HttpMethod.GET) && !method.equals(HttpMethod.HEAD)) {
@@ -112,25 +111,25 @@ public final class Dispatcher implements RequestHandler {
     // A preflight has no signature, and a form has its own. Neither can name another operation.
     if (method.equals(HttpMethod.OPTIONS)
         || (method.equals(HttpMethod.POST) && head.key().isEmpty() && head.query().isEmpty())) {
-      return execute(request, route(request));
+      return executeOperation(request, routeRequest(request));
     }
     return authenticator
-        .authenticate(request)
+        .authenticateRequest(request)
         .thenCompose(_ -> {
-          Operation operation = route(request);
-          Authorizer.authorize(request.getAccessKey(), operation, request.head);
-          return execute(request, operation);
+          Operation operation = routeRequest(request);
+          Authorizer.authorizeRequest(request.getAccessKey(), operation, request.head);
+          return executeOperation(request, operation);
         });
   }
 
-  private static Operation route(Request request) {
+  private static Operation routeRequest(Request request) {
     Operation operation = Router.selectOperation(request.head);
     request.operation = operation;
     UnsupportedHeaders.checkRequest(request.head, operation);
     return operation;
   }
 
-  private CompletableFuture<S3Response> execute(Request request, Operation operation) {
+  private CompletableFuture<S3Response> executeOperation(Request request, Operation operation) {
     return switch (operation) {
       case GET_OBJECT, HEAD_OBJECT -> reads.getObject(request);
       case GET_OBJECT_ATTRIBUTES -> reads.getAttributes(request);
@@ -143,19 +142,19 @@ public final class Dispatcher implements RequestHandler {
       case LIST_OBJECTS -> objectListing.listV1(request);
       case LIST_OBJECTS_V2 -> objectListing.listV2(request);
       case LIST_OBJECT_VERSIONS -> objectListing.listVersions(request);
-      case LIST_MULTIPART_UPLOADS -> uploadListing.list(request);
-      case CREATE_MULTIPART_UPLOAD -> uploads.create(request);
+      case LIST_MULTIPART_UPLOADS -> uploadListing.listUploads(request);
+      case CREATE_MULTIPART_UPLOAD -> uploads.createUpload(request);
       case UPLOAD_PART -> uploads.uploadPart(request);
       case LIST_PARTS -> uploads.listParts(request);
-      case COMPLETE_MULTIPART_UPLOAD -> uploads.complete(request);
-      case ABORT_MULTIPART_UPLOAD -> uploads.abort(request);
+      case COMPLETE_MULTIPART_UPLOAD -> uploads.completeUpload(request);
+      case ABORT_MULTIPART_UPLOAD -> uploads.abortUpload(request);
       case GET_OBJECT_TAGGING -> tagging.getTags(request);
       case PUT_OBJECT_TAGGING -> tagging.putTags(request);
       case DELETE_OBJECT_TAGGING -> tagging.deleteTags(request);
-      case LIST_BUCKETS -> buckets.list(request);
-      case CREATE_BUCKET -> buckets.create(request);
-      case HEAD_BUCKET -> buckets.head(request);
-      case DELETE_BUCKET -> buckets.delete(request);
+      case LIST_BUCKETS -> buckets.listBuckets(request);
+      case CREATE_BUCKET -> buckets.createBucket(request);
+      case HEAD_BUCKET -> buckets.headBucket(request);
+      case DELETE_BUCKET -> buckets.deleteBucket(request);
       case GET_BUCKET_LOCATION -> buckets.getLocation(request);
       case GET_BUCKET_VERSIONING -> buckets.getVersioning(request);
       case GET_BUCKET_CORS -> cors.getConfiguration(request);
@@ -165,12 +164,12 @@ public final class Dispatcher implements RequestHandler {
     };
   }
 
-  private void respond(
+  private void sendResponse(
       Exchange exchange, @Nullable Request request, S3Response response, long startNanos) {
     if (request != null) {
       cors.addHeaders(request.head, response);
     }
-    recorder.record(exchange, request, response, System.nanoTime() - startNanos);
+    recorder.recordResponse(exchange, request, response, System.nanoTime() - startNanos);
     exchange.sendResponse(response);
   }
 }

@@ -37,10 +37,11 @@ record FormUploads(Store store, Authenticator authenticator, ObjectWrites object
         .thenCompose(form ->
             authenticator
                 .findKey(PostPolicy.getAccessKeyId(form.getFields()))
-                .thenCompose(key -> upload(request, form, key)));
+                .thenCompose(key -> uploadFile(request, form, key)));
   }
 
-  private CompletableFuture<S3Response> upload(Request request, MultipartForm form, AccessKey key) {
+  private CompletableFuture<S3Response> uploadFile(
+      Request request, MultipartForm form, AccessKey key) {
     Map<String, String> fields = new HashMap<>(form.getFields());
     String name =
         Names.checkKeyLength(
@@ -53,7 +54,7 @@ record FormUploads(Store store, Authenticator authenticator, ObjectWrites object
     PostPolicy policy = PostPolicy.verifyForm(fields, key.secret(), Instant.now());
     request.accessKey = key;
     S3Request put = toPutRequest(request.head, name, fields);
-    Authorizer.authorize(key, Operation.POST_OBJECT, put);
+    Authorizer.authorizeRequest(key, Operation.POST_OBJECT, put);
     UnsupportedHeaders.checkRequest(put, Operation.POST_OBJECT);
     String tagging = fields.get("tagging");
     List<Attribute> tags =
@@ -66,7 +67,7 @@ record FormUploads(Store store, Authenticator authenticator, ObjectWrites object
     return objectWrites
         .writeObject(
             request,
-            new NewObject(name, StoredHeaders.extract(put), tags, Condition.NONE),
+            new NewObject(name, StoredHeaders.extractHeaders(put), tags, Condition.NONE),
             form,
             PayloadDigests.create(
                 put,
@@ -76,7 +77,7 @@ record FormUploads(Store store, Authenticator authenticator, ObjectWrites object
             new ContentWriter.Limits(
                 policy.minFileBytes(),
                 Math.min(policy.maxFileBytes(), ContentWriter.MAX_LENGTH),
-                store.inlineThresholdBytes()))
+                Store.MAX_INLINE_BYTES))
         .thenApply(object -> {
           String etag = object.summary().etag();
           S3Response response =

@@ -50,20 +50,20 @@ record ListingQuery(String prefix, String delimiter, int maxEntries, boolean url
   }
 
   /** Applies the requested encoding to a key or prefix. */
-  String encode(String name) {
+  String encodeName(String name) {
     return urlEncoded ? PercentEncoding.encodePath(name) : name;
   }
 
   XmlWriter writeName(XmlWriter xml, String element, byte[] name) {
     return urlEncoded
         ? xml.openElement(element)
-            .writeMarkup(encode(new String(name, UTF_8)))
+            .writeMarkup(encodeName(new String(name, UTF_8)))
             .closeElement(element)
         : xml.openElement(element).writeText(name).closeElement(element);
   }
 
   XmlWriter writeDelimiterAndEncoding(XmlWriter xml) {
-    return xml.writeElement("Delimiter", delimiter.isEmpty() ? null : encode(delimiter))
+    return xml.writeElement("Delimiter", delimiter.isEmpty() ? null : encodeName(delimiter))
         .writeElement("EncodingType", urlEncoded ? "url" : null);
   }
 }

@@ -44,7 +44,7 @@ record MultipartUploads(Store store) {
     return number;
   }
 
-  CompletableFuture<S3Response> create(Request request) {
+  CompletableFuture<S3Response> createUpload(Request request) {
     S3Request head = request.head;
     ChecksumAlgorithm algorithm = DeclaredChecksum.findRequestedAlgorithm(head);
     String type = selectChecksumType(algorithm, head.getHeader(AmzHeaders.CHECKSUM_TYPE));
@@ -58,7 +58,7 @@ record MultipartUploads(Store store) {
         new UploadRecord(
             uploadId,
             nowMillis,
-            StoredHeaders.extract(head),
+            StoredHeaders.extractHeaders(head),
             Tagging.parseHeader(head),
             algorithm == null ? null : algorithm.name(),
             type);
@@ -100,7 +100,7 @@ record MultipartUploads(Store store) {
     return getUpload(head, false)
         .thenCompose(upload -> {
           String algorithm = upload.record().checksumAlgorithm();
-          return store.upload(
+          return store.uploadContent(
               request,
               head.key(),
               source,
@@ -114,7 +114,7 @@ record MultipartUploads(Store store) {
                         stored.content().blobs(),
                         stored.checksum());
                 return store
-                    .commit(
+                    .commitMutation(
                         request,
                         head.key(),
                         key -> new Mutation.PutPart(key, getUploadId(head), part))
@@ -123,7 +123,7 @@ record MultipartUploads(Store store) {
         });
   }
 
-  CompletableFuture<S3Response> abort(Request request) {
+  CompletableFuture<S3Response> abortUpload(Request request) {
     String uploadId = getUploadId(request.head);
     return store
         .readEmptyBody(request)
@@ -133,7 +133,7 @@ record MultipartUploads(Store store) {
         .thenApply(_ -> new S3Response(204));
   }
 
-  CompletableFuture<S3Response> complete(Request request) {
+  CompletableFuture<S3Response> completeUpload(Request request) {
     S3Request head = request.head;
     return store
         .readBody(request, XmlElement.MAX_DOCUMENT_BYTES, Completion::parse)
@@ -186,10 +186,10 @@ record MultipartUploads(Store store) {
 
   private CompletableFuture<ObjectRecord> commitCompletion(Request request, Completion completion) {
     S3Request head = request.head;
-    Condition condition = WriteConditions.parse(head);
+    Condition condition = WriteConditions.parseCondition(head);
     return getUpload(head, true)
         .thenCompose(upload -> {
-          ObjectRecord object = completion.assemble(upload, head);
+          ObjectRecord object = completion.assembleObject(upload, head);
           return store
               .admitAndCommit(
                   request, head.key(), key -> new Mutation.CompleteUpload(key, object, condition))

@@ -24,13 +24,13 @@ record ObjectListing(Store store) {
   CompletableFuture<S3Response> listV1(Request request) {
     ListingQuery query = ListingQuery.parse(request.head, "max-keys");
     String marker = request.head.getParameter("marker", "");
-    return list(request, query, marker)
+    return listPage(request, query, marker)
         .thenApply(page -> {
           // Clients decode every name of this version except the prefix.
           XmlWriter xml =
               startResult("ListBucketResult", request, query, page)
                   .writeElement("Prefix", query.prefix())
-                  .writeElement("Marker", query.encode(marker));
+                  .writeElement("Marker", query.encodeName(marker));
           if (page.next() != null && !query.delimiter().isEmpty()) {
             query.writeName(xml, "NextMarker", page.entries().getLast().name());
           }
@@ -46,15 +46,16 @@ record ObjectListing(Store store) {
     ListingQuery query = ListingQuery.parse(head, "max-keys");
     String token = head.getParameter("continuation-token");
     String startAfter = head.getParameter("start-after", "");
-    return list(request, query, token == null || token.isEmpty() ? startAfter : decodeToken(token))
+    return listPage(
+            request, query, token == null || token.isEmpty() ? startAfter : decodeToken(token))
         .thenApply(page -> {
           XmlWriter xml =
               startResult("ListBucketResult", request, query, page)
-                  .writeElement("Prefix", query.encode(query.prefix()))
+                  .writeElement("Prefix", query.encodeName(query.prefix()))
                   .writeElement("KeyCount", page.entries().size())
                   .writeElement("ContinuationToken", token)
                   .writeElement(
-                      "StartAfter", startAfter.isEmpty() ? null : query.encode(startAfter));
+                      "StartAfter", startAfter.isEmpty() ? null : query.encodeName(startAfter));
           if (page.next() != null) {
             xml.writeElement(
                 "NextContinuationToken",
@@ -74,12 +75,12 @@ record ObjectListing(Store store) {
   CompletableFuture<S3Response> listVersions(Request request) {
     ListingQuery query = ListingQuery.parse(request.head, "max-keys");
     String marker = request.head.getParameter("key-marker", "");
-    return list(request, query, marker)
+    return listPage(request, query, marker)
         .thenApply(page -> {
           XmlWriter xml =
               startResult("ListVersionsResult", request, query, page)
-                  .writeElement("Prefix", query.encode(query.prefix()))
-                  .writeElement("KeyMarker", query.encode(marker))
+                  .writeElement("Prefix", query.encodeName(query.prefix()))
+                  .writeElement("KeyMarker", query.encodeName(marker))
                   .writeElement(
                       "VersionIdMarker", request.head.getParameter("version-id-marker", ""));
           if (page.next() != null) {
@@ -96,7 +97,8 @@ record ObjectListing(Store store) {
         });
   }
 
-  private CompletableFuture<ObjectPage> list(Request request, ListingQuery query, String marker) {
+  private CompletableFuture<ObjectPage> listPage(
+      Request request, ListingQuery query, String marker) {
     return store
         .buckets()
         .withBucket(

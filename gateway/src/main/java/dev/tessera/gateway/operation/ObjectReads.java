@@ -63,7 +63,7 @@ record ObjectReads(Store store) {
     return retryOnMissingBlob(() ->
         store
             .getObject(request, head.bucket(), head.key())
-            .thenCompose(object -> respond(request, options, object)));
+            .thenCompose(object -> respondWithObject(request, options, object)));
   }
 
   CompletableFuture<S3Response> getAttributes(Request request) {
@@ -108,13 +108,13 @@ record ObjectReads(Store store) {
         });
   }
 
-  private CompletableFuture<S3Response> respond(
+  private CompletableFuture<S3Response> respondWithObject(
       Request request, ReadOptions options, ObjectRecord object) {
     S3Request head = request.head;
     ObjectSummary summary = object.summary();
     if (!options.preconditions().checkModified(summary.etag(), summary.lastModifiedMillis())) {
       S3Response response = createResponse(304, summary);
-      StoredHeaders.apply(object.headers(), head, response);
+      StoredHeaders.applyHeaders(object.headers(), head, response);
       return completedFuture(response);
     }
     int partNumber =
@@ -128,7 +128,7 @@ record ObjectReads(Store store) {
     boolean isPartial = partial != null && partial.length() > 0;
     S3Response response = createResponse(isPartial ? 206 : 200, summary);
     response.setHeader(HttpHeaderNames.ACCEPT_RANGES, HttpHeaderValues.BYTES);
-    StoredHeaders.apply(object.headers(), head, response);
+    StoredHeaders.applyHeaders(object.headers(), head, response);
     if (isPartial) {
       response.setHeader(HttpHeaderNames.CONTENT_RANGE, range.formatContentRange(summary.size()));
     }
@@ -144,7 +144,7 @@ record ObjectReads(Store store) {
     }
     return request.operation == Operation.HEAD_OBJECT
         ? completedFuture(response.setContentLength(range.length()))
-        : Download.attach(store.transfers(), object.content(), range, response);
+        : Download.attachBody(store.transfers(), object.content(), range, response);
   }
 
   /** SDKs compare a checksum with the received bytes, so it must cover exactly {@code range}. */

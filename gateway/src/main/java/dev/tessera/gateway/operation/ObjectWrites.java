@@ -55,12 +55,12 @@ record ObjectWrites(Store store) {
             request,
             new NewObject(
                 head.key(),
-                StoredHeaders.extract(head),
+                StoredHeaders.extractHeaders(head),
                 Tagging.parseHeader(head),
-                WriteConditions.parse(head)),
+                WriteConditions.parseCondition(head)),
             request.exchange.getBody(),
             createBodyDigests(request, null),
-            Limits.ofInlineThreshold(store.inlineThresholdBytes()))
+            Limits.ofInlineThreshold(Store.MAX_INLINE_BYTES))
         .thenApply(object ->
             Checksums.setHeaders(
                 new S3Response(200).setEtag(object.summary().etag()), object.checksum()));
@@ -73,7 +73,7 @@ record ObjectWrites(Store store) {
   /** Stores {@code source} and commits it as an object. */
   CompletableFuture<ObjectRecord> writeObject(
       Request request, NewObject target, ByteSource source, PayloadDigests digests, Limits limits) {
-    return store.upload(
+    return store.uploadContent(
         request,
         target.name,
         source,
@@ -83,7 +83,7 @@ record ObjectWrites(Store store) {
   }
 
   CompletableFuture<S3Response> deleteObject(Request request) {
-    Condition condition = WriteConditions.parse(request.head);
+    Condition condition = WriteConditions.parseCondition(request.head);
     return store
         .readEmptyBody(request)
         .thenCompose(_ ->
@@ -129,7 +129,8 @@ record ObjectWrites(Store store) {
             stored.checksum(),
             null);
     return store
-        .commit(request, target.name, key -> new Mutation.PutObject(key, object, target.condition))
+        .commitMutation(
+            request, target.name, key -> new Mutation.PutObject(key, object, target.condition))
         .thenApply(_ -> object);
   }
 
@@ -137,7 +138,7 @@ record ObjectWrites(Store store) {
       Request request, XmlElement object) {
     return completedFuture(object.getText("Key"))
         .thenCompose(name -> {
-          Authorizer.require(
+          Authorizer.requirePermission(
               request.getAccessKey(),
               request.head.bucket(),
               Names.checkKeyLength(name),
@@ -146,8 +147,9 @@ record ObjectWrites(Store store) {
           if (object.findText("Size") != null || object.findText("LastModifiedTime") != null) {
             throw S3Error.NOT_IMPLEMENTED.withMessage("The only supported condition is ETag.");
           }
-          Condition condition = WriteConditions.create(object.findText("ETag"), false);
-          return store.commit(request, name, key -> new Mutation.DeleteObject(key, condition));
+          Condition condition = WriteConditions.createCondition(object.findText("ETag"), false);
+          return store.commitMutation(
+              request, name, key -> new Mutation.DeleteObject(key, condition));
         })
         .handle((_, failure) ->
             failure == null

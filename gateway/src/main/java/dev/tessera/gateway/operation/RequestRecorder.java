@@ -43,7 +43,7 @@ public final class RequestRecorder {
   }
 
   /** Records a response at its first byte. {@code request} is null if it could not be parsed. */
-  void record(
+  void recordResponse(
       Exchange exchange, @Nullable Request request, S3Response response, long elapsedNanos) {
     TimerKey key = new TimerKey(request == null ? null : request.operation, response.getStatus());
     Timer timer = timers.get(key);

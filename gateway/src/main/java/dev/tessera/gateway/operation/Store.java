@@ -26,11 +26,9 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The steps that operations share: reading a body, storing bytes and committing a mutation. */
-record Store(
-    MetadataClient metadata,
-    BucketResolver buckets,
-    TransferResources transfers,
-    int inlineThresholdBytes) {
+record Store(MetadataClient metadata, BucketResolver buckets, TransferResources transfers) {
+  /** An object up to this size is stored in its metadata record, without a blob. */
+  static final int MAX_INLINE_BYTES = 1024;
 
   /** Returns the current version of an object, or fails with {@code NoSuchKey}. */
   CompletableFuture<ObjectRecord> getObject(Request request, String bucketName, String name) {
@@ -44,7 +42,7 @@ record Store(
   <T> CompletableFuture<T> admitWrite(
       Request request, String name, Supplier<CompletableFuture<T>> write) {
     return buckets
-        .resolve(request.head.bucket())
+        .resolveBucket(request.head.bucket())
         .thenCompose(bucket -> {
           Runnable endWrite = metadata.admitWrite(ObjectKey.of(bucket.id(), name));
           if (endWrite == null) {
@@ -57,7 +55,7 @@ record Store(
   }
 
   /** Commits under the request's deadline, unless its client has already given up. */
-  CompletableFuture<MutationStatus> write(Request request, Mutation mutation) {
+  private CompletableFuture<MutationStatus> writeMutation(Request request, Mutation mutation) {
     if (!request.isWaiting()) {
       throw S3Error.REQUEST_TIMEOUT.withMessage("The connection closed before the commit.");
     }
@@ -65,23 +63,25 @@ record Store(
   }
 
   /** Commits a mutation of the request's key, and fails unless the verdict is {@code OK}. */
-  CompletableFuture<?> commit(
+  CompletableFuture<?> commitMutation(
       Request request, String name, Function<ObjectKey, Mutation> mutation) {
     return buckets
         .withBucket(
             request.head.bucket(),
-            bucket -> write(request, mutation.apply(ObjectKey.of(bucket.id(), name))))
+            bucket -> writeMutation(request, mutation.apply(ObjectKey.of(bucket.id(), name))))
         .thenAccept(Failures::checkStatus);
   }
 
-  /** Like {@link #commit}, for a write that has stored no bytes and so was not admitted yet. */
+  /**
+   * Like {@link #commitMutation}, for a write that has stored no bytes and so was not admitted yet.
+   */
   CompletableFuture<?> admitAndCommit(
       Request request, String name, Function<ObjectKey, Mutation> mutation) {
-    return admitWrite(request, name, () -> commit(request, name, mutation));
+    return admitWrite(request, name, () -> commitMutation(request, name, mutation));
   }
 
   /** Stores {@code source} for the object {@code name}, then runs {@code commit}. */
-  <T> CompletableFuture<T> upload(
+  <T> CompletableFuture<T> uploadContent(
       Request request,
       String name,
       ByteSource source,
@@ -93,7 +93,7 @@ record Store(
         name,
         () -> {
           Runnable endUpload = transfers.blobs().beginUpload();
-          return ContentWriter.write(
+          return ContentWriter.writeContent(
                   transfers, source, digests, request.exchange.getBody()::getTrailers, limits)
               .thenCompose(commit)
               .whenComplete((result, failure) -> endUpload.run());
@@ -115,7 +115,7 @@ record Store(
         PayloadDigests.create(request.head, request.signing.sha256(), checksum, null);
     int bufferBytes = (body.getLength() < 0 ? maxBytes : (int) body.getLength()) + 1;
     return transfers
-        .reserve(bufferBytes, bufferBytes)
+        .reserveBuffer(bufferBytes, bufferBytes)
         .thenCompose(reservation ->
             body.read(bufferBytes)
                 .thenCompose(buffer -> {
@@ -124,7 +124,7 @@ record Store(
                   if (bytes.length > maxBytes) {
                     throw createBodyTooLarge(maxBytes);
                   }
-                  return transfers.compute(
+                  return transfers.runTask(
                       bytes.length,
                       () -> {
                         digests.addBytes(Unpooled.wrappedBuffer(bytes));

@@ -37,7 +37,7 @@ final class StoredHeaders {
 
   private StoredHeaders() {}
 
-  static List<Attribute> extract(S3Request request) {
+  static List<Attribute> extractHeaders(S3Request request) {
     List<Attribute> stored = new ArrayList<>(2);
     int contentHeaderBytes = 0;
     for (AsciiString name : CONTENT_HEADERS) {
@@ -69,7 +69,7 @@ final class StoredHeaders {
   }
 
   /** Sets the stored headers, then the {@code response-*} overrides of {@code request}. */
-  static void apply(List<Attribute> stored, S3Request request, S3Response response) {
+  static void applyHeaders(List<Attribute> stored, S3Request request, S3Response response) {
     boolean notModified = response.getStatus() == 304;
     if (!notModified) {
       response.setHeader(HttpHeaderNames.CONTENT_TYPE, DEFAULT_CONTENT_TYPE);

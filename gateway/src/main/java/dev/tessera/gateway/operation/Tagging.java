@@ -25,7 +25,7 @@ record Tagging(Store store) {
     String header = request.getHeader(AmzHeaders.TAGGING);
     return header == null
         ? List.of()
-        : validate(
+        : validateTags(
             QueryParameter.parseAll(header).stream()
                 .map(tag -> new Attribute(tag.name(), tag.value()))
                 .toList());
@@ -36,7 +36,7 @@ record Tagging(Store store) {
     if (tagSets.size() != 1) {
       throw S3Error.MALFORMED_XML.withMessage("Tagging requires one TagSet element.");
     }
-    return validate(
+    return validateTags(
         tagSets.getFirst().getChildren("Tag").stream()
             .map(tag -> new Attribute(tag.getText("Key"), tag.getText("Value")))
             .toList());
@@ -73,7 +73,7 @@ record Tagging(Store store) {
         .thenApply(_ -> new S3Response(status));
   }
 
-  private static List<Attribute> validate(List<Attribute> tags) {
+  private static List<Attribute> validateTags(List<Attribute> tags) {
     if (tags.size() > MAX_TAG_COUNT
         || tags.stream().map(Attribute::name).distinct().count() < tags.size()) {
       throw S3Error.INVALID_TAG.withMessage(

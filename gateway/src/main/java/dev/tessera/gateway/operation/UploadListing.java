@@ -36,7 +36,7 @@ record UploadListing(Store store) {
         .writeElement("ChecksumType", upload.checksumType());
   }
 
-  CompletableFuture<S3Response> list(Request request) {
+  CompletableFuture<S3Response> listUploads(Request request) {
     S3Request head = request.head;
     ListingQuery query = ListingQuery.parse(head, "max-uploads");
     String keyMarker = Names.checkKeyLength(head.getParameter("key-marker", ""));
@@ -46,13 +46,13 @@ record UploadListing(Store store) {
         .buckets()
         .withBucket(
             head.bucket(),
-            bucket -> collect(bucket.id(), query, keyMarker, idMarker, new ArrayList<>()))
+            bucket -> collectEntries(bucket.id(), query, keyMarker, idMarker, new ArrayList<>()))
         .thenApply(entries -> {
           XmlWriter xml =
               new XmlWriter("ListMultipartUploadsResult")
                   .writeElement("Bucket", head.bucket())
-                  .writeElement("Prefix", query.encode(query.prefix()))
-                  .writeElement("KeyMarker", query.encode(keyMarker))
+                  .writeElement("Prefix", query.encodeName(query.prefix()))
+                  .writeElement("KeyMarker", query.encodeName(keyMarker))
                   .writeElement("UploadIdMarker", idMarker)
                   .writeElement("MaxUploads", query.maxEntries());
           return S3Response.ofXml(
@@ -61,7 +61,7 @@ record UploadListing(Store store) {
   }
 
   /** Collects one entry more than the page holds, which tells whether it is truncated. */
-  private CompletableFuture<List<Entry>> collect(
+  private CompletableFuture<List<Entry>> collectEntries(
       long bucketId, ListingQuery query, String keyMarker, String idMarker, List<Entry> entries) {
     boolean withinKey =
         !idMarker.isEmpty()
@@ -86,7 +86,7 @@ record UploadListing(Store store) {
           }
           return uploads.size() < batchSize || entries.size() > query.maxEntries()
               ? completedFuture(entries)
-              : collect(
+              : collectEntries(
                   bucketId,
                   query,
                   entries.getLast().name,
@@ -100,13 +100,13 @@ record UploadListing(Store store) {
     xml.writeElement("IsTruncated", !page.isEmpty() && page.size() < entries.size());
     if (!page.isEmpty()) {
       Entry last = page.getLast();
-      xml.writeElement("NextKeyMarker", query.encode(last.name))
+      xml.writeElement("NextKeyMarker", query.encodeName(last.name))
           .writeElement("NextUploadIdMarker", last.upload == null ? "" : last.upload.uploadId());
     }
     for (Entry entry : page) {
       if (entry.upload != null) {
         xml.openElement("Upload")
-            .writeElement("Key", query.encode(entry.name))
+            .writeElement("Key", query.encodeName(entry.name))
             .writeTimestamp("Initiated", entry.upload.initiatedMillis());
         writeUploadDetails(xml, entry.upload);
         xml.closeElement("Upload");
@@ -115,7 +115,7 @@ record UploadListing(Store store) {
     for (Entry entry : page) {
       if (entry.upload == null) {
         xml.openElement("CommonPrefixes")
-            .writeElement("Prefix", query.encode(entry.name))
+            .writeElement("Prefix", query.encodeName(entry.name))
             .closeElement("CommonPrefixes");
       }
     }

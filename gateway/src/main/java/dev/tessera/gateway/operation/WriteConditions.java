@@ -11,16 +11,16 @@ import org.jspecify.annotations.Nullable;
 final class WriteConditions {
   private WriteConditions() {}
 
-  static Condition parse(S3Request request) {
+  static Condition parseCondition(S3Request request) {
     String ifMatch = request.getHeader(HttpHeaderNames.IF_MATCH);
     String ifNoneMatch = request.getHeader(HttpHeaderNames.IF_NONE_MATCH);
     if (ifNoneMatch != null && !ifNoneMatch.equals("*")) {
       throw S3Error.NOT_IMPLEMENTED.withMessage("A write supports only If-None-Match: *.");
     }
-    return create(ifMatch, ifNoneMatch != null);
+    return createCondition(ifMatch, ifNoneMatch != null);
   }
 
-  static Condition create(@Nullable String ifMatch, boolean ifAbsent) {
+  static Condition createCondition(@Nullable String ifMatch, boolean ifAbsent) {
     if (ifMatch != null && ifMatch.contains(",")) {
       throw S3Error.NOT_IMPLEMENTED.withMessage(
           "A write supports only one entity tag in If-Match.");

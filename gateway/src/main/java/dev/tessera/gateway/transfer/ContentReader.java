@@ -48,7 +48,7 @@ public final class ContentReader implements ByteSource {
 
   @Override
   public CompletableFuture<ByteBuf> read(int maxBytes) {
-    return readSlice(nextSlice(maxBytes));
+    return readSlice(takeNextSlice(maxBytes));
   }
 
   /** Keeps the unread blobs readable until the returned action runs. */
@@ -59,10 +59,10 @@ public final class ContentReader implements ByteSource {
     for (long bytes = offsetInBlob + remainingBytes; bytes > 0 && end < all.size(); end++) {
       bytes -= all.get(end).length();
     }
-    return blobs.retain(all.subList(start, end));
+    return blobs.retainBlobs(all.subList(start, end));
   }
 
-  Slice nextSlice(int maxBytes) {
+  Slice takeNextSlice(int maxBytes) {
     while (remainingBytes > 0 && offsetInBlob >= getBlobLength()) {
       offsetInBlob -= getBlobLength();
       blobIndex++;
@@ -83,7 +83,7 @@ public final class ContentReader implements ByteSource {
   CompletableFuture<ByteBuf> readSlice(Slice slice) {
     return slice.blob == null
         ? completedFuture(Unpooled.wrappedBuffer(content.inlineBytes(), slice.offset, slice.length))
-        : blobs.read(slice.blob, slice.offset, slice.length);
+        : blobs.readBlob(slice.blob, slice.offset, slice.length);
   }
 
   private int getBlobLength() {

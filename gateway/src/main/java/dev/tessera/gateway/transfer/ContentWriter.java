@@ -82,7 +82,7 @@ public final class ContentWriter {
   }
 
   /** Stores {@code source}. {@code trailers} is called once the source is finished. */
-  public static CompletableFuture<StoredContent> write(
+  public static CompletableFuture<StoredContent> writeContent(
       TransferResources resources,
       ByteSource source,
       PayloadDigests digests,
@@ -90,11 +90,11 @@ public final class ContentWriter {
       Limits limits) {
     ContentWriter writer = new ContentWriter(resources, source, digests, trailers, limits);
     writer.checkMaxSize(source.getLength());
-    writer.advance();
+    writer.readNextBlockOrFinish();
     return writer.result;
   }
 
-  private void advance() {
+  private void readNextBlockOrFinish() {
     if (result.isDone() || reading) {
       return;
     }
@@ -106,7 +106,7 @@ public final class ContentWriter {
         < (resources.budgets().isScarce(source.getLength()) ? 1 : MAX_BLOCKS_IN_FLIGHT)) {
       reading = true;
       Futures.onComplete(
-          resources.reserve(source.getLength(), getBlockBytes()),
+          resources.reserveBuffer(source.getLength(), getBlockBytes()),
           this::readBlock,
           result::completeExceptionally);
     }
@@ -158,7 +158,7 @@ public final class ContentWriter {
         lastBlockRead ? Optional.of(trailers.get()) : Optional.empty();
     hashing =
         hashing.thenCompose(_ ->
-            resources.compute(
+            resources.runTask(
                 block.readableBytes(),
                 () -> {
                   digests.addBytes(block);
@@ -171,14 +171,14 @@ public final class ContentWriter {
       storeBlock(block, offset, finalTrailers.isPresent())
           .whenComplete((_, storeFailure) -> finishBlock(reservation, storeFailure));
     });
-    advance();
+    readNextBlockOrFinish();
   }
 
   private CompletableFuture<?> storeBlock(ByteBuf block, long offset, boolean last) {
     if (last && offset == 0 && size <= limits.inlineBytes) {
       inlineBytes = ByteBufUtil.getBytes(block);
     } else if (block.isReadable() && !result.isDone()) {
-      return resources.blobs().write(block).thenAccept(blob -> blobsByOffset.put(offset, blob));
+      return resources.blobs().writeBlob(block).thenAccept(blob -> blobsByOffset.put(offset, blob));
     }
     block.release();
     return completedFuture(true);
@@ -190,7 +190,7 @@ public final class ContentWriter {
     if (failure != null) {
       result.completeExceptionally(failure);
     }
-    advance();
+    readNextBlockOrFinish();
   }
 
   private static long getMillis() {

@@ -39,15 +39,15 @@ public final class Download implements ResponseStream {
    * Makes {@code range} of {@code content} the body of {@code response}. The future completes once
    * the first bytes have been read, so that an early failure can still become an error response.
    */
-  public static CompletableFuture<S3Response> attach(
+  public static CompletableFuture<S3Response> attachBody(
       TransferResources resources, Content content, ByteRange range, S3Response response) {
     ContentReader reader = new ContentReader(resources.blobs(), content, range);
-    Slice first = reader.nextSlice(getSliceBytes(resources, reader));
+    Slice first = reader.takeNextSlice(getSliceBytes(resources, reader));
     if (reader.isFinished() && first.length() <= TransferBudgets.MAX_UNRESERVED_BYTES) {
       return reader.readSlice(first).thenApply(response::setContent);
     }
     Download download = new Download(resources, reader);
-    download.prefetch(first);
+    download.prefetchSlice(first);
     return download
         .readNext()
         .whenComplete((data, failure) -> {
@@ -64,7 +64,7 @@ public final class Download implements ResponseStream {
     while (!reader.isFinished()
         && prefetched.size()
             < (resources.budgets().isScarce(reader.getLength()) ? 1 : MAX_PREFETCHED_SLICES)) {
-      prefetch(reader.nextSlice(getSliceBytes(resources, reader)));
+      prefetchSlice(reader.takeNextSlice(getSliceBytes(resources, reader)));
     }
     return prefetched
         .remove()
@@ -90,14 +90,14 @@ public final class Download implements ResponseStream {
     return resources.budgets().isScarce(reader.getLength()) ? SCARCE_SLICE_BYTES : SLICE_BYTES;
   }
 
-  private void prefetch(Slice slice) {
+  private void prefetchSlice(Slice slice) {
     prefetched.add(
         resources
-            .reserve(reader.getLength(), slice.length())
-            .thenCompose(reservation -> read(slice, reservation)));
+            .reserveBuffer(reader.getLength(), slice.length())
+            .thenCompose(reservation -> readSlice(slice, reservation)));
   }
 
-  private CompletableFuture<Buffer> read(Slice slice, Reservation reservation) {
+  private CompletableFuture<Buffer> readSlice(Slice slice, Reservation reservation) {
     return reader
         .readSlice(slice)
         .whenComplete((data, failure) -> {

@@ -24,7 +24,7 @@ public final class MemoryBudget {
   public record Reservation(@Nullable MemoryBudget budget, int byteCount) {
     public void release() {
       if (budget != null) {
-        budget.release(byteCount);
+        budget.releaseBytes(byteCount);
       }
     }
   }
@@ -45,22 +45,23 @@ public final class MemoryBudget {
   }
 
   /** Reserves {@code byteCount} bytes. The future completes on {@code loop}, the calling thread. */
-  public CompletableFuture<Reservation> reserve(int byteCount, EventExecutor loop) {
+  public CompletableFuture<Reservation> reserveBytes(int byteCount, EventExecutor loop) {
     Waiter waiter;
     synchronized (this) {
-      if (waiters.isEmpty() && tryReserve(byteCount)) {
+      if (waiters.isEmpty() && tryReserveBytes(byteCount)) {
         return completedFuture(new Reservation(this, byteCount));
       }
       waiter = new Waiter(byteCount, loop, new CompletableFuture<>());
       waiters.add(waiter);
     }
-    Future<?> timeout = loop.schedule(() -> expire(waiter), MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+    Future<?> timeout =
+        loop.schedule(() -> expireWaiter(waiter), MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS);
     waiter.result.thenRun(() -> timeout.cancel(false));
     return waiter.result;
   }
 
   /** Reserves {@code byteCount} bytes now, if they fit. */
-  synchronized boolean tryReserve(int byteCount) {
+  synchronized boolean tryReserveBytes(int byteCount) {
     long total = reservedBytes + byteCount;
     if (total > capacityBytes && reservedBytes > 0) {
       return false;
@@ -69,12 +70,12 @@ public final class MemoryBudget {
     return true;
   }
 
-  private synchronized void release(int byteCount) {
+  private synchronized void releaseBytes(int byteCount) {
     long total = reservedBytes - byteCount;
     reservedBytes = total;
     for (Iterator<Waiter> iterator = waiters.iterator(); iterator.hasNext(); ) {
       Waiter waiter = iterator.next();
-      if (!tryReserve(waiter.byteCount)) {
+      if (!tryReserveBytes(waiter.byteCount)) {
         return;
       }
       iterator.remove();
@@ -82,12 +83,12 @@ public final class MemoryBudget {
     }
   }
 
-  private void expire(Waiter waiter) {
+  private void expireWaiter(Waiter waiter) {
     synchronized (this) {
       if (!waiters.remove(waiter)) {
         return;
       }
-      release(0);
+      releaseBytes(0);
     }
     waiter.result.completeExceptionally(
         S3Error.SLOW_DOWN.withMessage(

@@ -33,7 +33,7 @@ public record TransferBudgets(MemoryBudget medium, MemoryBudget large, MemoryBud
     return !isAtMost(length, MAX_MEDIUM_BYTES) && large.isScarce();
   }
 
-  MemoryBudget select(long length) {
+  MemoryBudget selectBudget(long length) {
     return isAtMost(length, MAX_MEDIUM_BYTES) ? medium : large;
   }
 

@@ -23,10 +23,10 @@ public record TransferResources(
   /**
    * Reserves a buffer of {@code byteCount} for a transfer of {@code length}, which may be unknown.
    */
-  public CompletableFuture<Reservation> reserve(long length, int byteCount) {
+  public CompletableFuture<Reservation> reserveBuffer(long length, int byteCount) {
     return TransferBudgets.isAtMost(length, TransferBudgets.MAX_UNRESERVED_BYTES)
         ? completedFuture(new Reservation(null, byteCount))
-        : budgets.select(length).reserve(byteCount, loop);
+        : budgets.selectBudget(length).reserveBytes(byteCount, loop);
   }
 
   /** Accounts for the XML body of {@code response} until it is sent. Returns whether it fits. */
@@ -34,7 +34,7 @@ public record TransferResources(
     int length = response.getDocumentLength();
     if (length <= TransferBudgets.MAX_UNRESERVED_BYTES) {
       return true;
-    } else if (!budgets.documents().tryReserve(length)) {
+    } else if (!budgets.documents().tryReserveBytes(length)) {
       return false;
     }
     response.onSent(new Reservation(budgets.documents(), length)::release);
@@ -44,7 +44,7 @@ public record TransferResources(
   /**
    * Runs {@code task} over {@code byteCount} bytes, off the loop if large. Completes on the loop.
    */
-  public <T> CompletableFuture<T> compute(int byteCount, Supplier<T> task) {
+  public <T> CompletableFuture<T> runTask(int byteCount, Supplier<T> task) {
     if (byteCount <= MAX_LOOP_WORK_BYTES) {
       return CompletableFuture.supplyAsync(task, Runnable::run);
     }

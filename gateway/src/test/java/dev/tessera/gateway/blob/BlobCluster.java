@@ -173,7 +173,7 @@ final class BlobCluster implements AutoCloseable {
           random.nextBytes(content);
           writes.add(
               client
-                  .write(Unpooled.wrappedBuffer(content))
+                  .writeBlob(Unpooled.wrappedBuffer(content))
                   .thenAccept(blob -> contents.put(blob, content)));
         }
         return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new))
@@ -190,7 +190,7 @@ final class BlobCluster implements AutoCloseable {
     byte[] readBytes(BlobRef blob, int offset, int length) {
       return runOnLoop(client ->
           client
-              .read(blob, offset, length)
+              .readBlob(blob, offset, length)
               .thenApply(data -> {
                 byte[] bytes = ByteBufUtil.getBytes(data);
                 data.release();

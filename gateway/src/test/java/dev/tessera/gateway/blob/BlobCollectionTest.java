@@ -146,7 +146,7 @@ class BlobCollectionTest extends BlobClusterFixture {
     startCluster(3);
     var retained = client.writeBlobs(700_000, 700_000);
     var other = client.writeMix(10);
-    client.runOnLoop(blobs -> completedFuture(blobs.retain(List.copyOf(retained.keySet()))));
+    client.runOnLoop(blobs -> completedFuture(blobs.retainBlobs(List.copyOf(retained.keySet()))));
     waitUntil(() ->
         cluster.nodes.stream().allMatch(node -> node.getCount("tessera.blob.lease.renewals") > 0));
 

@@ -148,7 +148,7 @@ class ZoneLossTest implements RpcClient {
       long startMillis = scheduler.getMillis();
       latencies.add(
           client
-              .write(Unpooled.wrappedBuffer(new byte[16]))
+              .writeBlob(Unpooled.wrappedBuffer(new byte[16]))
               .thenApply(_ -> scheduler.getMillis() - startMillis));
       scheduler.advanceClock(10);
     }

@@ -20,11 +20,11 @@ class MetadataCacheTest {
   @Test
   void raisesOnlyAValidEntryToThrough() {
     cache.putEntry(QUERY, 1, new CacheEntry(10, new QueryResult.Absent()));
-    assertThat(cache.findValidEntry(QUERY, 1, 11, 20)).isNull();
-    assertThat(cache.findValidEntry(QUERY, 2, 10, 20)).isNull();
-    assertThat(cache.findValidEntry(QUERY, 1, 10, 5).asOf()).isEqualTo(10);
-    assertThat(cache.findValidEntry(QUERY, 1, 10, 20).asOf()).isEqualTo(20);
-    assertThat(cache.findValidEntry(QUERY, 1, 20, 20))
+    assertThat(findValidEntry(QUERY, 1, 11, 20)).isNull();
+    assertThat(findValidEntry(QUERY, 2, 10, 20)).isNull();
+    assertThat(findValidEntry(QUERY, 1, 10, 5).asOf()).isEqualTo(10);
+    assertThat(findValidEntry(QUERY, 1, 10, 20).asOf()).isEqualTo(20);
+    assertThat(findValidEntry(QUERY, 1, 20, 20))
         .isEqualTo(new CacheEntry(20, new QueryResult.Absent()));
   }
 
@@ -32,8 +32,8 @@ class MetadataCacheTest {
   void storesNoRefusal() {
     cache.putEntry(QUERY, 1, new CacheEntry(10, new QueryResult.BucketClosed()));
     cache.putEntry(QUERY, 1, new CacheEntry(10, new QueryResult.WrongRange()));
-    assertThat(cache.isProbablyPresent(QUERY)).isFalse();
-    assertThat(cache.findValidEntry(QUERY, 1, 0, 0)).isNull();
+    assertThat(isProbablyPresent(QUERY)).isFalse();
+    assertThat(findValidEntry(QUERY, 1, 0, 0)).isNull();
   }
 
   @Test
@@ -44,12 +44,9 @@ class MetadataCacheTest {
     QueryResult page = new QueryResult.ObjectSegment(new byte[] {1, 2, 3}, range.end());
     cache.putEntry(query, 1, new CacheEntry(10, page));
 
-    assertThat(cache.findValidEntry(query, 1, 0, 0).result())
-        .usingRecursiveComparison()
-        .isEqualTo(page);
-    assertThat(cache.findValidEntry(new Query.ListObjects(prefix, range, "/", 11), 1, 0, 0))
-        .isNull();
-    assertThat(cache.findValidEntry(new Query.GetObject(prefix), 1, 0, 0)).isNull();
+    assertThat(findValidEntry(query, 1, 0, 0).result()).usingRecursiveComparison().isEqualTo(page);
+    assertThat(findValidEntry(new Query.ListObjects(prefix, range, "/", 11), 1, 0, 0)).isNull();
+    assertThat(findValidEntry(new Query.GetObject(prefix), 1, 0, 0)).isNull();
   }
 
   @Test
@@ -62,9 +59,18 @@ class MetadataCacheTest {
     }
     assertThat(
             IntStream.range(0, 1_000)
-                .filter(index -> cache.isProbablyPresent(createQuery(index)))
+                .filter(index -> isProbablyPresent(createQuery(index)))
                 .count())
         .isBetween(32L, 64L);
+  }
+
+  private boolean isProbablyPresent(Query query) {
+    return cache.isProbablyPresent(query, MetadataCache.createKey(query));
+  }
+
+  private CacheEntry findValidEntry(Query query, int groupId, long minVersion, long through) {
+    return cache.findValidEntry(
+        query, MetadataCache.createKey(query), groupId, minVersion, through);
   }
 
   private static Query createQuery(int index) {

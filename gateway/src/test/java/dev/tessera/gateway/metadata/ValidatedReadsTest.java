@@ -80,7 +80,7 @@ class ValidatedReadsTest implements RpcClient {
     clientsWaiting = false;
 
     CompletableFuture<QueryResult> later =
-        reads.read(createQuery(READ_COUNT), Requester.ALWAYS_WAITING);
+        reads.readQuery(createQuery(READ_COUNT), Requester.ALWAYS_WAITING);
     scheduler.advanceClock(2 * REFILL_MILLIS);
 
     assertThat(later).isCompletedWithValue(new QueryResult.Absent());
@@ -91,7 +91,7 @@ class ValidatedReadsTest implements RpcClient {
   @Test
   void stopsRetryingForAClientThatHasDisconnected() {
     witnessAvailable = false;
-    CompletableFuture<QueryResult> read = reads.read(createQuery(0), () -> clientsWaiting);
+    CompletableFuture<QueryResult> read = reads.readQuery(createQuery(0), () -> clientsWaiting);
     scheduler.advanceClock(1_000);
     assertThat(read).isNotDone();
 
@@ -116,7 +116,7 @@ class ValidatedReadsTest implements RpcClient {
 
   private List<CompletableFuture<QueryResult>> startReads() {
     return IntStream.range(0, READ_COUNT)
-        .mapToObj(index -> reads.read(createQuery(index), () -> clientsWaiting))
+        .mapToObj(index -> reads.readQuery(createQuery(index), () -> clientsWaiting))
         .toList();
   }
 

@@ -50,7 +50,7 @@ class CompletionTest {
             parts.stream()
                 .map(part -> new Completion.ListedPart(part.number(), ETAG, List.of()))
                 .toList())
-        .assemble(
+        .assembleObject(
             new Upload(
                 ObjectKey.of(1, "key"),
                 new UploadRecord("1", 0, List.of(), List.of(), null, null),

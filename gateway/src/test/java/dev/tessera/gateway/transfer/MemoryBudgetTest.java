@@ -11,9 +11,9 @@ class MemoryBudgetTest {
   void servesWaitersInOrderWithinTheCapacity() {
     EventExecutor loop = new DefaultEventExecutor();
     MemoryBudget budget = new MemoryBudget(100);
-    var first = budget.reserve(60, loop).resultNow();
-    var large = budget.reserve(95, loop);
-    var small = budget.reserve(10, loop);
+    var first = budget.reserveBytes(60, loop).resultNow();
+    var large = budget.reserveBytes(95, loop);
+    var small = budget.reserveBytes(10, loop);
     assertThat(budget.getReservedBytes()).isEqualTo(60);
     first.release();
     assertThat(budget.getReservedBytes()).isEqualTo(95);

@@ -144,7 +144,7 @@ enum Rule {
   EMPTY_LISTING_VALIDATED(
       replaceValue(
           "Listings",
-          "reads.read(new Query.GetObject(prefix), Requester.ALWAYS_WAITING)",
+          "reads.readQuery(new Query.GetObject(prefix), Requester.ALWAYS_WAITING)",
           "CompletableFuture.<QueryResult>completedFuture(null)")),
 
   LISTING_SKIPS_EMITTED_PREFIX(
