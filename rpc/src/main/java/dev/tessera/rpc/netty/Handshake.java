@@ -37,6 +37,7 @@ final class Handshake extends ByteToMessageDecoder {
   private final boolean isClient;
   private final byte[] hello = new byte[HELLO_BYTES];
   private byte @Nullable [] peerHello;
+  private boolean isStarted;
   private boolean isFinished;
 
   private Handshake(ClusterCredentials credentials, boolean isClient) {
@@ -46,7 +47,7 @@ final class Handshake extends ByteToMessageDecoder {
     ByteBuffer.wrap(hello).putInt(MAGIC).putInt(WIRE_VERSION);
   }
 
-  /** Adds TLS, if {@code peer} needs it, and the handshake to the pipeline of a new channel. */
+  /** Adds TLS, if {@code peer} needs it, and the handshake to a channel that has read nothing. */
   static void install(
       Channel channel, InetSocketAddress peer, ClusterCredentials credentials, boolean isClient) {
     if (credentials.requiresTls(peer)) {
@@ -56,7 +57,21 @@ final class Handshake extends ByteToMessageDecoder {
   }
 
   @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    sendHello(context);
+  }
+
+  @Override
   public void channelActive(ChannelHandlerContext context) {
+    sendHello(context);
+    context.fireChannelActive();
+  }
+
+  private void sendHello(ChannelHandlerContext context) {
+    if (isStarted || !context.channel().isActive()) {
+      return;
+    }
+    isStarted = true;
     context.writeAndFlush(Unpooled.wrappedBuffer(hello));
     Future<?> timeout =
         context
@@ -72,7 +87,6 @@ final class Handshake extends ByteToMessageDecoder {
                 TIMEOUT_MILLIS,
                 MILLISECONDS);
     context.channel().closeFuture().addListener(_ -> timeout.cancel(false));
-    context.fireChannelActive();
   }
 
   @Override

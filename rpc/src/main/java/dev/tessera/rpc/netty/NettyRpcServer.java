@@ -6,6 +6,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -15,7 +16,9 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
@@ -38,6 +41,7 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
       new AtomicReferenceArray<>(METHOD_ID_LIMIT);
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
   private final ThrottledLog log = new ThrottledLog(NettyRpcServer.class);
+  private final Map<EventLoop, HandshakeQueue> handshakeQueues = new ConcurrentHashMap<>();
   private final InetSocketAddress localAddress;
 
   /** Netty's epoll transport accepts one connection per pass, which is slow on a busy loop. */
@@ -51,6 +55,7 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
             .group(acceptor, group)
             .channel(EventLoops.getServerChannelType())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.AUTO_READ, false)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, RESPONSE_BUFFER_BYTES)
@@ -59,12 +64,14 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
                   @Override
                   protected void initChannel(SocketChannel channel) {
                     channels.add(channel);
-                    Handshake.install(channel, channel.remoteAddress(), credentials, false);
-                    channel
-                        .pipeline()
-                        .addLast(
-                            new ServerConnection(
-                                channel, NettyRpcServer.this::findRegistration, log));
+                    handshakeQueues
+                        .computeIfAbsent(
+                            channel.eventLoop(),
+                            loop ->
+                                new HandshakeQueue(
+                                    new NettyScheduler(loop),
+                                    accepted -> startHandshake(accepted, credentials)))
+                        .add(channel);
                   }
                 })
             .bind(Addresses.resolve(address))
@@ -90,6 +97,12 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
       throw new IllegalStateException(
           "methodId=" + method.id() + " of " + method.name() + " is already in use");
     }
+  }
+
+  private void startHandshake(SocketChannel channel, ClusterCredentials credentials) {
+    Handshake.install(channel, channel.remoteAddress(), credentials, false);
+    channel.pipeline().addLast(new ServerConnection(channel, this::findRegistration, log));
+    channel.config().setAutoRead(true);
   }
 
   private @Nullable Registration<?, ?> findRegistration(int methodId) {

@@ -16,6 +16,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -154,6 +156,45 @@ class TransportTest {
       for (Socket socket : sockets) {
         socket.close();
       }
+    }
+  }
+
+  @Test
+  void answersRequestsBetweenHandshakesOfManyConnections() throws IOException {
+    List<Socket> sockets = new CopyOnWriteArrayList<>();
+    server.register(
+        CUSTOM,
+        _ ->
+            completedFuture(
+                new Text(Long.toString(sockets.stream().filter(TransportTest::hasInput).count()))));
+    call(ECHO, HELLO).join();
+    CountDownLatch resumed = new CountDownLatch(1);
+    SingleThreadEventLoop loop = (SingleThreadEventLoop) serverGroup.next();
+    loop.execute(() -> blockUntil(resumed));
+    InetSocketAddress address = Addresses.resolve(server.getAddress());
+    try {
+      while (sockets.size() < 200) {
+        sockets.add(new Socket(address.getAddress(), address.getPort()));
+      }
+      CompletableFuture<Text> startedCount = call(CUSTOM, HELLO);
+      await().until(() -> loop.pendingTasks() >= sockets.size());
+      resumed.countDown();
+
+      assertThat(Integer.parseInt(startedCount.join().value())).isLessThan(sockets.size() / 2);
+      await().until(() -> sockets.stream().allMatch(TransportTest::hasInput));
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  /** Returns whether the server has sent its hello. */
+  static boolean hasInput(Socket socket) {
+    try {
+      return socket.getInputStream().available() > 0;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 
