@@ -1,6 +1,9 @@
 package dev.tessera.rpc.netty;
 
 import dev.tessera.rpc.Scheduler;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -11,7 +14,8 @@ import java.util.function.Consumer;
  * starts a few, so that it keeps serving requests, and finishes a handshake before its timeout even
  * if thousands of nodes connect at once.
  */
-final class HandshakeQueue {
+@ChannelHandler.Sharable
+final class HandshakeQueue extends ChannelInboundHandlerAdapter {
   private static final int HANDSHAKES_PER_PASS = 8;
 
   /** Beyond this, the oldest connection is closed. */
@@ -29,11 +33,22 @@ final class HandshakeQueue {
 
   void add(SocketChannel channel) {
     channels.add(channel);
-    channel.closeFuture().addListener(_ -> channels.remove(channel));
+    channel.pipeline().addLast(this);
     if (channels.size() > MAX_QUEUED_CONNECTIONS) {
       channels.removeFirst().close();
     }
     schedulePass();
+  }
+
+  /** A client that gives up resets its connection. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    context.close();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    channels.remove(context.channel());
   }
 
   /** A timer, unlike a task, runs only after the loop has read its sockets again. */
@@ -48,7 +63,11 @@ final class HandshakeQueue {
   private void startHandshakes() {
     isPassScheduled = false;
     for (int count = 0; count < HANDSHAKES_PER_PASS && !channels.isEmpty(); count++) {
-      startHandshake.accept(channels.removeLast());
+      SocketChannel channel = channels.removeLast();
+      if (channel.isActive()) {
+        channel.pipeline().remove(this);
+        startHandshake.accept(channel);
+      }
     }
     schedulePass();
   }
