@@ -49,31 +49,24 @@ final class BucketCommands {
           "The configuration of all buckets would have %d characters; the limit is %d"
               .formatted(totalChars, MAX_TOTAL_CONFIGURATION_CHARS));
     }
-    return putBucket(
-        new Bucket(
-            bucket.name(),
-            bucket.id(),
-            bucket.createdMillis(),
-            bucket.deletionAttempt(),
-            bucket.deleting(),
-            configuration));
+    return putBucket(bucket.withConfiguration(configuration));
   }
 
   static Edit startDeletion(ClusterState state, Command.StartDeletion command) {
     Bucket bucket = findBucket(state, command.name(), command.id());
     return bucket == null || bucket.deleting()
-        ? new Edit(List.of(), bucket)
-        : putDeletion(bucket, bucket.deletionAttempt() + 1, true);
+        ? new Edit(List.of(), toResult(bucket))
+        : putBucket(bucket.withDeletion(bucket.deletionAttempt() + 1, true));
   }
 
   static Edit finishDeletion(ClusterState state, Command.FinishDeletion command) {
     Bucket bucket = findBucket(state, command.name(), command.id());
     if (bucket == null || !bucket.deleting() || bucket.deletionAttempt() != command.attempt()) {
-      return new Edit(List.of(), bucket);
+      return new Edit(List.of(), toResult(bucket));
     }
     return command.delete()
         ? Edit.of(new StateChange.RemoveBucket(bucket.name()))
-        : putDeletion(bucket, bucket.deletionAttempt(), false);
+        : putBucket(bucket.withDeletion(bucket.deletionAttempt(), false));
   }
 
   private static @Nullable Bucket findBucket(ClusterState state, String name, long id) {
@@ -87,18 +80,12 @@ final class BucketCommands {
         .sum();
   }
 
-  private static Edit putDeletion(Bucket bucket, int attempt, boolean deleting) {
-    return putBucket(
-        new Bucket(
-            bucket.name(),
-            bucket.id(),
-            bucket.createdMillis(),
-            attempt,
-            deleting,
-            bucket.configuration()));
+  private static Edit putBucket(Bucket bucket) {
+    return new Edit(List.of(new StateChange.PutBucket(bucket)), toResult(bucket));
   }
 
-  private static Edit putBucket(Bucket bucket) {
-    return new Edit(List.of(new StateChange.PutBucket(bucket)), bucket);
+  /** Omits the configuration, because every coordinator keeps thousands of results on its heap. */
+  private static @Nullable Bucket toResult(@Nullable Bucket bucket) {
+    return bucket == null ? null : bucket.withConfiguration(List.of());
   }
 }

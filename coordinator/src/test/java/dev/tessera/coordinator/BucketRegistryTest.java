@@ -74,6 +74,19 @@ class BucketRegistryTest {
   }
 
   @Test
+  void remembersCommandResultsWithoutConfigurationDocuments() {
+    Bucket bucket = network.await(first.createBucket("photos")).orElseThrow();
+
+    Bucket configured = network.await(first.configureBucket(bucket, "cors", "rules")).orElseThrow();
+    Bucket deleting = network.await(first.startDeletion(bucket)).orElseThrow();
+    Bucket repeated = network.await(first.startDeletion(bucket)).orElseThrow();
+
+    assertThat(List.of(configured, deleting, repeated))
+        .allMatch(result -> result.configuration().isEmpty());
+    assertThat(first.getCachedBucket("photos").configuration()).hasSize(1);
+  }
+
+  @Test
   void decidesEachDeletionAttemptOnce() {
     Bucket bucket = network.await(first.createBucket("photos")).orElseThrow();
     Bucket attempt = network.await(first.startDeletion(bucket)).orElseThrow();

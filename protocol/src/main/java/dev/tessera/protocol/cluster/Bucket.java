@@ -17,4 +17,12 @@ public record Bucket(
     long createdMillis,
     int deletionAttempt,
     boolean deleting,
-    List<Attribute> configuration) {}
+    List<Attribute> configuration) {
+  public Bucket withConfiguration(List<Attribute> documents) {
+    return new Bucket(name, id, createdMillis, deletionAttempt, deleting, documents);
+  }
+
+  public Bucket withDeletion(int attempt, boolean isUndecided) {
+    return new Bucket(name, id, createdMillis, attempt, isUndecided, configuration);
+  }
+}

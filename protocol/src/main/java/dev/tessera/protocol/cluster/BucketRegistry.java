@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator's buckets, as one gateway event loop sees them. Futures complete on that loop.
- * All methods but {@link #getCachedBucket} are linearizable and need a coordinator majority.
+ * All methods but {@link #getCachedBucket} are linearizable and need a coordinator majority. The
+ * methods that change a bucket return it without its configuration.
  */
 public interface BucketRegistry {
   /** Returns the locally known bucket, which may have been deleted since. Null proves nothing. */

@@ -69,7 +69,7 @@ public final class CoordinatorRpc {
    * The outcome of a command.
    *
    * @param version the first state version that includes the command
-   * @param bucket the result of a bucket command
+   * @param bucket the result of a bucket command, without its configuration
    */
   public record CommandResult(long version, @Nullable Bucket bucket) {}
 }
