@@ -35,11 +35,14 @@ public record ClusterState(
   public static final ClusterState EMPTY =
       new ClusterState(0, 0, ClusterMap.EMPTY, Map.of(), Map.of());
 
-  /** Returns whether {@code delta} is newer than this state and applies to it. */
+  /**
+   * Returns whether {@code delta} is newer than this state and applies to it. It may repeat changes
+   * that this state has, because each change replaces a whole row.
+   */
   public boolean canApply(StateDelta delta) {
     return (clusterId == 0 || clusterId == delta.clusterId())
         && delta.version() > version
-        && (delta.baseVersion() == 0 || delta.baseVersion() == version);
+        && delta.baseVersion() <= version;
   }
 
   /** Returns the state after {@code delta}, which must satisfy {@link #canApply}. */
