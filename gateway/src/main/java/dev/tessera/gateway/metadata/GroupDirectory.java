@@ -8,9 +8,13 @@ import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,10 +31,10 @@ public final class GroupDirectory {
   private static final long MIN_REFRESH_PERIOD_MILLIS = 10;
 
   /** With more nodes than this, each period polls the next few of them. */
-  private static final int MIN_POLLS_PER_PERIOD = 6;
+  private static final int MIN_POLLS_PER_PERIOD = 4;
 
-  /** Keeps each clock's step between two polls far below the limit of {@link GroupClocks}. */
-  private static final int MAX_PERIODS_PER_CYCLE = 4;
+  /** Keeps each clock's step below the limit of {@link GroupClocks} if only one replica answers. */
+  private static final int MAX_PERIODS_PER_CYCLE = 6;
 
   private final Scheduler scheduler;
   private final RpcClient rpc;
@@ -102,8 +106,12 @@ public final class GroupDirectory {
         });
   }
 
+  /** Polls one zone after another, which spreads the replicas of each group over the cycle. */
   private void pollNextNodes() {
-    List<String> addresses = listAddresses(Set.of(ALL_GROUPS));
+    Map<String, String> zones = new HashMap<>();
+    clusterMap.get().nodes().forEach(node -> zones.put(node.ref().address(), node.zone()));
+    List<String> addresses = new ArrayList<>(listAddresses(Set.of(ALL_GROUPS)));
+    addresses.sort(Comparator.comparing(address -> zones.getOrDefault(address, "")));
     int pollCount =
         Math.max(
             Math.min(addresses.size(), MIN_POLLS_PER_PERIOD),
