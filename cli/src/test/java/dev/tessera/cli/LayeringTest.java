@@ -63,6 +63,7 @@ class LayeringTest {
         .that()
         .resideInAnyPackage(
             "dev.tessera.protocol..",
+            "dev.tessera.coordinator..",
             "dev.tessera.witness..",
             "dev.tessera.metadata..",
             "dev.tessera.gateway.metadata..")

@@ -19,12 +19,14 @@ final class ClusterMetrics {
     registerGauge("coordinator.leader", _ -> 1);
     registerGauge("cluster.groups.degraded", ClusterStatus::degradedGroupCount);
     registerGauge(
-        "cluster.groups.leaderless", now -> (long) now.map().groups().size() - now.groups().size());
-    registerGauge("cluster.volumes.degraded", now -> now.volumes().degradedCount());
-    registerGauge("cluster.volumes.moving", now -> now.volumes().movingCount());
-    registerGauge("cluster.volumes.blocked", now -> now.volumes().blockedCount());
-    registerGauge("cluster.repair.remaining.bytes", now -> now.volumes().bytesToCopy());
-    registerGauge("cluster.replacement.suspended", now -> now.replacementSuspended() ? 1 : 0);
+        "cluster.groups.leaderless",
+        cluster -> (long) cluster.map().groups().size() - cluster.groups().size());
+    registerGauge("cluster.volumes.degraded", cluster -> cluster.volumes().degradedCount());
+    registerGauge("cluster.volumes.moving", cluster -> cluster.volumes().movingCount());
+    registerGauge("cluster.volumes.blocked", cluster -> cluster.volumes().blockedCount());
+    registerGauge("cluster.repair.remaining.bytes", cluster -> cluster.volumes().bytesToCopy());
+    registerGauge(
+        "cluster.replacement.suspended", cluster -> cluster.replacementSuspended() ? 1 : 0);
     registerNodeSum("cluster.capacity.bytes", NodeStatus::capacityBytes);
     registerNodeSum("cluster.free.bytes", NodeStatus::freeBytes);
     registerNodeSum("cluster.blobs.corrupt", NodeStatus::corruptBlobCount);
@@ -46,7 +48,7 @@ final class ClusterMetrics {
   }
 
   private void registerNodeSum(String name, ToLongFunction<NodeStatus> getValue, String... tags) {
-    registerGauge(name, now -> now.nodes().stream().mapToLong(getValue).sum(), tags);
+    registerGauge(name, cluster -> cluster.nodes().stream().mapToLong(getValue).sum(), tags);
   }
 
   private void registerGauge(String name, ToLongFunction<ClusterStatus> getValue, String... tags) {

@@ -52,18 +52,20 @@ public final class CoordinatorService {
         new FounderDiscovery(context, dataDirectory.resolve(FOUNDERS_FILE));
     Scheduler scheduler = context.scheduler();
     server.register(FounderDiscovery.DISCOVER, scheduler, discovery::handleDiscover);
-    service.register(server, CoordinatorRpc.HEARTBEAT, CoordinatorLeader::handleHeartbeat);
-    service.register(server, CoordinatorRpc.SYNC, CoordinatorLeader::handleSync);
-    service.register(server, CoordinatorRpc.EXECUTE, CoordinatorLeader::handleCommand);
-    service.register(server, CoordinatorRpc.GET_STATUS, CoordinatorLeader::handleGetStatus);
+    service.registerLeaderHandler(
+        server, CoordinatorRpc.HEARTBEAT, CoordinatorLeader::handleHeartbeat);
+    service.registerLeaderHandler(server, CoordinatorRpc.SYNC, CoordinatorLeader::handleSync);
+    service.registerLeaderHandler(server, CoordinatorRpc.EXECUTE, CoordinatorLeader::handleCommand);
+    service.registerLeaderHandler(
+        server, CoordinatorRpc.GET_STATUS, CoordinatorLeader::handleGetStatus);
     scheduler.scheduleRepeating(CoordinatorLeader.TICK_MILLIS, service::runTick);
     scheduler.execute(() ->
         Futures.onComplete(
-            discovery.findFounders(), service::openReplica, CoordinatorService::halt));
+            discovery.findFounders(), service::openReplica, CoordinatorService::haltNode));
     return service;
   }
 
-  private <Q, R> void register(
+  private <Q, R> void registerLeaderHandler(
       RpcServer server,
       RpcMethod<Q, R> method,
       BiFunction<CoordinatorLeader, Q, CompletableFuture<R>> handler) {
@@ -100,7 +102,7 @@ public final class CoordinatorService {
               _ -> reopenReplica(replica, log, founders),
               _ -> reopenReplica(replica, log, founders));
         },
-        CoordinatorService::halt);
+        CoordinatorService::haltNode);
   }
 
   private void reopenReplica(Replica replica, RaftReplica<Boolean> log, List<NodeRef> founders) {
@@ -110,10 +112,10 @@ public final class CoordinatorService {
     Futures.onComplete(
         CompletableFuture.runAsync(log::close, context.blockingExecutor()),
         _ -> scheduler.schedule(REOPEN_DELAY_MILLIS, () -> openReplica(founders)),
-        CoordinatorService::halt);
+        CoordinatorService::haltNode);
   }
 
-  private static void halt(Throwable failure) {
+  private static void haltNode(Throwable failure) {
     throw new IllegalStateException("The coordinator cannot open its replica", failure);
   }
 

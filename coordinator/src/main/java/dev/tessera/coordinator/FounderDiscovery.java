@@ -6,7 +6,6 @@ import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcMethod;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,21 +71,17 @@ final class FounderDiscovery {
 
   private void queryPeers() {
     int deciderIdAtStart = deciderId;
-    List<Answer> answers = new ArrayList<>();
-    CompletableFuture<?>[] calls =
+    List<CompletableFuture<Answer>> calls =
         addresses.stream()
             .map(address ->
-                context
-                    .client()
-                    .call(address, DISCOVER, context.getSelf(), TIMEOUT_MILLIS)
-                    .thenAccept(answers::add))
-            .toArray(CompletableFuture<?>[]::new);
+                context.client().call(address, DISCOVER, context.getSelf(), TIMEOUT_MILLIS))
+            .toList();
     // If the decider was wiped during this round, an answer may come from its predecessor, and
     // this node has since told the new one that it knows no founders.
-    Runnable finishRound =
-        () -> evaluateAnswers(deciderId == deciderIdAtStart ? answers : List.of());
     Futures.onComplete(
-        CompletableFuture.allOf(calls), _ -> finishRound.run(), _ -> finishRound.run());
+        Futures.collectSuccesses(calls),
+        answers -> evaluateAnswers(deciderId == deciderIdAtStart ? answers : List.of()),
+        result::completeExceptionally);
   }
 
   private void evaluateAnswers(List<Answer> answers) {

@@ -1,5 +1,6 @@
 package dev.tessera.protocol;
 
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -31,7 +32,7 @@ public final class KeyHashes {
   }
 
   /** Emits the hashes that a write advances: bucket, each prefix that ends in a slash, and key. */
-  public static void hashWrite(ObjectKey key, java.util.function.IntConsumer output) {
+  public static void hashWrite(ObjectKey key, IntConsumer output) {
     byte[] bytes = key.bytes();
     CRC32C checksum = new CRC32C();
     int hashedLength = 0;

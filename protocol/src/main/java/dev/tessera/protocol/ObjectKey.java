@@ -2,6 +2,7 @@ package dev.tessera.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -78,6 +79,6 @@ public record ObjectKey(byte[] bytes) implements Comparable<ObjectKey> {
     String name = new String(bytes, idLength, bytes.length - idLength, UTF_8);
     return HexFormat.of().formatHex(bytes, 0, idLength)
         + ":"
-        + java.net.URLEncoder.encode(name, UTF_8).replace("%2F", "/");
+        + URLEncoder.encode(name, UTF_8).replace("%2F", "/");
   }
 }

@@ -141,7 +141,7 @@ public final class RingCache {
       if (!fitsInPlace) {
         slot = slot == NO_SLOT ? findOldestSlot(hash) : slot;
         slots[slot] = hash;
-        slots[slot + 1] = reserve(length);
+        slots[slot + 1] = reserveBytes(length);
       }
       ByteBuffer chunk = getChunk(slots[slot + 1]);
       int offset = getOffset(slots[slot + 1]);
@@ -164,7 +164,7 @@ public final class RingCache {
       long position = slots[slot + 1];
       if (isNearEviction(position)) {
         int length = getField(position, ENTRY_LENGTH_OFFSET);
-        long copyPosition = reserve(length);
+        long copyPosition = reserveBytes(length);
         getChunk(copyPosition)
             .put(getOffset(copyPosition), getChunk(position), getOffset(position), length);
         position = copyPosition;
@@ -220,7 +220,7 @@ public final class RingCache {
     }
 
     /** Returns the position of {@code length} bytes within one chunk. */
-    private long reserve(int length) {
+    private long reserveBytes(int length) {
       int chunkRemainder = chunkLength - getOffset(nextPosition);
       long position = length > chunkRemainder ? nextPosition + chunkRemainder : nextPosition;
       nextPosition = position + length;

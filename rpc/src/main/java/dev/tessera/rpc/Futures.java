@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Helpers for {@link CompletableFuture}. */
@@ -43,6 +44,12 @@ public final class Futures {
         future,
         value -> executor.execute(() -> onSuccess.accept(value)),
         failure -> executor.execute(() -> onFailure.accept(failure)));
+  }
+
+  /** Starts {@code operation} on {@code executor}, and returns its outcome. */
+  public static <T> CompletableFuture<T> composeAsync(
+      Supplier<CompletableFuture<T>> operation, Executor executor) {
+    return CompletableFuture.supplyAsync(operation, executor).thenCompose(result -> result);
   }
 
   /** Waits for all {@code futures}, and returns the values of those that succeeded, in order. */

@@ -22,8 +22,7 @@ public interface RpcServer {
         method,
         request -> {
           try {
-            return CompletableFuture.supplyAsync(() -> handler.apply(request), executor)
-                .thenCompose(response -> response);
+            return Futures.composeAsync(() -> handler.apply(request), executor);
           } catch (RejectedExecutionException exception) {
             method.requestCodec().release(request);
             throw exception;

@@ -1,4 +1,4 @@
-/** Record codec, event loops and the authenticated Netty transport. */
+/** The scheduler, record codec, batching and RPC interfaces on which protocol logic is written. */
 @NullMarked
 package dev.tessera.rpc;
 

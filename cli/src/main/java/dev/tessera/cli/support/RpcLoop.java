@@ -1,6 +1,7 @@
 package dev.tessera.cli.support;
 
 import dev.tessera.protocol.cluster.CoordinatorAdmin;
+import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import dev.tessera.rpc.netty.EventLoops;
@@ -31,9 +32,8 @@ public record RpcLoop(NettyScheduler scheduler, NettyRpcClient client, RandomGen
   /** Like {@link RpcClient#call}, from any thread. */
   public <Q, R> CompletableFuture<R> call(
       String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
-    return CompletableFuture.supplyAsync(
-            () -> client.call(address, method, request, timeoutMillis), scheduler)
-        .thenCompose(result -> result);
+    return Futures.composeAsync(
+        () -> client.call(address, method, request, timeoutMillis), scheduler);
   }
 
   public CoordinatorAdmin createAdmin(List<String> coordinatorAddresses) {

@@ -3,11 +3,12 @@ package dev.tessera.protocol.cluster;
 import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
 import dev.tessera.protocol.cluster.CoordinatorRpc.SyncRequest;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,23 +34,21 @@ public final class CoordinatorAdmin {
 
   /** Executes {@code command}, and returns the first state version that includes it. */
   public CompletableFuture<Long> executeCommand(Command command) {
-    return callOnScheduler(() -> connection.executeCommand(command, TIMEOUT_MILLIS))
+    return Futures.composeAsync(() -> connection.executeCommand(command, TIMEOUT_MILLIS), scheduler)
         .thenApply(CoordinatorRpc.CommandResult::version);
   }
 
   public CompletableFuture<ClusterStatus> getStatus() {
-    return callOnScheduler(
-        () -> connection.call(CoordinatorRpc.GET_STATUS, Empty.INSTANCE, TIMEOUT_MILLIS));
+    return callLeader(CoordinatorRpc.GET_STATUS, Empty.INSTANCE);
   }
 
   /** Returns the current map, buckets and access keys. */
   public CompletableFuture<ClusterState> fetchState() {
     SyncRequest request = new SyncRequest(StateVersion.of(ClusterState.EMPTY), true);
-    return callOnScheduler(() -> connection.call(CoordinatorRpc.SYNC, request, TIMEOUT_MILLIS))
-        .thenApply(ClusterState.EMPTY::apply);
+    return callLeader(CoordinatorRpc.SYNC, request).thenApply(ClusterState.EMPTY::apply);
   }
 
-  private <T> CompletableFuture<T> callOnScheduler(Supplier<CompletableFuture<T>> call) {
-    return CompletableFuture.supplyAsync(call, scheduler).thenCompose(result -> result);
+  private <Q, R> CompletableFuture<R> callLeader(RpcMethod<Q, R> method, Q request) {
+    return Futures.composeAsync(() -> connection.call(method, request, TIMEOUT_MILLIS), scheduler);
   }
 }

@@ -87,9 +87,8 @@ class TransportTest {
 
   <Q, R> CompletableFuture<R> call(
       String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
-    return CompletableFuture.supplyAsync(
-            () -> client.call(address, method, request, timeoutMillis), scheduler)
-        .thenCompose(result -> result);
+    return Futures.composeAsync(
+        () -> client.call(address, method, request, timeoutMillis), scheduler);
   }
 
   <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request) {
