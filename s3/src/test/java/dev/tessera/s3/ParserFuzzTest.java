@@ -124,7 +124,7 @@ class ParserFuzzTest {
         assertThat(decoder.decode(buffer, 5).readableBytes()).isLessThanOrEqualTo(5);
         assertThat(buffer.readerIndex()).isGreaterThan(start);
       }
-      decoder.finish();
+      decoder.validateEnd();
     });
   }
 

@@ -145,7 +145,7 @@ class ParserPropertyTest {
         output.append(decoder.decode(piece, 7).toString(ISO_8859_1));
       }
     }
-    return output.toString() + decoder.finish();
+    return output.toString() + decoder.validateEnd();
   }
 
   private static void checkRange(String header, int size, IntPredicate selected) {

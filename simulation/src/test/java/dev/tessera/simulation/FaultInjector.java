@@ -8,7 +8,7 @@ import dev.tessera.rpc.Futures;
 import java.util.List;
 import java.util.Optional;
 
-/** Carries out each {@link Fault}, on random targets. */
+/** Injects each {@link Fault}, on random targets. */
 final class FaultInjector {
   private final Simulator simulator;
   private final Cluster cluster;
@@ -38,7 +38,7 @@ final class FaultInjector {
     SimulatedGroup group = simulator.drawElement(cluster.getGroups());
     Node node = simulator.drawElement(cluster.getNodes());
     WitnessNode current = cluster.findNode(group.getRecord().witness().node());
-    // A fault of a witness must not take down the storage node that stands in for one.
+    // A fault of a witness must not stop a storage node that hosts the shard.
     WitnessNode witness =
         current instanceof StorageNode ? simulator.drawElement(cluster.getWitnesses()) : current;
     GatewayNode gateway = simulator.drawElement(cluster.getGateways());

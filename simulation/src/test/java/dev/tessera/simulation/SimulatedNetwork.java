@@ -87,7 +87,7 @@ final class SimulatedNetwork {
     };
   }
 
-  private void transmit(Node sender, Node receiver, boolean slow, Runnable delivery) {
+  private void sendMessage(Node sender, Node receiver, boolean slow, Runnable delivery) {
     if (!canSend(sender, receiver) || simulator.drawBoolean(faultProbability)) {
       return;
     }
@@ -125,7 +125,7 @@ final class SimulatedNetwork {
     CompletableFuture<R> start(long timeoutMillis) {
       simulator.updateDigest(encodedRequest);
       scheduler.schedule(timeoutMillis, this::failWithTimeout);
-      transmit(client, server, slow, this::deliverRequest);
+      sendMessage(client, server, slow, this::deliverRequest);
       Deque<Runnable> retained =
           retainedRequests.get(server).computeIfAbsent(method.id(), _ -> new ArrayDeque<>());
       retained.add(this::deliverRequest);
@@ -179,7 +179,7 @@ final class SimulatedNetwork {
     }
 
     private void sendReply(Runnable completion) {
-      transmit(server, client, slow, () -> scheduler.execute(completion));
+      sendMessage(server, client, slow, () -> scheduler.execute(completion));
     }
   }
 }

@@ -77,7 +77,7 @@ final class SimulatedProcess implements RpcServer {
     paused = false;
     clockOffsetMicros -= 1000 * frozenMillis;
     threads.forEach(thread -> thread.scheduleTasks(simulator.drawInt(0, 20_000)));
-    suspendedTimers.forEach(SimulatedTimer::arm);
+    suspendedTimers.forEach(SimulatedTimer::scheduleTask);
     suspendedTimers.clear();
   }
 
@@ -86,7 +86,7 @@ final class SimulatedProcess implements RpcServer {
     clockOffsetMicros += 1000 * millis;
     for (Runnable task : simulator.getScheduledTasks()) {
       if (task instanceof SimulatedTimer timer && threads.contains(timer.thread)) {
-        timer.arm();
+        timer.scheduleTask();
       }
     }
   }
@@ -116,7 +116,7 @@ final class SimulatedProcess implements RpcServer {
     @Override
     public Timer schedule(long delayMillis, Runnable task) {
       SimulatedTimer timer = new SimulatedTimer(this, getLocalMicros() + 1000 * delayMillis, task);
-      timer.arm();
+      timer.scheduleTask();
       return timer;
     }
 
@@ -144,7 +144,7 @@ final class SimulatedProcess implements RpcServer {
       this.task = task;
     }
 
-    void arm() {
+    void scheduleTask() {
       simulator.scheduleMicros(Math.max(0, dueMicros - getLocalMicros()), this);
     }
 
@@ -161,7 +161,7 @@ final class SimulatedProcess implements RpcServer {
       if (paused) {
         suspendedTimers.add(this);
       } else if (getLocalMicros() < dueMicros) {
-        arm();
+        scheduleTask();
       } else {
         thread.execute(this::runTask);
       }

@@ -137,7 +137,7 @@ public final class Simulation {
     }
     // Leaders and witnesses settle first, so that only the audit replaces the corrupt table.
     simulator.runFor(3_000);
-    corruption.run();
+    corruption.runScenario();
   }
 
   private void injectFaults() {

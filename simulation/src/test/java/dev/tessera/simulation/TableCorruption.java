@@ -32,7 +32,7 @@ final class TableCorruption {
   }
 
   /** Corrupts a table, and runs until its group has invalidated the caches. */
-  void run() {
+  void runScenario() {
     ObjectKey key = simulator.drawElement(KeySpace.PERMANENT_KEYS);
     SimulatedGroup group = cluster.getGroup(cluster.findOwnerId(key));
     group.addObserver((_, command, _, _) -> {

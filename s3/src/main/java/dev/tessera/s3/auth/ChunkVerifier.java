@@ -15,7 +15,7 @@ public final class ChunkVerifier {
   }
 
   public void verifyChunk(byte[] sha256, String signature) {
-    key.verify(
+    key.verifySignature(
         "AWS4-HMAC-SHA256-PAYLOAD"
             + timestampAndScope
             + previousSignature
@@ -29,7 +29,7 @@ public final class ChunkVerifier {
   }
 
   public void verifyTrailer(byte[] sha256, String signature) {
-    key.verify(
+    key.verifySignature(
         "AWS4-HMAC-SHA256-TRAILER"
             + timestampAndScope
             + previousSignature

@@ -60,12 +60,13 @@ public final class LegacySignature {
             request.key(),
             query,
             request.headers());
-    verify(createStringToSign(signed, expires), request.getParameter("Signature", ""), secret);
+    verifySignature(
+        createStringToSign(signed, expires), request.getParameter("Signature", ""), secret);
     return signed;
   }
 
   /** Throws unless {@code signature} is that of {@code stringToSign}. */
-  public static void verify(String stringToSign, String signature, String secret) {
+  public static void verifySignature(String stringToSign, String signature, String secret) {
     byte[] expected =
         SigningKey.createMac("HmacSHA1", secret.getBytes(UTF_8))
             .doFinal(stringToSign.getBytes(ISO_8859_1));

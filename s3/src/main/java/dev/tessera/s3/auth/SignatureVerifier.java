@@ -51,9 +51,11 @@ public final class SignatureVerifier {
     boolean cached = cachedKey != null && cachedKey.isDerivedFrom(secret);
     SigningKey key = cached ? requireNonNull(cachedKey) : new SigningKey(signer.credential, secret);
     // Clients sign either the path as they sent it or its canonical encoding. Both name one key.
-    if (!key.matches(createStringToSign(request, request.rawPath(), claim, key), claim.signature)) {
+    if (!key.matchesSignature(
+        createStringToSign(request, request.rawPath(), claim, key), claim.signature)) {
       String path = PercentEncoding.encodePath(PercentEncoding.decodePath(request.rawPath()));
-      key.verify(createStringToSign(request, path, claim, key), claim.signature, "request");
+      key.verifySignature(
+          createStringToSign(request, path, claim, key), claim.signature, "request");
     }
     signer.signedHeaders.checkCoverage(request.headers());
     if (!cached) {

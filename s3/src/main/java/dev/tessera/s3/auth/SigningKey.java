@@ -29,14 +29,14 @@ public final class SigningKey {
   }
 
   /** Returns, in constant time, whether {@code signature} is that of {@code stringToSign}. */
-  public boolean matches(String stringToSign, String signature) {
+  public boolean matchesSignature(String stringToSign, String signature) {
     String expected = HexFormat.of().formatHex(mac.doFinal(stringToSign.getBytes(ISO_8859_1)));
     return MessageDigest.isEqual(expected.getBytes(ISO_8859_1), signature.getBytes(ISO_8859_1));
   }
 
-  /** Throws unless {@link #matches}; {@code subject} names what was signed. */
-  public void verify(String stringToSign, String signature, String subject) {
-    if (!matches(stringToSign, signature)) {
+  /** Throws unless {@link #matchesSignature}; {@code subject} names what was signed. */
+  public void verifySignature(String stringToSign, String signature, String subject) {
+    if (!matchesSignature(stringToSign, signature)) {
       throw S3Error.SIGNATURE_DOES_NOT_MATCH.withMessage(
           "The signature of the " + subject + " does not match. Check the secret key.");
     }

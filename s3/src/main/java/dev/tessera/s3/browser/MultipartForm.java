@@ -86,10 +86,10 @@ public final class MultipartForm implements ByteSource {
   @Override
   public CompletableFuture<ByteBuf> read(int maxBytes) {
     ByteBuf output = Unpooled.buffer(Math.min(maxBytes, MAX_FIELD_BYTES), maxBytes);
-    return transfer(output).thenApply(_ -> output);
+    return copyFileContent(output).thenApply(_ -> output);
   }
 
-  private CompletableFuture<?> transfer(ByteBuf output) {
+  private CompletableFuture<?> copyFileContent(ByteBuf output) {
     int delimiterIndex = ByteBufUtil.indexOf(delimiterBytes, window);
     int contentBytes =
         delimiterIndex >= 0
@@ -104,7 +104,7 @@ public final class MultipartForm implements ByteSource {
     } else if (body.isFinished()) {
       return failedFuture(createMalformed("The file has no closing boundary."));
     }
-    return fillWindow().thenCompose(_ -> transfer(output));
+    return fillWindow().thenCompose(_ -> copyFileContent(output));
   }
 
   private void validateEnd() {

@@ -59,10 +59,10 @@ public record PostPolicy(long minFileBytes, long maxFileBytes) {
   public static PostPolicy verifyForm(Map<String, String> fields, String secret, Instant now) {
     String encodedPolicy = getField(fields, "policy");
     if (fields.containsKey(LEGACY_KEY_FIELD)) {
-      LegacySignature.verify(encodedPolicy, getField(fields, "signature"), secret);
+      LegacySignature.verifySignature(encodedPolicy, getField(fields, "signature"), secret);
     } else {
       new SigningKey(getCredential(fields), secret)
-          .verify(encodedPolicy, getField(fields, "x-amz-signature"), "policy");
+          .verifySignature(encodedPolicy, getField(fields, "x-amz-signature"), "policy");
     }
     JsonNode document;
     try {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Removes {@code aws-chunked} framing and verifies its signatures. Input may be split at any byte.
- * Data is emitted before its chunk is verified, so nothing may be committed before {@link #finish}.
+ * Data is emitted before its chunk is verified, so nothing may be committed before {@link
+ * #validateEnd}.
  */
 public final class AwsChunkedDecoder {
   private static final int MAX_LINE_LENGTH = 256;
@@ -75,7 +76,7 @@ public final class AwsChunkedDecoder {
   }
 
   /** Validates the end of the body, and returns its trailing headers by lowercase name. */
-  public Map<String, String> finish() {
+  public Map<String, String> validateEnd() {
     if (state != State.TRAILER || !line.isEmpty()) {
       throw S3Error.INCOMPLETE_BODY.withMessage("The body ended before its final chunk.");
     }

@@ -74,7 +74,7 @@ public enum ChecksumAlgorithm {
   /** Returns the checksum of the parts' checksums, with the part count. */
   public String combineComposite(List<String> partValues) {
     Hasher hasher = createHasher();
-    partValues.forEach(value -> hasher.update(ByteBuffer.wrap(decode(value))));
+    partValues.forEach(value -> hasher.update(ByteBuffer.wrap(decodeBase64(value))));
     return Base64.getEncoder().encodeToString(hasher.finish()) + "-" + partValues.size();
   }
 
@@ -82,8 +82,8 @@ public enum ChecksumAlgorithm {
   public String combineFullObject(List<String> partValues, List<Long> partSizes) {
     CrcCombiner combiner = new CrcCombiner(reflectedPolynomial, byteCount * 8);
     for (int index = 0; index < partValues.size(); index++) {
-      combiner.append(
-          new BigInteger(1, decode(partValues.get(index))).longValue(), partSizes.get(index));
+      combiner.appendPart(
+          new BigInteger(1, decodeBase64(partValues.get(index))).longValue(), partSizes.get(index));
     }
     return Base64.getEncoder().encodeToString(Hasher.toBytes(combiner.getValue(), byteCount));
   }
@@ -103,7 +103,7 @@ public enum ChecksumAlgorithm {
     };
   }
 
-  private static byte[] decode(String value) {
+  private static byte[] decodeBase64(String value) {
     return Base64.getDecoder().decode(value);
   }
 }

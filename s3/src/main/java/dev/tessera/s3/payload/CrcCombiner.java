@@ -18,26 +18,26 @@ final class CrcCombiner {
     this.lastFactor = one;
   }
 
-  void append(long partCrc, long partLength) {
+  void appendPart(long partCrc, long partLength) {
     if (partLength != lastLength) {
       lastLength = partLength;
       lastFactor = one;
       long square = one >>> 8;
       for (long exponent = partLength; exponent != 0; exponent >>>= 1) {
         if ((exponent & 1) != 0) {
-          lastFactor = multiply(lastFactor, square);
+          lastFactor = multiplyPolynomials(lastFactor, square);
         }
-        square = multiply(square, square);
+        square = multiplyPolynomials(square, square);
       }
     }
-    crc = multiply(crc, lastFactor) ^ partCrc;
+    crc = multiplyPolynomials(crc, lastFactor) ^ partCrc;
   }
 
   long getValue() {
     return crc;
   }
 
-  private long multiply(long left, long right) {
+  private long multiplyPolynomials(long left, long right) {
     long product = 0;
     for (long bit = one; bit != 0; bit >>>= 1) {
       if ((left & bit) != 0) {

@@ -41,7 +41,7 @@ final class CertificateLoader implements AutoCloseable {
       throw new IllegalArgumentException("Cannot load " + files + ": " + e, e);
     }
     poller.scheduleWithFixedDelay(
-        this::reload, POLL_PERIOD_MILLIS, POLL_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+        this::reloadFiles, POLL_PERIOD_MILLIS, POLL_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   SslContext getContext() {
@@ -53,7 +53,7 @@ final class CertificateLoader implements AutoCloseable {
     poller.shutdownNow();
   }
 
-  private void reload() {
+  private void reloadFiles() {
     try {
       if (readFiles()) {
         context = createContext();

@@ -119,7 +119,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     requireNonNull(timeoutCheck).cancel(false);
 
     if (exchange != null) {
-      exchange.getBody().abort(DISCONNECTED);
+      exchange.getBody().abortReads(DISCONNECTED);
     }
   }
 
@@ -160,7 +160,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Suspends reading while input is queued. Small requests never reach that state. */
   void updateReading() {
     if (decoder.isSuspended() && isReadyForInput()) {
-      decoder.resume(channel);
+      decoder.resumeDecoding(channel);
     }
     boolean shouldRead =
         !decoder.isSuspended() && (exchange == null || !exchange.getBody().isQueueFull());
@@ -186,7 +186,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             && !malformed
             && !listener.draining
             && current.keepAliveRequested;
-    body.abort(DISCONNECTED);
+    body.abortReads(DISCONNECTED);
     HttpHeaders headers = response.headers;
     headers
         .add(HttpHeaderNames.DATE, loop.getDate())
@@ -222,19 +222,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
       HttpResponseStatus status, HttpHeaders headers, ByteBuf content) {
     if (content.readableBytes() > ResponseEncoder.MAX_COPIED_BODY_BYTES) {
       channel.write(ResponseEncoder.encodeHead(channel.alloc(), status, headers, 0));
-      return write(content);
+      return flushMessage(content);
     }
     ByteBuf message =
         ResponseEncoder.encodeHead(channel.alloc(), status, headers, content.readableBytes())
             .writeBytes(content, content.readerIndex(), content.readableBytes());
     content.release();
-    return write(message);
+    return flushMessage(message);
   }
 
   private void writeStream(
       Exchange current, ResponseStream stream, ByteBuf buffer, long unsentBytes) {
     long remainingBytes = unsentBytes - buffer.readableBytes();
-    write(buffer)
+    flushMessage(buffer)
         .addListener(written -> {
           writing = false;
           if (remainingBytes == 0 || !written.isSuccess()) {
@@ -262,7 +262,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         });
   }
 
-  private ChannelFuture write(ByteBuf message) {
+  private ChannelFuture flushMessage(ByteBuf message) {
     writing = true;
     idleCheckCount = 0;
     return channel.writeAndFlush(message);
@@ -344,10 +344,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
       // The decoder now discards all input, so the connection closes after the linger period.
       malformed = true;
       content.release();
-      body.abort(S3Error.INCOMPLETE_BODY.withMessage("The HTTP chunk framing is malformed."));
+      body.abortReads(S3Error.INCOMPLETE_BODY.withMessage("The HTTP chunk framing is malformed."));
       return;
     }
-    body.add(content.content(), content instanceof LastHttpContent);
+    body.addContent(content.content(), content instanceof LastHttpContent);
     if (body.isReceived() && current.responseWritten) {
       finishExchange(current);
     }
@@ -364,7 +364,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         malformed = true;
         current
             .getBody()
-            .abort(
+            .abortReads(
                 S3Error.REQUEST_TIMEOUT.withMessage(
                     "No body bytes arrived for " + idleTimeoutMillis + " ms."));
       } else {

@@ -113,7 +113,7 @@ public final class RequestBody implements ByteSource {
   }
 
   /** Takes ownership of {@code content}, which ends the request if {@code last}. */
-  void add(ByteBuf content, boolean last) {
+  void addContent(ByteBuf content, boolean last) {
     if (failure != null || !content.isReadable()) {
       content.release();
     } else {
@@ -128,7 +128,7 @@ public final class RequestBody implements ByteSource {
   }
 
   /** Fails current and future reads, and discards current and future content. */
-  void abort(S3Exception cause) {
+  void abortReads(S3Exception cause) {
     if (failure == null) {
       failure = cause;
     }
@@ -167,13 +167,13 @@ public final class RequestBody implements ByteSource {
     }
     try {
       while (!queue.isEmpty() && !isFull(read)) {
-        transfer(queue.element(), read);
+        decodeInput(queue.element(), read);
       }
       if (queue.isEmpty() && received) {
         validateEnd();
       }
     } catch (S3Exception e) {
-      abort(e);
+      abortReads(e);
       return;
     }
     if (finished || isFull(read)) {
@@ -187,7 +187,7 @@ public final class RequestBody implements ByteSource {
     return read.buffer.readableBytes() == read.maxBytes && decodedBytes != length;
   }
 
-  private void transfer(ByteBuf input, PendingRead read) {
+  private void decodeInput(ByteBuf input, PendingRead read) {
     // After the last declared byte, one more is requested in order to detect an excess.
     int maxBytes = decodedBytes == length ? 1 : read.maxBytes - read.buffer.readableBytes();
     queuedBytes -= input.readableBytes();
@@ -209,7 +209,7 @@ public final class RequestBody implements ByteSource {
 
   private void validateEnd() {
     if (decoder != null && !finished) {
-      trailers = decoder.finish();
+      trailers = decoder.validateEnd();
     }
     if (length != UNKNOWN_LENGTH && decodedBytes != length) {
       throw S3Error.INCOMPLETE_BODY.withMessage(

@@ -37,7 +37,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     this.ready = ready;
   }
 
-  /** Returns whether received bytes are waiting for {@link #resume}. */
+  /** Returns whether received bytes are waiting for {@link #resumeDecoding}. */
   boolean isSuspended() {
     return suspended;
   }
@@ -48,7 +48,7 @@ final class RequestDecoder extends HttpRequestDecoder {
   }
 
   /** Decodes the waiting bytes in a new task. */
-  void resume(Channel channel) {
+  void resumeDecoding(Channel channel) {
     if (resuming) {
       return;
     }

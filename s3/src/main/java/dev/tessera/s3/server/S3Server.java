@@ -76,7 +76,8 @@ public final class S3Server implements AutoCloseable {
                   .syncUninterruptibly()
                   .getNow()));
     }
-    Channel channel = bind(settings.listenAddress(), listenerState).syncUninterruptibly().channel();
+    Channel channel =
+        bindListener(settings.listenAddress(), listenerState).syncUninterruptibly().channel();
     this.listener = completedFuture(channel);
     this.address = (InetSocketAddress) channel.localAddress();
   }
@@ -105,7 +106,7 @@ public final class S3Server implements AutoCloseable {
         closeListener()
             .thenCompose(_ -> {
               connections.close();
-              ChannelFuture bound = bind(address, next);
+              ChannelFuture bound = bindListener(address, next);
               return toFuture(bound).thenApply(_ -> bound.channel());
             });
     return listener;
@@ -160,7 +161,7 @@ public final class S3Server implements AutoCloseable {
     }
   }
 
-  private ChannelFuture bind(InetSocketAddress bindAddress, ListenerState state) {
+  private ChannelFuture bindListener(InetSocketAddress bindAddress, ListenerState state) {
     return new ServerBootstrap()
         .group(acceptorLoop, loops)
         .channel(channelType)
