@@ -51,3 +51,12 @@ tombstones when copying survived, and got a test that catches it. Removing the i
 
 One test failed under load because it expected a deleted blob to be unreadable as soon as two nodes' live bytes were equal.
 Both can still be in the grace period after a start, which keeps such blobs on purpose; it now waits for the same result.
+
+## A review of every line
+Reading found no way to lose an acknowledged blob, and two smaller defects. The notifying thread collected the current peers and
+then dropped the hints of all others, so a hint added in between was lost, and a write could stay at two copies; hints are now
+dropped by the thread that applies the map. An interrupt at shutdown made the scrubber or compactor report intact records as corrupt.
+
+A run on three nodes with 13,500 overwrites, reads and deletes killed a node six times. It deleted the index twice, damaged every
+segment twice (once together with the index), and deleted two segments once. No request failed, and 40 s after the load each node's live
+bytes equalled the sum of the objects.

@@ -33,3 +33,20 @@ One minute of Jazzer per target: 19.8 million inputs for ranges, 4.1 million for
 million for XML found nothing. The request head target failed after 607 inputs: Netty's date parser returns null for garbage but
 throws above 64 characters, which made a long `If-Modified-Since` a 500. After the fix it ran 1.3 million inputs. The seeded
 one-byte mutations that the build runs had missed it, because they never lengthen an input.
+
+## A review of the parsers and signatures
+Each finding got a test that failed before its fix.
+- **"Every parameter is signed" was not enough in Version 2.** The signed text joins decoded parameters with `&` and `=`, so the
+  holder of a URL could send `tagging%26versionId=null` as one unknown parameter. A read ignores those, so GetObjectTagging or
+  ListParts became GetObject, and a forced `response-content-disposition` could be dropped. Refusing every `&` in a value would
+  refuse `filename="R&D.pdf"`, so only a value that reads as a further parameter is refused. The opposite change, splitting a value
+  that the signer filled with `&name=`, cannot be detected.
+- **Checksums in a presigned PUT were all ignored**, because SDKs put the checksum of an empty body there. Now only that value is.
+- **The JDK's StAX parser is quadratic in namespace declarations**, which its attribute limit does not count: 25,000 took 0.4 s,
+  100,000 took 5 s, and 240,000 (3.8 MB) took 25 s, on a shared machine. Without namespace processing they count as attributes.
+  Long comments, CDATA, character references, names and many processing instructions were linear, under 0.8 s at 4 MB.
+- **XML 1.1 admits `&#1;`.** A CORS rule with such an ID would be stored as XML 1.0, which every response for the bucket parses.
+- A control character in a DOCTYPE makes the JDK throw `MissingResourceException`.
+- A wrong guess: that Netty's two-way `indexOf` misses periodic form boundaries. It agreed with `String.indexOf` on 3 million inputs.
+- A future wrapped each 404 in a `CompletionException` with a stack trace. `S3Exception` now is one: about 3.9 us became 0.3 us
+  in a rough loop at a stack depth of 30.
