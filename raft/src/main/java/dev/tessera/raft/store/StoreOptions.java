@@ -8,8 +8,6 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
-import org.rocksdb.RateLimiter;
-import org.rocksdb.RateLimiterMode;
 import org.rocksdb.RocksDB;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBufferManager;
@@ -35,15 +33,6 @@ public final class StoreOptions implements AutoCloseable {
   /** Spreads the writeback of a table file, so that a log fsync does not queue behind all of it. */
   private static final long BYTES_PER_SYNC = 1 << 20;
 
-  /**
-   * Flushes and compactions at full speed delay every fsync on the disk. RocksDB lowers their rate
-   * to a twentieth of this while they keep up, and raises it by 5% for each 100 busy refill
-   * periods.
-   */
-  private static final long MAX_BACKGROUND_BYTES_PER_SECOND = 480L << 20;
-
-  private static final long RATE_REFILL_PERIOD_MICROS = 5_000;
-
   private static final long MAX_MANIFEST_BYTES = 4 << 20;
   private static final long MAX_INFO_LOG_BYTES = 1 << 20;
 
@@ -65,13 +54,6 @@ public final class StoreOptions implements AutoCloseable {
   private final Cache cache;
   private final WriteBufferManager writeBuffers;
   private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
-  private final RateLimiter backgroundRate =
-      new RateLimiter(
-          MAX_BACKGROUND_BYTES_PER_SECOND,
-          RATE_REFILL_PERIOD_MICROS,
-          RateLimiter.DEFAULT_FAIRNESS,
-          RateLimiterMode.WRITES_ONLY,
-          /* autoTune= */ true);
 
   public StoreOptions(long memoryBudgetBytes) {
     cache =
@@ -93,7 +75,6 @@ public final class StoreOptions implements AutoCloseable {
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
         .setMaxBackgroundJobs(BACKGROUND_JOBS)
-        .setRateLimiter(backgroundRate)
         .setBytesPerSync(BYTES_PER_SYNC)
         .setAllowFAllocate(false)
         .setMaxManifestFileSize(MAX_MANIFEST_BYTES)
@@ -112,7 +93,6 @@ public final class StoreOptions implements AutoCloseable {
     writeOptions.close();
     verificationOptions.close();
     filter.close();
-    backgroundRate.close();
     tombstoneCollector.close();
     writeBuffers.close();
     cache.close();
