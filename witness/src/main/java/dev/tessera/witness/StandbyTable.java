@@ -7,7 +7,7 @@ import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.ConfirmRequest;
 import dev.tessera.rpc.Futures;
-import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.Quorums;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.witness.ChangeLogReplay.Coverage;
 import java.util.List;
@@ -32,7 +32,8 @@ final class StandbyTable {
   private final MarkerTable table;
   private Coverage coverage = Coverage.NONE;
   private CompletableFuture<Coverage> replay = completedFuture(Coverage.NONE);
-  private boolean ready;
+  private boolean replayed;
+  private boolean connected;
   private long lastRequestMillis;
   private long nextConnectMillis = Long.MIN_VALUE;
 
@@ -42,9 +43,9 @@ final class StandbyTable {
     this.table = new MarkerTable(slotCount, Long.MAX_VALUE);
   }
 
-  /** Returns whether the last replay that ended has succeeded. */
+  /** Returns whether the last replay has succeeded, and a majority of the fence set answers. */
   boolean isReady() {
-    return ready;
+    return replayed && connected;
   }
 
   long getLastRequestMillis() {
@@ -56,7 +57,7 @@ final class StandbyTable {
     lastRequestMillis = nowMillis;
     if (nowMillis >= nextConnectMillis) {
       nextConnectMillis = nowMillis + CONNECT_PERIOD_MILLIS;
-      record.fenceSet().forEach(this::openConnection);
+      connectToFenceSet(record);
     }
     if (replay.isDone() && version > coverage.through()) {
       replay = startReplay(record, version);
@@ -64,9 +65,9 @@ final class StandbyTable {
           replay,
           extended -> {
             coverage = extended;
-            ready = true;
+            replayed = true;
           },
-          _ -> ready = false);
+          _ -> replayed = false);
     }
   }
 
@@ -74,8 +75,8 @@ final class StandbyTable {
    * Returns the table for the epoch of {@code record}. Its floor starts at the epoch's {@code
    * Open}, and has stopped falling when {@code onReplayed} runs.
    */
-  MarkerTable promote(EpochRecord record, Runnable onReplayed) {
-    boolean wasReady = ready;
+  MarkerTable promoteTable(EpochRecord record, Runnable onReplayed) {
+    boolean wasReplayed = replayed;
     replay.cancel(false);
     startReplay(record, Versions.getOpenVersion(record.epoch()))
         .whenComplete((_, failure) -> {
@@ -83,7 +84,7 @@ final class StandbyTable {
           LOGGER.info(
               "Replay of groupId={} ended with standby={} floor={} failure={}",
               groupId,
-              wasReady,
+              wasReplayed,
               table.getFloor(),
               failure == null ? "none" : failure.getMessage());
         });
@@ -96,12 +97,25 @@ final class StandbyTable {
         .start();
   }
 
-  /** Takes the handshake out of the first confirmation round. */
-  private void openConnection(NodeRef node) {
-    rpc.call(
-        node.address(),
-        MetadataRpc.CONFIRM,
-        new ConfirmRequest(node.id(), List.of()),
-        CONNECT_TIMEOUT_MILLIS);
+  /**
+   * Takes the handshakes out of the first confirmation round. A witness that reaches only the
+   * leader would validate nothing, so it is not ready, and tries again at the next request.
+   */
+  private void connectToFenceSet(EpochRecord record) {
+    Futures.onComplete(
+        Quorums.callNodes(
+            record.fenceSet(),
+            record.getMajority(),
+            node ->
+                rpc.call(
+                    node.address(),
+                    MetadataRpc.CONFIRM,
+                    new ConfirmRequest(node.id(), List.of()),
+                    CONNECT_TIMEOUT_MILLIS)),
+        _ -> connected = true,
+        _ -> {
+          connected = false;
+          nextConnectMillis = Long.MIN_VALUE;
+        });
   }
 }

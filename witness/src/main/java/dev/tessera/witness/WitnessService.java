@@ -189,7 +189,7 @@ public final class WitnessService {
     CompletableFuture<Empty> warm = new CompletableFuture<>();
     Runnable releaseValidations = () -> warm.complete(Empty.INSTANCE);
     scheduler.schedule(MAX_REPLAY_HOLD_MILLIS, releaseValidations);
-    MarkerTable table = standby.promote(record, releaseValidations);
+    MarkerTable table = standby.promoteTable(record, releaseValidations);
     return new WitnessShard(groupId, record, table, warm, scheduler.getMillis());
   }
 
@@ -204,14 +204,14 @@ public final class WitnessService {
 
   private AdvanceResponse advanceShard(AdvanceRequest request) {
     return getShard(request.groupId(), Versions.getEpoch(request.version()))
-        .advance(request, scheduler.getMillis());
+        .advanceMarkers(request, scheduler.getMillis());
   }
 
   private CompletableFuture<ValidateResponse> validateReads(ValidateRequest request) {
     WitnessShard shard = getShard(request.groupId(), request.epoch());
     int readCount = request.hashes().length / ValidateRequest.HASHES_PER_READ;
     validations.increment(readCount);
-    return shard.validate(request.hashes(), rounds);
+    return shard.validateReads(request.hashes(), rounds);
   }
 
   private WitnessShard getShard(int groupId, int epoch) {

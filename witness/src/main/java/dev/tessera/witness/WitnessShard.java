@@ -53,7 +53,7 @@ final class WitnessShard {
     return lastAdvanceMillis;
   }
 
-  AdvanceResponse advance(AdvanceRequest request, long nowMillis) {
+  AdvanceResponse advanceMarkers(AdvanceRequest request, long nowMillis) {
     if (request.previousVersion() > through) {
       throw new RpcException(
           RpcException.Code.INVALID,
@@ -68,9 +68,9 @@ final class WitnessShard {
     return response;
   }
 
-  CompletableFuture<ValidateResponse> validate(int[] hashes, ConfirmationRounds rounds) {
+  CompletableFuture<ValidateResponse> validateReads(int[] hashes, ConfirmationRounds rounds) {
     if (!warm.isDone()) {
-      return warm.thenCompose(_ -> validate(hashes, rounds));
+      return warm.thenCompose(_ -> validateReads(hashes, rounds));
     }
     long[] markers = new long[hashes.length / ValidateRequest.HASHES_PER_READ];
     for (int index = 0; index < markers.length; index++) {

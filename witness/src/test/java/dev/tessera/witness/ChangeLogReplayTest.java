@@ -81,7 +81,7 @@ class ChangeLogReplayTest implements RpcClient {
     WitnessShard shard = new WitnessShard(1, RECORD, table, completedFuture(Empty.INSTANCE), 0);
 
     assertThatThrownBy(() ->
-            shard.advance(
+            shard.advanceMarkers(
                 new WitnessRpc.AdvanceRequest(1, OPEN_VERSION + 1, OPEN_VERSION + 2, new int[] {1}),
                 0))
         .isInstanceOf(RpcException.class)

@@ -1,5 +1,6 @@
 package dev.tessera.witness;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,7 +34,7 @@ class StandbyTableTest implements RpcClient {
           REPLICA,
           List.of(),
           new WitnessIdentity(new NodeRef(4, "w"), 1),
-          List.of(REPLICA));
+          List.of(REPLICA, new NodeRef(2, "b"), new NodeRef(3, "c")));
 
   private final StandbyTable standby = new StandbyTable(this, 1, 16);
   private final List<ChangeRecord> log = new ArrayList<>();
@@ -41,6 +42,7 @@ class StandbyTableTest implements RpcClient {
   private int logStartIndex;
   private int readRecordCount;
   private boolean failsCalls;
+  private List<String> reachableAddresses = List.of("a", "b", "c");
 
   @Test
   void readsOnlyTheNewRecordsWhenPromotedAndKeepsWhatTheLogHasDropped() {
@@ -54,7 +56,7 @@ class StandbyTableTest implements RpcClient {
     logStartIndex = 4;
     readRecordCount = 0;
 
-    MarkerTable table = standby.promote(RECORD, () -> {});
+    MarkerTable table = standby.promoteTable(RECORD, () -> {});
     assertThat(table.getFloor()).isEqualTo(OPEN_VERSION);
     deliverResponses();
 
@@ -108,12 +110,33 @@ class StandbyTableTest implements RpcClient {
     assertThat(getMarkers(promoteStandby(), 1, 2, 3)).containsExactly(1L, 2L, 0L);
   }
 
+  @Test
+  void isNotReadyUntilAMajorityOfTheFenceSetAnswers() {
+    reachableAddresses = List.of("a");
+    appendRecord(1, 1);
+    followLog(1);
+    assertThat(standby.isReady()).isFalse();
+
+    reachableAddresses = List.of("a", "c");
+    followLog(1);
+    assertThat(standby.isReady()).isTrue();
+  }
+
   /** Answers from the log as it is now, with pages of two records, once responses are delivered. */
   @Override
   public <Q, R> CompletableFuture<R> call(
       String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
-    if (failsCalls || !(request instanceof ChangeLogRequest range)) {
+    if (failsCalls || !reachableAddresses.contains(address)) {
       return failedFuture(new RpcException(RpcException.Code.TIMEOUT, "No response"));
+    }
+    if (!(request instanceof ChangeLogRequest range)) {
+      return completedFuture(
+          method
+              .responseCodec()
+              .decode(
+                  MetadataRpc.CONFIRM
+                      .responseCodec()
+                      .encode(new MetadataRpc.ConfirmResponse(List.of()))));
     }
     int endIndex = (int) Math.min(range.endIndex(), log.size());
     int startIndex =
@@ -140,7 +163,7 @@ class StandbyTableTest implements RpcClient {
 
   private MarkerTable promoteStandby() {
     appendRecord(OPEN_VERSION);
-    MarkerTable table = standby.promote(RECORD, () -> {});
+    MarkerTable table = standby.promoteTable(RECORD, () -> {});
     deliverResponses();
     return table;
   }

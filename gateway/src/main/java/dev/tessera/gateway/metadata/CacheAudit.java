@@ -42,7 +42,7 @@ final class CacheAudit {
     long nowMillis = calls.getScheduler().getMillis();
     if (nowMillis >= nextAuditMillis) {
       nextAuditMillis = nowMillis + MIN_PERIOD_MILLIS;
-      channel.refill(new Sample(channel, query, entry.asOf(), entry.result()));
+      channel.requestRefill(new Sample(channel, query, entry.asOf(), entry.result()));
     }
   }
 
@@ -96,7 +96,7 @@ final class CacheAudit {
           && MetadataCache.isCacheable(stored.result())
           && !Arrays.equals(
               RESULT_CODEC.encode(stored.result()), RESULT_CODEC.encode(cachedResult))) {
-        channel.validate(this);
+        channel.requestValidation(this);
       }
     }
 

@@ -106,11 +106,11 @@ final class EpochChannel {
     return record.epoch();
   }
 
-  void validate(Reader reader) {
+  void requestValidation(Reader reader) {
     validations.add(reader);
   }
 
-  void refill(Reader reader) {
+  void requestRefill(Reader reader) {
     (reader.getMinVersion() <= committedVersion ? immediateRefills : waitingRefills).add(reader);
   }
 

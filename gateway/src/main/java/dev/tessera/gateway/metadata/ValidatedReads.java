@@ -131,7 +131,7 @@ final class ValidatedReads {
     }
 
     void start() {
-      channel.validate(this);
+      channel.requestValidation(this);
       if (!cache.isProbablyPresent(query, cacheKey)) {
         startRefill();
       }
@@ -179,7 +179,7 @@ final class ValidatedReads {
     private void startRefill() {
       refilling = true;
       missed = true;
-      channel.refill(this);
+      channel.requestRefill(this);
     }
 
     private void checkEntry() {

@@ -55,7 +55,7 @@ class EpochChannelTest implements RpcClient {
   @ValueSource(ints = {500, 3_000})
   void getsResultsFromASlowReplicaAndThenReturnsToTheShortTimeout(int latencyMillis) {
     replicaLatencyMillis = latencyMillis;
-    channel.refill(new RepeatingReader());
+    channel.requestRefill(new RepeatingReader());
     scheduler.advanceClock(30_000);
     assertThat(refillCount).isGreaterThanOrEqualTo(27_000 / latencyMillis);
 
@@ -104,12 +104,12 @@ class EpochChannelTest implements RpcClient {
     @Override
     public void onRefilled(CacheEntry entry) {
       refillCount++;
-      channel.refill(this);
+      channel.requestRefill(this);
     }
 
     @Override
     public void onFailure() {
-      channel.refill(this);
+      channel.requestRefill(this);
     }
   }
 }

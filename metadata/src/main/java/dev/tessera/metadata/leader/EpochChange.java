@@ -11,11 +11,8 @@ import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.FenceRequest;
 import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.rpc.Empty;
-import dev.tessera.rpc.Futures;
-import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.Quorums;
 import dev.tessera.rpc.RpcException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -37,7 +34,7 @@ final class EpochChange {
   }
 
   /** Returns the record of the opened epoch. */
-  CompletableFuture<EpochRecord> run(CompletableFuture<WitnessIdentity> witness) {
+  CompletableFuture<EpochRecord> openNextEpoch(CompletableFuture<WitnessIdentity> witness) {
     return term.propose(new GroupCommand.Seal())
         .thenCompose(sealResult -> {
           EpochRecord sealed = sealResult.state().record();
@@ -73,29 +70,14 @@ final class EpochChange {
     if (sealed.epoch() == 0) {
       return completedFuture(Empty.INSTANCE);
     }
-    CompletableFuture<Empty> fenced = new CompletableFuture<>();
-    List<NodeRef> acknowledged = new ArrayList<>();
-    List<NodeRef> failed = new ArrayList<>();
-    for (NodeRef member : sealed.fenceSet()) {
-      Futures.onComplete(
-          term.call(
-              member.address(),
-              MetadataRpc.FENCE,
-              new FenceRequest(member.id(), term.getGroupId(), sealed.epoch()),
-              FENCE_TIMEOUT_MILLIS),
-          _ -> {
-            acknowledged.add(member);
-            if (acknowledged.size() >= sealed.getMajority()) {
-              fenced.complete(Empty.INSTANCE);
-            }
-          },
-          failure -> {
-            failed.add(member);
-            if (sealed.fenceSet().size() - failed.size() < sealed.getMajority()) {
-              fenced.completeExceptionally(failure);
-            }
-          });
-    }
-    return fenced;
+    return Quorums.callNodes(
+        sealed.fenceSet(),
+        sealed.getMajority(),
+        member ->
+            term.call(
+                member.address(),
+                MetadataRpc.FENCE,
+                new FenceRequest(member.id(), term.getGroupId(), sealed.epoch()),
+                FENCE_TIMEOUT_MILLIS));
   }
 }

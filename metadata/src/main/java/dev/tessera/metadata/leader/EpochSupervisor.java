@@ -112,7 +112,7 @@ final class EpochSupervisor {
     long startMillis = term.getMillis();
     Futures.onComplete(
         new EpochChange(term, whileSealed)
-            .run(witnesses.selectWitness(getWitness()))
+            .openNextEpoch(witnesses.selectWitness(getWitness()))
             .thenCompose(this::grantShard),
         record -> finishChange(record, startMillis),
         failure -> {

@@ -34,8 +34,7 @@ enum Rule {
 
   FENCE_BEFORE_OPEN(
       replaceValue("EpochChange", "fenceEpoch(sealed)", "completedFuture(Empty.INSTANCE)")),
-  FENCE_MAJORITY(
-      replaceValue("EpochChange", "acknowledged.size() >= sealed.getMajority()", "true")),
+  FENCE_MAJORITY(replaceValue("EpochChange", "sealed.getMajority()", "1")),
   EPOCH_CONFIRMATION(
       replaceValue(
           "WitnessShard",
