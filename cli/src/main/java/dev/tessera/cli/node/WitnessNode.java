@@ -1,12 +1,11 @@
 package dev.tessera.cli.node;
 
-import dev.tessera.cli.support.RpcLoop;
 import dev.tessera.protocol.cluster.CoordinatorClient;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.rpc.NodeRef;
 import picocli.CommandLine.Command;
 
-/** Assembles a witness. One event loop does everything, so a validation changes no thread. */
+/** Assembles a witness. A validation stays on one event loop, and map updates run on another. */
 @Command(name = "witness", description = "Run a witness, which validates cached reads from memory.")
 public final class WitnessNode extends NodeCommand {
   private static final double TABLE_HEAP_SHARE = 0.7;
@@ -17,10 +16,10 @@ public final class WitnessNode extends NodeCommand {
 
   @Override
   void startRole(Node node) {
-    RpcLoop loop = node.shareServerLoop();
+
     NodeRef self = node.drawIdentity();
-    node.startWitness(loop, self, TABLE_HEAP_SHARE);
-    CoordinatorClient coordinator = node.createCoordinatorClient(loop, self);
+    node.startWitness(node.shareServerLoop(), self, TABLE_HEAP_SHARE);
+    CoordinatorClient coordinator = node.createCoordinatorClient(node.startLoop("control"), self);
     coordinator.start();
     node.getLifecycle().setReadiness(coordinator::isFormed);
   }
