@@ -129,6 +129,19 @@ public final class GroupReplica {
     versionWaiters.expireWaiters(node.scheduler().getMillis() - VERSION_TIMEOUT_MILLIS);
   }
 
+  /**
+   * Stops a leader that has stepped down while its state machine is too slow to report that, and
+   * starts it again if Raft resumes the term. Needs the scheduler.
+   */
+  void reconcileLeader() {
+    ReplicatedLog<ApplyResult> currentLog = log;
+    if (currentLog == null || !node.self().equals(currentLog.getLeader())) {
+      stopLeader();
+    } else if (leader == null) {
+      updateLeader(leaderTerm);
+    }
+  }
+
   void measureSize() {
     completedFuture(getRecord())
         .thenAcceptAsync(
@@ -166,17 +179,21 @@ public final class GroupReplica {
   /** Stops the current leader, and starts one for {@code term} unless that is 0. */
   private void updateLeader(long term) {
     leaderTerm = term;
-    GroupLeader previous = leader;
-    leader = null;
-    if (previous != null) {
-      previous.stop();
-    }
+    stopLeader();
     ReplicatedLog<ApplyResult> currentLog = log;
     if (term != 0 && currentLog != null && !stopped) {
       GroupLeader started =
           new GroupLeader(new LeaderTerm(groupId, term, node, currentLog, stateMachine));
       leader = started;
       started.start();
+    }
+  }
+
+  private void stopLeader() {
+    GroupLeader previous = leader;
+    leader = null;
+    if (previous != null) {
+      previous.stop();
     }
   }
 

@@ -42,7 +42,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * on the connection's event loop, so they never queue behind reads or writes.
  */
 public final class MetadataService {
-  private static final long READ_EXPIRY_PERIOD_MILLIS = 100;
+  private static final long CHECK_PERIOD_MILLIS = 100;
   private static final long SIZE_PERIOD_MILLIS = 2_000;
   private static final long RELAY_TIMEOUT_MILLIS = 500;
 
@@ -117,7 +117,13 @@ public final class MetadataService {
         scheduler,
         request -> getLeader(request.groupId()).confirmRemoval(request.node()));
     scheduler.scheduleRepeating(
-        READ_EXPIRY_PERIOD_MILLIS, () -> replicas.values().forEach(GroupReplica::expireReads));
+        CHECK_PERIOD_MILLIS,
+        () -> {
+          for (GroupReplica replica : replicas.values()) {
+            replica.expireReads();
+            replica.reconcileLeader();
+          }
+        });
     scheduler.scheduleRepeating(
         SIZE_PERIOD_MILLIS, () -> replicas.values().forEach(GroupReplica::measureSize));
   }

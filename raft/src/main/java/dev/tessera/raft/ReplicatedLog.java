@@ -26,7 +26,10 @@ public interface ReplicatedLog<R> {
   /** Completes when this replica has applied every entry committed before the call (ReadIndex). */
   CompletableFuture<Empty> awaitReadIndex();
 
-  /** Returns the replica that this one believes to lead. */
+  /**
+   * Returns the replica that this one believes to lead. It reflects this replica's own step-down
+   * even before {@link StateMachine#onLeaderStop}.
+   */
   @Nullable NodeRef getLeader();
 
   /** Returns the voting replicas of the newest configuration that this replica has applied. */

@@ -249,7 +249,9 @@ final class JraftReplica<R> implements RaftReplica<R> {
 
   @Override
   public @Nullable NodeRef getLeader() {
-    return isRunning() ? driver.getLeader() : null;
+    // The driver learns of a step-down only after it has applied the entries before it.
+    NodeRef leader = isRunning() ? driver.getLeader() : null;
+    return self.equals(leader) && node.getNodeState() != State.STATE_LEADER ? null : leader;
   }
 
   @Override

@@ -90,6 +90,7 @@ class ApplyBacklogTest {
     leader.replica.propose("stalled".getBytes(UTF_8), leader.state.leaderTerm);
 
     waitUntil(() -> group.getOthers(leader).stream().anyMatch(TestNode::isLeader));
+    assertThat(leader.replica.getLeader()).isNotEqualTo(leader.self);
     leader.state.removeStalls();
     group.writeKeys(10, 16);
     group.assertComplete(leader);

@@ -13,9 +13,11 @@ class SlowDiskDetectorTest {
   private static final NodeRef SELF = new NodeRef(1, "127.0.0.1:1");
   private static final NodeRef FIRST = new NodeRef(2, "127.0.0.1:2");
   private static final NodeRef SECOND = new NodeRef(3, "127.0.0.1:3");
+  private static final long COMMITTED_INDEX = 10;
 
   private final Followers followers = new Followers();
   private final SlowDiskDetector detector = new SlowDiskDetector(followers);
+  private final SlowApplyDetector applyDetector = new SlowApplyDetector(followers);
 
   @Test
   void selectsTheMostCompleteFollowerWhenBothAreAheadForLong() {
@@ -45,6 +47,35 @@ class SlowDiskDetectorTest {
     acknowledgeIndex(SECOND, 10, true);
     assertThat(checkLeader(5, 2000)).isNull();
     assertThat(checkLeader(5, 3000)).isNull();
+  }
+
+  @Test
+  void replacesALeaderThatAppliesLongAfterAFollower() {
+    acknowledgeIndex(FIRST, 9, false);
+    assertThat(checkApplyLag(5, 0)).isNull();
+    assertThat(checkApplyLag(5, 500)).isNull();
+
+    acknowledgeIndex(SECOND, COMMITTED_INDEX, false);
+    assertThat(checkApplyLag(9, 600)).isEqualTo(SECOND);
+    assertThat(checkApplyLag(COMMITTED_INDEX, 700)).isNull();
+  }
+
+  @Test
+  void waitsLongerBeforeItSelectsAFollowerWhoseDiskWasSlow() {
+    acknowledgeIndex(FIRST, COMMITTED_INDEX, true);
+    assertThat(checkApplyLag(5, 0)).isNull();
+    assertThat(checkApplyLag(5, 900)).isNull();
+
+    acknowledgeIndex(FIRST, COMMITTED_INDEX, true);
+    assertThat(checkApplyLag(5, 1000)).isEqualTo(FIRST);
+  }
+
+  private NodeRef checkApplyLag(long appliedIndex, long nowMillis) {
+    return applyDetector.findReplacement(
+        List.of(SELF, FIRST, SECOND),
+        appliedIndex,
+        COMMITTED_INDEX,
+        TimeUnit.MILLISECONDS.toNanos(nowMillis));
   }
 
   private NodeRef checkLeader(long durableIndex, long nowMillis) {
