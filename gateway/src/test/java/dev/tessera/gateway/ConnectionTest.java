@@ -50,13 +50,15 @@ class ConnectionTest extends GatewayFixture {
   }
 
   @Test
-  void fixesTheDeadlineAtTheLastByte() throws Exception {
+  void fixesTheDeadlineAndBeginsTheWaitAtTheLastByte() throws Exception {
     CompletableFuture<Boolean> permit = new CompletableFuture<>();
     blobs.writePermit = permit;
     try (RawConnection connection = startUpload(5000)) {
       assertThat(metadata.deadlineCount).hasValue(0);
+      assertThat(metadata.waitCount).hasValue(0);
       connection.send("x");
       await().until(() -> blobs.writtenBytes.get() == 5000);
+      assertThat(metadata.waitCount).hasValue(1);
       assertThat(metadata.deadlineCount).hasValue(1);
       permit.complete(true);
       assertThat(connection.receive().status()).isEqualTo(200);

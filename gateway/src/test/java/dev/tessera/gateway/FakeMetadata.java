@@ -8,6 +8,7 @@ import dev.tessera.gateway.metadata.BucketClosedException;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteDeadline;
+import dev.tessera.gateway.metadata.WritePermit;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
@@ -37,6 +38,7 @@ import java.util.stream.Stream;
 final class FakeMetadata {
   final NavigableMap<ObjectKey, ObjectRecord> objects = new ConcurrentSkipListMap<>();
   final Map<Long, Integer> closedAttempts = new ConcurrentHashMap<>();
+  final AtomicInteger waitCount = new AtomicInteger();
   final AtomicInteger deadlineCount = new AtomicInteger();
   final List<WriteDeadline> writeDeadlines = new CopyOnWriteArrayList<>();
   volatile boolean admitting = true;
@@ -98,8 +100,18 @@ final class FakeMetadata {
       }
 
       @Override
-      public Runnable admitWrite(ObjectKey key) {
-        return admitting ? () -> {} : null;
+      public WritePermit admitWrite(ObjectKey key) {
+        return !admitting
+            ? null
+            : new WritePermit() {
+              @Override
+              public void beginWait() {
+                waitCount.incrementAndGet();
+              }
+
+              @Override
+              public void release() {}
+            };
       }
 
       @Override

@@ -7,9 +7,6 @@ package dev.tessera.gateway.metadata;
 final class InFlightLimit {
   private static final int MIN_SLOW_WINDOW_COUNT = 3;
 
-  /** Operations finish in batches, so a shorter time without one says nothing about the queue. */
-  private static final long MAX_SAMPLE_AGE_MILLIS = 1_000;
-
   private final long targetLatencyMillis;
   private final int minLimit;
   private final int maxLimit;
@@ -18,7 +15,6 @@ final class InFlightLimit {
   private int slowWindowCount;
   private int finishedCount;
   private int quickCount;
-  private long lastFinishMillis;
 
   InFlightLimit(long targetLatencyMillis, int minLimit, int maxLimit) {
     this.targetLatencyMillis = targetLatencyMillis;
@@ -35,16 +31,18 @@ final class InFlightLimit {
     return inFlightCount >= limit;
   }
 
-  void recordLatency(long startMillis, long endMillis) {
+  void recordLatency(long latencyMillis) {
     finishedCount++;
-    quickCount += endMillis - startMillis <= targetLatencyMillis ? 1 : 0;
-    lastFinishMillis = endMillis;
+    quickCount += latencyMillis <= targetLatencyMillis ? 1 : 0;
   }
 
-  /** Adjusts the limit to the latencies recorded since the last call. */
-  void startWindow(long nowMillis) {
-    if (nowMillis - lastFinishMillis > MAX_SAMPLE_AGE_MILLIS) {
-      // The load has ended, or this is a failover, which should delay operations, not shed them.
+  /**
+   * Adjusts the limit to the latencies recorded since the last call. Without any, it stays:
+   * operations finish in batches, and a failover should delay them, not shed them.
+   */
+  void startWindow() {
+    if (finishedCount == 0 && peakInFlightCount == 0) {
+      // The load has ended.
       slowWindowCount = 0;
       limit = maxLimit;
     } else if (4 * quickCount < finishedCount) {

@@ -41,11 +41,8 @@ public interface MetadataClient {
   CompletableFuture<List<Upload>> listUploads(
       ObjectKey prefix, ObjectKey start, String afterUploadId, int maxEntries);
 
-  /**
-   * Returns null if a write to {@code key} is shed, or else an action to run once it has ended. Ask
-   * before storing any of its bytes.
-   */
-  @Nullable Runnable admitWrite(ObjectKey key);
+  /** Returns null if a write to {@code key} is shed. Ask before storing any of its bytes. */
+  @Nullable WritePermit admitWrite(ObjectKey key);
 
   /**
    * Fixes a write's deadline. Call it as soon as the request's last byte has been read, and once.

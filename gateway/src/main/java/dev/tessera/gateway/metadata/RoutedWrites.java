@@ -24,22 +24,17 @@ import java.util.random.RandomGenerator;
  * only after the first has committed the verdict that it no longer owns the key.
  */
 final class RoutedWrites {
-  static final int MAX_PENDING_WRITE_COUNT = 32_768;
+  private static final int MAX_PENDING_WRITE_COUNT = 32_768;
 
   private final GroupCalls calls;
-  private final WriteAdmission admission;
   private final RandomGenerator random;
   private final GroupWriter.CommitListener listener;
   private final Map<Integer, GroupWriter> writers = new HashMap<>();
   private int pendingCount;
 
-  RoutedWrites(
-      GroupCalls calls,
-      WriteAdmission admission,
-      RandomGenerator random,
-      GroupWriter.CommitListener listener) {
+  RoutedWrites(GroupCalls calls, RandomGenerator random, GroupWriter.CommitListener listener) {
+
     this.calls = calls;
-    this.admission = admission;
     this.random = random;
     this.listener = listener;
   }
@@ -52,7 +47,6 @@ final class RoutedWrites {
               "pendingCount=" + pendingCount + " writes are waiting"));
     }
     pendingCount++;
-    Runnable endCommit = admission.beginCommit(mutation.key());
     CompletableFuture<MutationStatus> result = new CompletableFuture<>();
     routeWrite(
         mutation.key(),
@@ -60,7 +54,6 @@ final class RoutedWrites {
         deadline,
         (_, status) -> {
           pendingCount--;
-          endCommit.run();
           if (status == MutationStatus.BUCKET_CLOSED) {
             result.completeExceptionally(new BucketClosedException(mutation.key().getBucketId()));
           } else {
@@ -69,7 +62,6 @@ final class RoutedWrites {
         },
         failure -> {
           pendingCount--;
-          endCommit.run();
           result.completeExceptionally(failure);
         });
     return result;

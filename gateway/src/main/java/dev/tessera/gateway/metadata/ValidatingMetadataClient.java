@@ -42,7 +42,7 @@ public final class ValidatingMetadataClient implements MetadataClient {
     this.admission = new WriteAdmission(scheduler, metrics);
     this.reads = new ValidatedReads(calls, cache, metrics);
     this.listings = new Listings(reads);
-    this.writes = new RoutedWrites(calls, admission, random, this::cacheWrite);
+    this.writes = new RoutedWrites(calls, random, this::cacheWrite);
   }
 
   @Override
@@ -76,7 +76,7 @@ public final class ValidatingMetadataClient implements MetadataClient {
   }
 
   @Override
-  public @Nullable Runnable admitWrite(ObjectKey key) {
+  public @Nullable WritePermit admitWrite(ObjectKey key) {
     return admission.admitWrite(key);
   }
 

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>Writes from admission to verdict, which covers the blob and metadata stages alike. It
  *       applies only at a high request rate, because it cannot tell slow clients from a queue.
- *   <li>Commits that wait for their group. It applies at any rate, because a flood that is spread
- *       over hundreds of event loops has a low rate on each of them.
+ *   <li>Writes that wait only for the cluster. It applies at any rate, because a flood that is
+ *       spread over hundreds of event loops has a low rate on each of them.
  * </ul>
  */
 final class WriteAdmission {
@@ -31,14 +31,16 @@ final class WriteAdmission {
   static final int MAX_WRITE_LIMIT = 1_024;
 
   /** Far above the latency of a saturated group, so that small batches cannot cause it. */
-  private static final long TARGET_COMMIT_MILLIS = 250;
+  private static final long TARGET_WAIT_MILLIS = 250;
 
   /** Above the concurrency of one ordinary client. */
-  private static final int MIN_COMMIT_LIMIT = 16;
+  private static final int MIN_WAIT_LIMIT = 16;
+
+  private static final int MAX_WAIT_LIMIT = 32_768;
 
   private static final class PrefixLoad {
     private int writeCount;
-    private int commitCount;
+    private int waitCount;
     private int offeredCount;
     private int previousOfferedCount;
 
@@ -46,7 +48,7 @@ final class WriteAdmission {
     boolean startWindow() {
       previousOfferedCount = offeredCount;
       offeredCount = 0;
-      return writeCount > 0 || commitCount > 0 || previousOfferedCount > HOT_WRITES_PER_WINDOW;
+      return writeCount > 0 || previousOfferedCount > HOT_WRITES_PER_WINDOW;
     }
   }
 
@@ -54,9 +56,8 @@ final class WriteAdmission {
   private final Counter shedWrites;
   private final InFlightLimit writeLimit =
       new InFlightLimit(TARGET_WRITE_MILLIS, MIN_WRITE_LIMIT, MAX_WRITE_LIMIT);
-  private final InFlightLimit commitLimit =
-      new InFlightLimit(
-          TARGET_COMMIT_MILLIS, MIN_COMMIT_LIMIT, RoutedWrites.MAX_PENDING_WRITE_COUNT);
+  private final InFlightLimit waitLimit =
+      new InFlightLimit(TARGET_WAIT_MILLIS, MIN_WAIT_LIMIT, MAX_WAIT_LIMIT);
 
   /** The prefixes that are hot, or have a write in flight or in this window. */
   private final Map<Integer, PrefixLoad> loadsByHash = new HashMap<>();
@@ -69,50 +70,64 @@ final class WriteAdmission {
     this.windowStartMillis = scheduler.getMillis();
   }
 
-  /** Returns the action that ends an admitted write, or null if the write is shed. */
-  @Nullable Runnable admitWrite(ObjectKey key) {
-    long startMillis = scheduler.getMillis();
-    if (startMillis - windowStartMillis >= WINDOW_MILLIS) {
-      startWindow(startMillis);
+  /** Returns null if the write is shed. */
+  @Nullable WritePermit admitWrite(ObjectKey key) {
+    long nowMillis = scheduler.getMillis();
+    if (nowMillis - windowStartMillis >= WINDOW_MILLIS) {
+      startWindow(nowMillis);
     }
-    PrefixLoad load = getLoad(key);
+    PrefixLoad load = loadsByHash.computeIfAbsent(KeyHashes.hashParent(key), _ -> new PrefixLoad());
     boolean hot = Math.max(++load.offeredCount, load.previousOfferedCount) > HOT_WRITES_PER_WINDOW;
     boolean writeLimitReached = writeLimit.isReachedBy(load.writeCount);
-    if (commitLimit.isReachedBy(load.commitCount) || (hot && writeLimitReached)) {
+    if (waitLimit.isReachedBy(load.waitCount) || (hot && writeLimitReached)) {
       shedWrites.increment();
       return null;
     }
     load.writeCount++;
-    return () -> {
-      load.writeCount--;
-      if (hot) {
-        writeLimit.recordLatency(startMillis, scheduler.getMillis());
-      }
-    };
-  }
-
-  /** Counts a mutation of {@code key} as waiting for its group, until the returned action runs. */
-  Runnable beginCommit(ObjectKey key) {
-    long startMillis = scheduler.getMillis();
-    PrefixLoad load = getLoad(key);
-    // Other prefixes may be in other groups, whose latency would hide the queue.
-    boolean busy = ++load.commitCount > MIN_COMMIT_LIMIT / 2;
-    return () -> {
-      load.commitCount--;
-      if (busy) {
-        commitLimit.recordLatency(startMillis, scheduler.getMillis());
-      }
-    };
-  }
-
-  private PrefixLoad getLoad(ObjectKey key) {
-    return loadsByHash.computeIfAbsent(KeyHashes.hashParent(key), _ -> new PrefixLoad());
+    return new Permit(load, hot, nowMillis);
   }
 
   private void startWindow(long nowMillis) {
-    writeLimit.startWindow(nowMillis);
-    commitLimit.startWindow(nowMillis);
+    writeLimit.startWindow();
+    waitLimit.startWindow();
     loadsByHash.values().removeIf(load -> !load.startWindow());
     windowStartMillis = nowMillis;
+  }
+
+  private final class Permit implements WritePermit {
+    private final PrefixLoad load;
+    private final boolean hot;
+    private final long startMillis;
+    private long waitStartMillis;
+
+    /** The prefix's {@code waitCount} with this write, or 0 before {@link #beginWait}. */
+    private int waitPosition;
+
+    Permit(PrefixLoad load, boolean hot, long startMillis) {
+      this.load = load;
+      this.hot = hot;
+      this.startMillis = startMillis;
+    }
+
+    @Override
+    public void beginWait() {
+      if (waitPosition == 0) {
+        waitPosition = ++load.waitCount;
+        waitStartMillis = scheduler.getMillis();
+      }
+    }
+
+    @Override
+    public void release() {
+      load.writeCount--;
+      load.waitCount -= waitPosition > 0 ? 1 : 0;
+      if (hot) {
+        writeLimit.recordLatency(scheduler.getMillis() - startMillis);
+      }
+      // Other prefixes may be in other groups, whose latency would hide the queue.
+      if (waitPosition > MIN_WAIT_LIMIT / 2) {
+        waitLimit.recordLatency(scheduler.getMillis() - waitStartMillis);
+      }
+    }
   }
 }

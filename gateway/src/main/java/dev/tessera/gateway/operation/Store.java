@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.gateway.metadata.WritePermit;
 import dev.tessera.gateway.transfer.ContentWriter;
 import dev.tessera.gateway.transfer.StoredContent;
 import dev.tessera.gateway.transfer.TransferResources;
@@ -38,19 +39,33 @@ record Store(MetadataClient metadata, BucketResolver buckets, TransferResources 
         .thenApply(object -> object.orElseThrow(Failures::createNoSuchKey));
   }
 
-  /** Runs {@code write} for the object {@code name}, unless writes to its prefix are being shed. */
+  /**
+   * Runs {@code write}, whose request has been read, unless writes to the prefix of {@code name}
+   * are being shed.
+   */
   <T> CompletableFuture<T> admitWrite(
       Request request, String name, Supplier<CompletableFuture<T>> write) {
+    return withPermit(
+        request,
+        name,
+        permit -> {
+          permit.beginWait();
+          return write.get();
+        });
+  }
+
+  private <T> CompletableFuture<T> withPermit(
+      Request request, String name, Function<WritePermit, CompletableFuture<T>> write) {
     return buckets
         .resolveBucket(request.head.bucket())
         .thenCompose(bucket -> {
-          Runnable endWrite = metadata.admitWrite(ObjectKey.of(bucket.id(), name));
-          if (endWrite == null) {
+          WritePermit permit = metadata.admitWrite(ObjectKey.of(bucket.id(), name));
+          if (permit == null) {
             throw Failures.createSlowDown();
           }
-          return completedFuture(write)
-              .thenCompose(Supplier::get)
-              .whenComplete((_, _) -> endWrite.run());
+          return completedFuture(permit)
+              .thenCompose(write)
+              .whenComplete((_, _) -> permit.release());
         });
   }
 
@@ -88,13 +103,18 @@ record Store(MetadataClient metadata, BucketResolver buckets, TransferResources 
       PayloadDigests digests,
       ContentWriter.Limits limits,
       Function<StoredContent, CompletableFuture<T>> commit) {
-    return admitWrite(
+    return withPermit(
         request,
         name,
-        () -> {
+        permit -> {
           Runnable endUpload = transfers.blobs().beginUpload();
           return ContentWriter.writeContent(
-                  transfers, source, digests, request.exchange.getBody()::getTrailers, limits)
+                  transfers,
+                  source,
+                  digests,
+                  request.exchange.getBody()::getTrailers,
+                  limits,
+                  permit::beginWait)
               .thenCompose(commit)
               .whenComplete((result, failure) -> endUpload.run());
         });

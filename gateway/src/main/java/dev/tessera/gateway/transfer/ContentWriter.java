@@ -46,6 +46,7 @@ public final class ContentWriter {
   private final PayloadDigests digests;
   private final Supplier<Map<String, String>> trailers;
   private final Limits limits;
+  private final Runnable onQuickRemainder;
 
   private final NavigableMap<Long, BlobRef> blobsByOffset = new TreeMap<>();
   private final CompletableFuture<StoredContent> result = new CompletableFuture<>();
@@ -73,22 +74,32 @@ public final class ContentWriter {
       ByteSource source,
       PayloadDigests digests,
       Supplier<Map<String, String>> trailers,
-      Limits limits) {
+      Limits limits,
+      Runnable onQuickRemainder) {
     this.resources = resources;
     this.source = source;
     this.digests = digests;
     this.trailers = trailers;
     this.limits = limits;
+    this.onQuickRemainder = onQuickRemainder;
   }
 
-  /** Stores {@code source}. {@code trailers} is called once the source is finished. */
+  /**
+   * Stores {@code source}.
+   *
+   * @param trailers called once the source is finished
+   * @param onQuickRemainder runs once at most a small block remains to be stored, so that the time
+   *     from then on depends neither on the client nor on the size; it may run twice
+   */
   public static CompletableFuture<StoredContent> writeContent(
       TransferResources resources,
       ByteSource source,
       PayloadDigests digests,
       Supplier<Map<String, String>> trailers,
-      Limits limits) {
-    ContentWriter writer = new ContentWriter(resources, source, digests, trailers, limits);
+      Limits limits,
+      Runnable onQuickRemainder) {
+    ContentWriter writer =
+        new ContentWriter(resources, source, digests, trailers, limits, onQuickRemainder);
     writer.checkMaxSize(source.getLength());
     writer.readNextBlockOrFinish();
     return writer.result;
@@ -100,6 +111,7 @@ public final class ContentWriter {
     }
     if (lastBlockRead) {
       if (blocksInFlight == 0) {
+        onQuickRemainder.run();
         result.complete(createResult());
       }
     } else if (blocksInFlight
@@ -152,6 +164,9 @@ public final class ContentWriter {
               "The end of the body waited over "
                   + ReadDelay.MAX_DELAY_MILLIS
                   + " ms for the gateway."));
+    }
+    if (lastBlockRead && size <= MIN_BLOCK_BYTES && !result.isDone()) {
+      onQuickRemainder.run();
     }
     blocksInFlight++;
     Optional<Map<String, String>> finalTrailers =

@@ -80,15 +80,14 @@ class FleetAdmissionTest {
   }
 
   private boolean offerWrite(WriteAdmission loop) {
-    Runnable endWrite = loop.admitWrite(HOT);
-    if (endWrite == null) {
+    WritePermit permit = loop.admitWrite(HOT);
+    if (permit == null) {
       return false;
     }
-    Runnable endCommit = loop.beginCommit(HOT);
+    permit.beginWait();
     long startMillis = scheduler.getMillis();
     backlog.add(() -> {
-      endCommit.run();
-      endWrite.run();
+      permit.release();
       longestMillis = Math.max(longestMillis, scheduler.getMillis() - startMillis);
     });
     return true;

@@ -16,7 +16,7 @@ class WriteAdmissionTest {
   private static final int CAPACITY_PER_MILLI = 4;
 
   private long nowMillis;
-  private final Queue<Runnable> backlog = new ArrayDeque<>();
+  private final Queue<WritePermit> backlog = new ArrayDeque<>();
   private final WriteAdmission admission =
       new WriteAdmission(
           new Scheduler() {
@@ -62,8 +62,8 @@ class WriteAdmissionTest {
   void detectsAQueueThatSomeWritesBypass() {
     for (int step = 0; step < 200; step++) {
       offerWrites(10, 3 * CAPACITY_PER_MILLI, CAPACITY_PER_MILLI);
-      backlog.remove().run();
-      Optional.ofNullable(admission.admitWrite(HOT)).ifPresent(Runnable::run);
+      backlog.remove().release();
+      Optional.ofNullable(admission.admitWrite(HOT)).ifPresent(WritePermit::release);
     }
     assertThat(backlog.size()).isLessThan(WriteAdmission.MAX_WRITE_LIMIT / 2);
   }
@@ -104,12 +104,12 @@ class WriteAdmissionTest {
     for (int step = 0; step < durationMillis; step++) {
       nowMillis++;
       for (int count = 0; count < finishedPerMilli && !backlog.isEmpty(); count++) {
-        backlog.remove().run();
+        backlog.remove().release();
       }
       for (int count = 0; count < offeredPerMilli; count++) {
-        Runnable finish = admission.admitWrite(HOT);
-        if (finish != null) {
-          backlog.add(finish);
+        WritePermit permit = admission.admitWrite(HOT);
+        if (permit != null) {
+          backlog.add(permit);
           acceptedCount++;
         }
       }
