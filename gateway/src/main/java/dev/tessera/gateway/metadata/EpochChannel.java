@@ -33,7 +33,6 @@ final class EpochChannel {
   private static final long VALIDATE_TIMEOUT_MILLIS = 700;
   private static final long MIN_READ_TIMEOUT_MILLIS = 400;
   private static final long MAX_READ_TIMEOUT_MILLIS = 6_400;
-  private static final int READ_TIMEOUT_LATENCY_FACTOR = 3;
 
   /** How long a replica that failed a refill is avoided. */
   private static final long DETOUR_MILLIS = 2_000;
@@ -74,11 +73,8 @@ final class EpochChannel {
   /** Refills of writes that may not have committed yet. They would delay the others by a commit. */
   private final BatchQueue<Reader> waitingRefills;
 
-  /**
-   * Follows the latency of refills. With a fixed timeout, replicas that are slower than it would
-   * never deliver a result, and the retries would keep them that slow.
-   */
-  private long readTimeoutMillis = MIN_READ_TIMEOUT_MILLIS;
+  private final AdaptiveTimeout readTimeout =
+      new AdaptiveTimeout(MIN_READ_TIMEOUT_MILLIS, MAX_READ_TIMEOUT_MILLIS);
 
   private long committedVersion;
 
@@ -178,7 +174,7 @@ final class EpochChannel {
             .getReachability()
             .findReachable(replicas, getMillis() < replicaDetourEndMillis ? detourReplicaIndex : 0);
     long startMillis = getMillis();
-    long timeoutMillis = readTimeoutMillis;
+    long timeoutMillis = readTimeout.getMillis();
     CompletableFuture<ReadResponse> call =
         callNode(
             replicas.get(replicaIndex),
@@ -189,10 +185,7 @@ final class EpochChannel {
     Futures.onComplete(
         call,
         response -> {
-          setReadTimeout(
-              Math.max(
-                  READ_TIMEOUT_LATENCY_FACTOR * (getMillis() - startMillis),
-                  readTimeoutMillis * 7 / 8));
+          readTimeout.recordSuccess(getMillis() - startMillis);
           observeCommit(response.asOf());
           Iterator<QueryResult> results = response.results().iterator();
           readersByQuery.forEach((query, sharers) -> {
@@ -202,19 +195,12 @@ final class EpochChannel {
           });
         },
         failure -> {
-          if (RpcException.hasCode(failure, RpcException.Code.TIMEOUT)
-              || RpcException.hasCode(failure, RpcException.Code.OVERLOADED)) {
-            setReadTimeout(Math.max(readTimeoutMillis, 2 * timeoutMillis));
-          }
+          readTimeout.recordFailure(failure, timeoutMillis);
           detourReplicaIndex = (replicaIndex + 1) % replicas.size();
           replicaDetourEndMillis = getMillis() + DETOUR_MILLIS;
           readers.forEach(Reader::onFailure);
         });
     return call;
-  }
-
-  private void setReadTimeout(long timeoutMillis) {
-    readTimeoutMillis = Math.clamp(timeoutMillis, MIN_READ_TIMEOUT_MILLIS, MAX_READ_TIMEOUT_MILLIS);
   }
 
   private <Q, R> CompletableFuture<R> callNode(

@@ -24,7 +24,8 @@ import java.util.concurrent.CompletableFuture;
 final class GroupWriter {
   private static final BatchQueue.Policy REQUEST_POLICY =
       new BatchQueue.Policy(4, 4, 256 << 10, new BatchPacer.Pacing(3, 3));
-  private static final long WRITE_TIMEOUT_MILLIS = 1_000;
+  private static final long MIN_WRITE_TIMEOUT_MILLIS = 1_000;
+  private static final long MAX_WRITE_TIMEOUT_MILLIS = 4_000;
 
   /** A write this close to its deadline fails alone, so that it cannot expire its whole batch. */
   private static final long MIN_REMAINING_MILLIS = 1_000;
@@ -51,6 +52,8 @@ final class GroupWriter {
   private final CommitListener listener;
   private final long clientId;
   private final BatchQueue<PendingWrite> queue;
+  private final AdaptiveTimeout writeTimeout =
+      new AdaptiveTimeout(MIN_WRITE_TIMEOUT_MILLIS, MAX_WRITE_TIMEOUT_MILLIS);
   private long nextSequence;
 
   GroupWriter(int groupId, GroupCalls calls, long clientId, CommitListener listener) {
@@ -116,6 +119,7 @@ final class GroupWriter {
     EpochRecord record = calls.getDirectory().getTable().getRecord(groupId);
     List<NodeRef> replicas = record.getReplicasLeaderFirst();
     int replicaIndex = calls.getReachability().findReachable(replicas, 0);
+    long timeoutMillis = writeTimeout.getMillis();
     Futures.onComplete(
         calls.call(
             groupId,
@@ -123,8 +127,9 @@ final class GroupWriter {
             replicas.get(replicaIndex),
             replicaIndex == 0 ? MetadataRpc.WRITE : MetadataRpc.RELAY_WRITE,
             request,
-            WRITE_TIMEOUT_MILLIS),
+            timeoutMillis),
         result -> {
+          writeTimeout.recordSuccess(calls.getScheduler().getMillis() - nowMillis);
           finished.complete(Empty.INSTANCE);
           if (result instanceof WriteResult.Applied applied) {
             completeWrites(writes, applied);
@@ -132,7 +137,10 @@ final class GroupWriter {
             failWrites(writes);
           }
         },
-        _ -> calls.retryLater(groupId, () -> sendRequest(request, writes, finished)));
+        failure -> {
+          writeTimeout.recordFailure(failure, timeoutMillis);
+          calls.retryLater(groupId, () -> sendRequest(request, writes, finished));
+        });
   }
 
   private void completeWrites(List<PendingWrite> writes, WriteResult.Applied result) {

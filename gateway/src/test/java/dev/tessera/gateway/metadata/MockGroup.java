@@ -1,0 +1,78 @@
+package dev.tessera.gateway.metadata;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.gateway.VirtualScheduler;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.OwnedRange;
+import dev.tessera.protocol.metadata.WitnessIdentity;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcMethod;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+
+/** One group that owns every key, in virtual time. Subclasses answer the reads and writes. */
+abstract class MockGroup implements RpcClient {
+  private static final NodeRef REPLICA = new NodeRef(1, "replica");
+  private static final EpochRecord RECORD =
+      new EpochRecord(
+          1,
+          false,
+          1,
+          REPLICA,
+          List.of(new OwnedRange(new KeyRange(ObjectKey.of(1, ""), ObjectKey.MAX), 0)),
+          new WitnessIdentity(new NodeRef(2, "witness"), 1),
+          List.of(REPLICA));
+  private static final ClusterMap MAP =
+      new ClusterMap(
+          1,
+          List.of(),
+          List.of(new GroupPlacement(1, List.of(REPLICA), List.of(), List.of(REPLICA), 0)),
+          List.of());
+
+  final VirtualScheduler scheduler = new VirtualScheduler();
+  final GroupDirectory directory =
+      new GroupDirectory(scheduler, this, () -> MAP, () -> completedFuture(Empty.INSTANCE));
+  final GroupCalls calls = new GroupCalls(scheduler, this, directory);
+
+  @BeforeEach
+  void startDirectory() {
+    directory.start();
+    scheduler.advanceClock(10);
+  }
+
+  /** Arranges the completion of {@code response}. */
+  abstract void handleRequest(Object request, CompletableFuture<Object> response);
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <Q, R> CompletableFuture<R> call(
+      String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+    CompletableFuture<Object> response = new CompletableFuture<>();
+    scheduler.schedule(
+        timeoutMillis,
+        () ->
+            response.completeExceptionally(
+                new RpcException(RpcException.Code.TIMEOUT, "No response")));
+    if (request instanceof Empty) {
+      GroupStatus status =
+          new GroupStatus(
+              1, RECORD, 1, scheduler.getMillis(), true, true, List.of(), false, 0, 0, 0);
+      scheduler.schedule(
+          1, () -> response.complete(new MetadataRpc.GroupStatuses(List.of(status))));
+    } else {
+      handleRequest(request, response);
+    }
+    return (CompletableFuture<R>) response;
+  }
+}
