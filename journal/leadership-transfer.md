@@ -35,4 +35,5 @@ fail to *vote* ([library-assumptions.md](library-assumptions.md)).
 The 1.46 s had another cause. The target was current, but the old leader exited 45 ms after the election, and the third replica was
 still catching up, so the first entry had no majority. Any stop of a node while another is not ready has this effect, with or
 without a transfer; the upgrade procedure waits for readiness. A target that never gets within 300 ms never gets the group, so
-under lasting overload the decommissioning of a leader waits, and a shutdown falls back to an election.
+under lasting overload the decommissioning of a leader waits, and a shutdown falls back to an election. Both were changed later: see
+[apply-backlog.md](apply-backlog.md).
