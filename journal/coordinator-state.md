@@ -43,3 +43,9 @@ so the figures are rough.
 No heartbeat failed. A snapshot is 2.05 MB. I had planned to cache encoded deltas and to report volumes incrementally; neither
 was needed. Snapshots are limited to a million rows a second, which by arithmetic serves 1,000 cold nodes in about 30 s.
 The next limit is probably that each storage node rewrites its whole state file on each change.
+
+## Two defects found by reading
+
+- **Receipts held whole buckets.** Each of the 16,384 receipts included the bucket's CORS document of up to 64 KiB, so about 2,000 such requests would have filled a local coordinator's heap of 128 MiB, and again at
+  each restart. That is arithmetic; I did not run it. Results now omit the configuration, which no caller read.
+- **A delta had to start at exactly the node's version.** When a heartbeat's download and a linearizable read raced, the second delta was refused and its request failed. Changes replace whole rows, so a delta may overlap.

@@ -73,7 +73,7 @@ A machine of 32 vCPUs that ran nothing else; 500,000 objects. The peak is one ru
 - **1,369 and 1,480** are one backlog. It began three seconds after a failover of about 130 ms, when the witnesses restarted: throughput fell to 117,000/s, and the host was taking 4 to 6 cores. I cannot say whether the restart had a part in that.
 - **1,111** is a second stall of about 500 ms just after the witness was reconnected, on top of the first one's backlog, which also ran into the next injection (1,007). My guess is that the shard moved back while the
   gateways' connections to that witness were still in TCP's retransmission backoff. I did not verify or fix it. Leaving a witness unused for a few seconds after it answers again would test the guess.
-- **274** is unexplained. So are the two stalls of 629 and 859 ms while coordinators were down or returning; no request waits for a coordinator.
+- **274** is unexplained. So are the two stalls of 629 and 859 ms while coordinators were down or returning; no request waits for a coordinator. A [later search](reconnection-storms.md#stalls-while-coordinators-are-down) removed a load on the witness, but did not reproduce them.
 - The slow disk is simulated: only fsync is slow, while reads and buffered writes are not. The 1,964 ms of a throttled disk on separate machines was not reproduced or traced.
 
 **Runs A and B failed P1 and P2,** with 631,614 and 609,644 violations, and C passed. My summary had printed only the totals, so I feared lost data and spent three more runs on it, whose outages I did not extract. Two passed. In the third,

@@ -7,16 +7,15 @@ a closed connection as a dead peer, so the transport must not close connections 
 
 - **One buffer and one flush per event loop iteration.** Frames are encoded straight into the pending buffer. A frame
   that spans reads is copied once, into a buffer of its final size; Netty's cumulating decoder would copy it on each growth.
-- **One timer per connection,** set to the earliest deadline. It expires calls only after a further pass over the
+- **One timer per connection,** set to the earliest deadline, or to 250 ms if that is sooner. It expires calls only after a further pass over the
   sockets, so that a local GC pause does not time out calls whose responses have arrived.
-- **Make before break.** After a partition, TCP's backoff can keep a connection silent for about as long again. Closing a
-  connection whose calls time out fixes that, but fails every other call on it, and turns overload into failure. So
-  a silent connection is pinged, a replacement is opened, and the old one is reset only once the new one has
-  authenticated. A paused peer completes no handshake, and keeps its calls. Connection attempts last 500 ms, which is less
-  than the kernel's first SYN retransmission; this limits the round trip between nodes to below that.
+- **Close a connection only if it loses packets.** After a partition, TCP's backoff can keep a connection silent for about as long again. Closing a
+  connection whose calls time out fixes that, but fails every other call on it, and turns overload into failure. The first design therefore opened a
+  replacement and switched once that had authenticated, which [fed handshakes to overloaded servers](reconnection-storms.md). The kernel's retransmission count now decides.
+  Connection attempts last 500 ms, which is less than the kernel's first SYN retransmission; this limits the round trip between nodes to below that.
 - **One shared key.** It is the HMAC secret of the handshake and the key of a self-signed certificate for mutual TLS. A CA
   with a certificate for each node would allow revoking one node, but every node holds all access key secrets anyway.
-  `keytool` issues the certificate, because the JDK has no API for it and Bouncy Castle would be a large dependency for one call.
+  The certificate is encoded in memory, because the JDK has no API for it and Bouncy Castle would be a large dependency for one call.
 - **TLS only off loopback.** On loopback the handshake still authenticates both sides.
 
 ## Figures
@@ -31,9 +30,6 @@ Rough: one run on a shared machine at load 40, client and server in one JVM with
 
 A call costs 1.3 µs and a wake-up with its system calls 25 µs, so batching above the transport matters far more than the
 transport's own code.
-
-**Not measured:** the recovery time after real packet loss, because this kernel has no `netem`. A test with a proxy that
-discards a connection's bytes shows that the connection is replaced, and another that a paused server keeps its calls.
 
 ## BoringSSL
 

@@ -72,12 +72,13 @@ from its start until the machines were destroyed. During F1 up to 9 did: 1% of t
 I suspected the Raft and witness heartbeats. A local node with 6 groups and 2 gateways uses 0.95% of a core per group, plus 0.65% for the JIT in its first minutes, and its profile is flat: no thread
 has over 17%. So most of the 5.9% had to be the 768 polls/s of 192 gateways. A gateway now polls 6 nodes per 250 ms, or a quarter of them if that is more. Clusters of up to 6 metadata nodes
 are unchanged, a slow call still triggers an immediate poll, and no timer that detects failures was touched. The result, 2.2%, is from a warmer JVM than the 5.9%, and from other machines, so the
-poll change does not deserve all of the credit. Polling each node less than once a second would close the gap, but would use up the margin of the 3 s pause detector.
+poll change does not deserve all of the credit. Polling each node less than once a second would close the gap, but would use up the margin of the 3 s pause detector. [Polling in zone order](idle-cpu.md) later kept most of that margin.
 
 ## Accepting connections
 
 `NettyRpcServer` accepted one connection per pass of a busy loop, as the S3 server once did ([chaos.md](chaos.md)). `rpc` cannot use that module's allocator, so it got a thread for accepting. A test then showed a race
-that the slow accept had hidden: a server that resumes can authenticate a replacement connection before it answers on the old one, and the client dropped its calls. It now waits 100 ms before it switches. The gain was not measured by itself.
+that the slow accept had hidden: a server that resumes can authenticate a replacement connection before it answers on the old one, and the client dropped its calls. It then waited 100 ms before it switched. The gain was not measured by itself, and
+unlimited accepting [had a cost](reconnection-storms.md).
 
 ## The second large run
 
@@ -93,12 +94,12 @@ The two 8-core generator machines then ran `chaos` and the simulation. The first
 take ephemeral ports from 16,384 to 32,767, where `PortAllocator` assumes 32,768 and up, and the generator had read its own requests as responses, so it had connected to itself. The allowance then covered only 21 minutes, with Linux's default range.
 Seeds 7 and 8 both passed P1 to P5 at 13ee313 (166 faults, 5,765 range moves, 7.6 million requests), and so did 100,000 simulation seeds.
 
+With all coordinators down, the median machine went from 49% to 67% busy. When a third of the nodes reconnected, the leader lost its majority, and 20 s later still missed a status request.
+[reconnection-storms.md](reconnection-storms.md) has the causes and the fixes, which have not run on separate machines.
+
 ## Open defects
 
-- **Retries without a coordinator.** `CoordinatorConnection` tries every address again after 100 to 200 ms, for ever. With all coordinators down, the median machine went from 49% to 67% busy. When a third of the nodes
-  reconnected, the leader lost its majority, and 20 s later still missed a status request. The delay should grow to the heartbeat period.
 - **Repeated disconnection after a gap.** A gateway that returns from a partition sees each group's clock jump separately, and closed all client connections about 17 times in 2 s. That is the likely cause of the 5.07 s.
-  Closing once is enough only if no second pause can hide in the other groups' steps, which needs a proof and a simulation run.
+  It now closes them once (8ad0e07), which has not run at that size.
 - **Cold gateways** take a full share of traffic at once. They need a warm-up before they listen, or slow start in the balancer.
-- **`PortAllocator`** should read `ip_local_port_range`.
 - **One wiped disk of 12 cost 8.4 s** in those runs, against at most 1.1 s for the others. A few percent of the requests, and a range move, stalled while the node rejoined. The cause is unknown.
