@@ -74,3 +74,21 @@ backlog drained, and settled at 32,000/s. Storage did not collapse: no epoch cha
 - Four of twelve warm-up runs of the long tests reported wrong LIST answers, 14,561 in all. They were my scheduling mistake, made twice: the measured generator began to write the same
   keys while a verification with a copy of the state file was still listing them. Only runs that overlapped it had findings, all in their LIST phase, and every recorded example is later than its start.
   The measured runs had no violation.
+
+## Cold gateways, repeated
+
+Three runs on 14 cores of a shared, busy machine, so the figures are rough. Both gateways were killed at once, with 2 KiB objects. No run had a violation or a new epoch.
+
+| Load | Storage reads/s before, peak | Storage CPU | Without a gateway | Longest request | Backlog gone after |
+|---|---|---|--:|--:|--:|
+| Main mix, 300,000 objects, 40,000/s | 6,500, 17,400 | 4.3 cores before, at most 3.7 after | 3 s | 5.3 s | 23 s |
+| Uniform, 60% GET and 40% LIST, 60,000 objects, 20,000/s; all storage nodes on one core | 150, 11,500 | That core was full | 7 s | 8.6 s | 28 s |
+| `chaos`, below | Not sampled | Not sampled | 7 s, of which 5 are the fault | 8.3 s | 13 s |
+
+In the first two, 26,949 and 49,086 requests used up their attempts while no gateway listened; once the gateways were back, none failed and none got a 503. In the first, the gateways' JIT is the limit, and storage works less than before. The second was
+made to let storage be the limit, and it still drained the backlog at up to 45,000 requests/s. Nothing needed a fix. `chaos` retries longer, and had no failed request:
+
+```sh
+bin/tessera chaos --faults pause-gateway,kill-all-gateways --fault-duration 5s --rate 20000 --objects 200000 --sizes 2KiB \
+  --max-live-size 1GiB --threads 3 --warm-up 20s --no-history -- --cores=14 --memory=48GiB
+```

@@ -113,3 +113,14 @@ The roofline of 18 µs was measured with 64 connections on two loops. With thous
 request first reloads two sockets from DRAM at 200 to 450 ns a line, and this machine's L3 cache gives nothing. A hand-written parser and a second, fused read
 path might bring a gateway to 38 µs and the servers to 63. That is still short of the goal, and it would give up the library's parser and write the
 read logic twice, so we did not build it. At 400,000/s the generator would take 12 of the 32 cores.
+
+## The cache's own encoding
+
+`MetadataCache` encodes three kinds of result by hand, beside `Codec.of(QueryResult.class)`. A loop over one object record of 120 bytes, on a busy machine (the last of four rounds):
+
+| | By hand | Derived codec |
+|---|---|---|
+| Decode a hit | 24 ns, 152 B | 76 ns, 360 B around the ring's buffer; 82 ns, 352 B from a copy |
+| Encode an entry | 36 ns, 192 B | 194 ns, 336 B |
+
+The time is 0.1% of a request, but the codec allocates 200 B more for each read, and decodes under the shard's lock. The 25 lines stay. A listing's key is now encoded once for its lookups, not two or three times.

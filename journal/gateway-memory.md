@@ -42,3 +42,15 @@ found neither.
 While 2,000 unread downloads or pipelines fill their kernel socket buffers, the one loop is saturated, and the other client saw
 single delays of 1 to 1.8 s. A key holder who trickles one byte a minute keeps a reservation indefinitely; there is no minimum
 rate, because real phones on bad links look the same.
+
+## Does resident memory stop growing?
+After 30 minutes at full load, gateways had 10.3 GiB and grew by 35 MiB a minute. The caches allocate their rings 1 MiB at a time up to `--cache-size`, and the parallel collector leaves garbage in the old
+generation until that is full, so both grow for a long time. Every other collection in the module is bounded by a constant, or by the connections, nodes, groups or volumes.
+
+With a cache of 64 MiB and a heap of 384 MiB, both full within seconds, one gateway served 42,000 requests/s of the main mix for 140 s. Resident MiB every 10 s:
+
+```
+591 601 611 611 612 612 617 617 617 618 618 618 618 618
+```
+
+The heap held 260,000, 261,000 and 254,000 live objects at 40, 90 and 140 s (17, 22 and 24 MB). A leak of 35 MiB a minute at 87,000 requests/s would have added 14 MiB in the last 50 s. The 30 minutes were not run again.

@@ -40,3 +40,21 @@ In the same rehearsal each round of volume copies took 11 to 12 s, whatever its 
 included, and a machine that is gone drops packets, so that call took its whole timeout of 10 s. A killed process refuses at once, which hid this.
 `SyncSchedule` now skips peers that the map reports dead, unless they have just been heard from. Replacing 19 nodes with 68 volumes went from over 40 s to 10 s
 (one run each; the load was 3,500 and 2,000 requests/s).
+
+## An overloaded gateway blamed a healthy zone
+
+In the large run, gateways on saturated machines avoided a zone 116 times in a minute. A probe often needs a TLS handshake, and 600 ms was a fixed limit. `ZoneLossTest` now has one lost machine, which keeps the sampling going, and makes every
+call slow. Two-copy writes among 30,000:
+
+| Latency of every call | Fixed timeout | With controls |
+|---|--:|--:|
+| 700 to 900 ms | 27,503 | 0 |
+| 300 to 1,500 ms | 1,641 | 0 |
+| 100 to 1,200 ms | 763 | 0 |
+
+Each round also probes five nodes of other zones. It finds no failure until four of those have answered, and its timeout is four times their latency, or 600 ms. The timeout is counted in steps of 50 ms, so a stalled event loop uses up one step.
+
+**What failed.** The first version kept the RPC's timeout, and doubled it for the next round whenever the controls were slow. With 700 ms per call it needed four rounds to find a zone that was really lost, and a write took 13.4 s of
+its 15 s. One long RPC timeout with a separate deadline needs one round, and late answers still count. Measuring the loop's own lag instead was not built: it misses a slow network and slow handshakes.
+
+**The same mistake for one node.** When no replica answered a write within 5 s, the first to time out was marked as down. With three nodes, all 1,000 writes of the test then had two copies. All of them are now marked as slow, which keeps three copies.
