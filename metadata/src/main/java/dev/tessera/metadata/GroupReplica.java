@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * GroupLeader} while Raft makes it the leader. Its methods are callable from any thread.
  */
 public final class GroupReplica {
-  private static final long VERSION_TIMEOUT_MILLIS = 300;
+
   private static final long CATCH_UP_RETRY_MILLIS = 50;
 
   private final int groupId;
@@ -112,9 +112,9 @@ public final class GroupReplica {
 
   /** Runs {@code reader} on the read executor, with a snapshot at {@code minVersion} or later. */
   <T> CompletableFuture<T> readSnapshot(
-      long minVersion, BiFunction<KeyValueView, GroupState, T> reader) {
+      long minVersion, long maxWaitMillis, BiFunction<KeyValueView, GroupState, T> reader) {
     return versionWaiters
-        .awaitVersion(minVersion, node.scheduler().getMillis())
+        .awaitVersion(minVersion, node.scheduler().getMillis() + maxWaitMillis)
         .thenApplyAsync(
             _ -> {
               try (KeyValueStore.Snapshot snapshot = stateMachine.getStore().openSnapshot()) {
@@ -126,7 +126,7 @@ public final class GroupReplica {
   }
 
   void expireReads() {
-    versionWaiters.expireWaiters(node.scheduler().getMillis() - VERSION_TIMEOUT_MILLIS);
+    versionWaiters.expireWaiters(node.scheduler().getMillis());
   }
 
   /**

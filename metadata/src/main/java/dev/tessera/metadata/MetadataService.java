@@ -43,6 +43,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class MetadataService {
   private static final long CHECK_PERIOD_MILLIS = 100;
+  private static final long CHANGE_LOG_WAIT_MILLIS = 300;
   private static final long SIZE_PERIOD_MILLIS = 2_000;
   private static final long RELAY_TIMEOUT_MILLIS = 500;
 
@@ -72,6 +73,7 @@ public final class MetadataService {
             getReplica(request.groupId())
                 .readSnapshot(
                     request.minVersion(),
+                    CHANGE_LOG_WAIT_MILLIS,
                     (view, state) ->
                         state
                             .changeLog()
@@ -187,6 +189,7 @@ public final class MetadataService {
     return getReplica(request.groupId())
         .readSnapshot(
             request.minVersion(),
+            request.maxWaitMillis(),
             (view, state) -> {
               checkWaitTime(request, arrivalMillis);
               metadataReads.increment(request.queries().size());
@@ -208,7 +211,8 @@ public final class MetadataService {
   private CompletableFuture<ScanPage> scanRange(ScanRequest request) {
     return getReplica(request.groupId())
         .readSnapshot(
-            0,
+            /* minVersion= */ 0,
+            /* maxWaitMillis= */ 0,
             (view, state) -> {
               if (!state.record().ownsRange(request.range())) {
                 throw new RpcException(

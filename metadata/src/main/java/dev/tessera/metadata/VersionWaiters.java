@@ -11,16 +11,16 @@ import java.util.function.Predicate;
 
 /** Reads that wait for a replica to apply a version. Thread-safe. */
 final class VersionWaiters {
-  private record Waiter(long minVersion, long arrivalMillis, CompletableFuture<Empty> future) {}
+  private record Waiter(long minVersion, long deadlineMillis, CompletableFuture<Empty> future) {}
 
   private final List<Waiter> waiters = new ArrayList<>();
   private long appliedVersion;
 
-  synchronized CompletableFuture<Empty> awaitVersion(long minVersion, long nowMillis) {
+  synchronized CompletableFuture<Empty> awaitVersion(long minVersion, long deadlineMillis) {
     if (appliedVersion >= minVersion) {
       return completedFuture(Empty.INSTANCE);
     }
-    Waiter waiter = new Waiter(minVersion, nowMillis, new CompletableFuture<>());
+    Waiter waiter = new Waiter(minVersion, deadlineMillis, new CompletableFuture<>());
     waiters.add(waiter);
     return waiter.future();
   }
@@ -33,13 +33,14 @@ final class VersionWaiters {
         .forEach(waiter -> waiter.future().complete(Empty.INSTANCE));
   }
 
-  void expireWaiters(long cutoffMillis) {
-    for (Waiter waiter : removeWaiters(candidate -> candidate.arrivalMillis() < cutoffMillis)) {
+  /** Fails with {@code OVERLOADED}, after which a gateway allows its next read more time. */
+  void expireWaiters(long nowMillis) {
+    for (Waiter waiter : removeWaiters(candidate -> candidate.deadlineMillis() < nowMillis)) {
       waiter
           .future()
           .completeExceptionally(
               new RpcException(
-                  RpcException.Code.UNAVAILABLE,
+                  RpcException.Code.OVERLOADED,
                   "The replica has not applied minVersion=" + waiter.minVersion()));
     }
   }

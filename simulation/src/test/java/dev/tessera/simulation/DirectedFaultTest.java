@@ -9,8 +9,11 @@ import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,6 +120,32 @@ class DirectedFaultTest {
 
     simulator.runFor(1_500);
     assertThat(stop).isCompleted();
+  }
+
+  /** With a fixed wait, a key that every batch writes is unreadable while commits take longer. */
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void waitsForAnUncommittedVersionAsLongAsTheReadAllows(long seed) {
+    startCluster(seed);
+    StorageNode leader = group.getLeader().getNode();
+    MetadataRpc.ReadRequest request =
+        new MetadataRpc.ReadRequest(group.getId(), Long.MAX_VALUE, List.of(), 1_000);
+    List<Throwable> failures = new ArrayList<>();
+    Scheduler thread = leader.getProcess().getServerThread();
+    thread.execute(() ->
+        Futures.onComplete(
+            leader
+                .createClient(thread)
+                .call(leader.getAddress(), MetadataRpc.READ, request, TIMEOUT_MILLIS),
+            _ -> {},
+            failures::add));
+
+    simulator.runFor(900);
+    assertThat(failures).isEmpty();
+    simulator.runFor(400);
+    assertThat(failures)
+        .singleElement()
+        .matches(failure -> RpcException.hasCode(failure, RpcException.Code.OVERLOADED));
   }
 
   private static CompletableFuture<Empty> awaitPeers(SimulatedReplica replica) {

@@ -85,7 +85,7 @@ enum Rule {
   REPLICA_AWAITS_MIN_VERSION(
       new Patch(
           "MetadataService",
-          "request.minVersion(), (view, state) -> { checkWaitTime",
+          "request.minVersion(), request.maxWaitMillis(), (view, state) -> { checkWaitTime",
           "$OFF ? 0 : $0")),
   ARRIVAL_VERSION(replaceValue("ValidatedReads", "Math.max(marker, arrivalVersion)", "marker")),
   MERGE_KEEPS_LATER_ARRIVAL(
