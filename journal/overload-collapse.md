@@ -71,3 +71,11 @@ With the same pinning and 16,000 requests/s, 90% of them PUTs to many prefixes, 
 two copies, because on the shared core one node is at times three times slower than the others.
 
 **What remains.** A small blob may wait 15 s in a gateway's queue, but its commit must follow within about 4 s. A blob stage that is overloaded that far by many prefixes would store blobs that nobody commits. No run showed it.
+
+## Reads that starved behind slow commits
+
+The [independent check](independent-check.md) slowed all three disks to 400 ms per fsync. Writes then took 1 to 4 s, but a LIST of a prefix that was being written took 9 s, until the disks recovered.
+Its marker named a batch that had not committed yet. The replica gave up after a fixed 300 ms, the gateway validated again, and the new marker named the next uncommitted batch.
+
+- **Keep the first marker, and retry only the refill.** Not built. Refills are batched under their highest marker, so the old read would still fail together with newer ones.
+- **Wait as long as the request allows, and fail with `OVERLOADED`.** Chosen. That code already doubles the gateway's read timeout, so one constant and no new mechanism was involved.

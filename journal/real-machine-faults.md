@@ -91,3 +91,37 @@ million requests. P1 to P5 passed, and no request failed.
 
 Killing everything also produced all 127 late writes, which came after the client's timeout of 3 s. That build accepted one
 connection per loop pass ([chaos.md](chaos.md)); the run was not repeated after the fix.
+
+## Repeated with standby tables and the bulk blob index
+
+A smaller cluster: three machines of 2 cores with a storage node and a coordinator each, two witness machines of 1 core, and one of 4 cores with both gateways and the generator. 100,000 objects.
+15.3 million checked requests in two runs, each followed by a verification of every key: no violation, no late write, and no request that exhausted its 100 attempts.
+
+**Run 1 (5e1e592), 21,000 requests/s,** 68% of a peak of 30,695 that I measured for only 15 s. Each fault went to every node of its role in turn. The longest request, in ms:
+
+| Fault | Each injection |
+|---|---|
+| Witness cut off | 96, 640, 616, 624 |
+| Witness cut off one way | 607, 601, 617, 113 |
+| Witness killed | 173, **295** |
+| Both witnesses lose power | 400; then **1,145** about 4 s after their shards had returned |
+| Storage node cut off | **4,528, 4,823, 4,367**, 1,348, 434, 757 |
+| Storage node cut off one way | 908, 698, 752, 453, 894, 874 |
+| Power loss of one storage machine | 464, 1,129, 462 |
+| One disk limited to 20 operations/s for 10 s | **2,112, 2,086**, 655, 594, 516 |
+| Power loss of all storage nodes and coordinators | 17,727 |
+
+The bold figures from 1,145 to 4,367 are one backlog. It began 2 s before the first partition, on witnesses that had just restarted on one core, grew by 0.1 to 0.7 s each second, and stayed level for half a minute.
+Every partition healed and every epoch opened on time in it, so the cluster had no capacity to spare, but I did not find out which machine was the limit. The first two slow disks are a second backlog.
+The peak was too optimistic: the last backlog drained only 10 to 35% faster than the offered rate.
+
+After the power loss of everything, the processes had started within 7 s. The busy group needed 8 s more than the idle ones, presumably to replay its log on a cold JVM.
+
+**Run 2 (eaeff79), 6,000 requests/s.**
+
+| Fault | Longest request, ms |
+|---|---|
+| A storage machine destroyed | 495 |
+| Its replacement, limited to 60 Mbit/s, loses power with 1.5 of 57 MiB of a snapshot installed | 121 |
+| All storage machines lose power during the second installation; fully redundant 43 s after the restart | 12,869 |
+| One disk limited to 20 operations/s for 10 s | 934, 700, 627, 605, 628, 448 |

@@ -49,3 +49,10 @@ witness that answered. Now the planner gives a witness one such group per round,
 Seed 1317 at b9b672d (one of 4,000) destroyed a voting replica. It had nothing to do with witnesses; the new messages only changed the timing. A node had been removed from a group and was being
 added back. Its map was stale, and it acted on a leader's answer from before the addition. The node now closes the replica, which stops any addition, waits 1 s and asks again. An addition
 that takes longer than that to commit can still lose the copy. No write is lost then, because a destroyed replica does not vote until it has caught up.
+
+## A witness that is not yet reconnected
+
+Twice in five injections, a witness that returned from a partition caused a second stall of about 500 ms. My first guess was the gateways' connections, but reading the code ruled that out: a gateway
+relays through a storage node until its own probe succeeds. The timing fits the witness's connections to the followers instead. A standby counted as ready once it had read the log from the leader, and
+a validation waits 500 ms for a majority of confirmations. A standby is now ready only when a majority of the fence set has answered it. That also keeps a shard away from a witness that reaches the leader alone.
+The stall did not recur in six injections before the change, so the cause is inferred; the unit test covers the rule only.
