@@ -44,6 +44,7 @@ history, it reported 27 of 27 reads that were replaced with the preceding versio
 | 1, follow-up | `8e25fd3` | 23,325 | The late-write phases, and two new ones for findings 2 and 3 | 3 of finding 3 |
 | 2 | `a62981c` | 164,857 | 21 phases; 35 SIGKILL, 17 SIGSTOP, 12 SIGTERM, 319 range moves | None of consistency; one delay over 5 s, of finding 5 |
 | 3 | | | See [Round 3](#round-3) | |
+| 4 | | | See [Round 4](#round-4) | |
 
 ## Promises
 
@@ -202,3 +203,78 @@ The two wiped disks of this check delayed requests by at most 1.1 s, which does 
 
 **Errors of the check itself.** Its new rule against `SlowDown` on other prefixes first reported an upload that had waited 10 s for
 transfer buffers, which is documented; the rule now excludes that message.
+
+## Round 4
+
+A third model, which also wrote none of Tessera, checked the changes since `ebc92fc`. It added network partitions, slow disks and a faster client.
+
+### Method
+
+**Partitions.** Each cluster runs in its own network namespace, where routing rules drop the packets of any ordered pair of nodes without
+a reset. Clients still reach a gateway that is cut off, and read entries that changed elsewhere during the cut. A scripted cut fails the check if it
+drops no packets, or if the expected epoch change does not happen. From 3 s after it heals, no request may fail on any gateway.
+
+**Register client.** A Java client with its own signer joins the mixed clients of the earlier rounds. Each of its 4,800 keys has one writer, so
+an exact linearizability check needs only a sort. It verifies every body, ETag and LIST entry, aims 30% of its reads at keys that were just
+acknowledged, and leaves a key unwritten for 20 s after a write with an unknown outcome. Other connections close before their response.
+
+Four clusters ran at once on 20 cores, with their clients. A, B and D saturated 11 of them, so their latencies are rough.
+
+| Cluster | Requests/s | Faults |
+|---|--:|---|
+| A | about 1,000 | Those of round 2 |
+| B | about 1,200 | Those of round 3 |
+| C | 26,000; peak 55,000 | Cuts of a witness and of a leader (both ways, inbound, outbound), a gateway, a witness with a gateway, both with the leader, and a zone (one node of each role); six cuts between roles; all storage nodes from each other; pairs of them during range moves; random cuts; kills at saturation; all gateways killed; abandoned reads during pauses; wiped disks during range moves |
+| D | 500 to 2,500 | 400 ms per fsync on the leader, and on all disks under 240 writers of one prefix; SIGTERM during range moves and beside a restarting peer; wiped disks during range moves; a key deleted while a gateway reaches no coordinator; a paused gateway that resumes behind a cut; replica changes during cuts |
+
+**Check of the checker.** The 27 kinds of planted violation were reported again. So were 2,131 of 2,131 violations planted in run 2's register
+histories: stale, lost, future and non-monotonic reads, resurrections, and shed writes that applied. A build whose witness skips the epoch
+confirmation failed the check in each of the three cuts that leave a witness with a gateway: 3,233 violations in the register history, and 30 in the mixed one.
+
+### Runs
+
+| Run | Commit | Requests | Faults | Violations |
+|---|---|--:|---|---|
+| 1 | `5e1e592` | 13,643,661 | 91 cuts, 134 SIGKILL, 28 SIGSTOP, 21 SIGTERM, 5 slow disks | None of consistency; one delay of 7.4 s (finding 10) |
+| 2 | `eaeff79` | 13,417,384 | 92 cuts, 124 SIGKILL, 28 SIGSTOP, 21 SIGTERM, 5 slow disks, 1,014 range moves | None |
+
+Run 2 ran out of time before the idle logs of B and the replica changes of D. Those two phases then ran alone on the same commit, with 187,569 requests and no violation.
+
+### Promises
+
+| Promise | Verdict in run 2 |
+|---|---|
+| P1, P2, P3, and the S3, bucket and disk promises of the earlier rounds | Held. All 20,168 remaining objects and 19,200 register keys were read at the end. |
+| P4 and README's 2 s | Held. In the scripted cuts that leave a majority, no request failed on a gateway of that majority, and the slowest took 1.4 s. A killed leader cost up to 1.5 s. |
+| P5, F3 | Held. A minority with the old leader, its witness and a gateway answered no probe. |
+| F1, and admission | Held. The second limit shed 3,330 of 5,827 PUTs; none that was read back had applied, no other prefix was refused, and none was shed from 3 s after the disks recovered. |
+| F2 | No stale read, with thousands of keys |
+| A gateway goes through a replica that it can reach; any replica relays an adoption | Held. The slowest request took 0.8 s. |
+| A deleted key stops working within 10 s, also behind a cut | Held |
+| A rolling restart fails no request; a stopping node waits for a peer that is catching up | Held, in at most 1.4 s. See finding 10. |
+| A wiped disk rejoins | Held. The 18 wiped disks of both runs, all during range moves, delayed requests by at most 1.4 s. The 8.4 s of round 3 did not recur. |
+| Deleted objects free their space | Held in run 1, after 48 s. Run 2 ended 40 s after the deletion, with 72 MiB left. |
+
+Not checked: rates above 59,000 requests/s, more than four storage nodes, zones of several storage nodes, splits by load, packet loss or delay short of a cut,
+TLS between nodes, power loss, frozen clocks, full disks, today's signature and XML changes, and the performance figures.
+
+### Findings
+
+9. **Reads of a busy key or prefix starved while commits took over 300 ms. Fixed in `eaeff79`.** A replica waited only 300 ms for a refill's
+   version, and the retry validated again and got a newer marker. With 400 ms per fsync on all disks, writes took 1 to 4 s, but such reads waited until the disks
+   recovered, or got a 503 after 10 s. In that phase, the slowest request took 10.5 s in a trial, 8.1 s in run 1, and 3.6 s with the fix.
+10. **A stopping node does not wait for a peer whose process is still starting.** In run 1, SIGTERM came 1 s after the peer's launch and 2.9 s before
+    it had started. The node stopped at once, and requests waited up to 7.4 s; none failed. The check's expectation was wrong: two nodes were down, and
+    `docs/guarantees.md` states that limit. `docs/operations.md`, however, promises the wait for any peer that is not ready. The phase now sends
+    SIGTERM once the peer has started, with the same limits. Both times the peer was not ready, the node waited, and the slowest request took 1.0 s.
+11. **A gateway that is cut off from all storage nodes leaves a PUT of over 1 KiB unanswered** for longer than the client's timeout of 12 s. No promise
+    covers it, and no such write undid a later one.
+
+**Changed tests.** None was removed without a replacement. Three are less strict, each with a deliberate change of the product:
+
+- `GroupDirectoryTest` required a poll of every node each second. It now requires one of every group, and of every node in 1.5 s.
+- `LayeringTest` lets `blob` depend on `raft`. It also gained a rule for `coordinator`.
+- `TransportTest` had a connection replaced after one call's timeout if a proxy discarded its bytes. It now accepts the ping timeout of 10 s.
+
+`ChaosIT`'s faults last 6 s instead of 3, which is stricter, because the heal no longer ends an outage before P4's limit. `ChaosReportTest` moved one
+input to match the stricter attribution, which has a new test. The mutant `FENCE_MAJORITY` is now harder to detect.
