@@ -58,3 +58,27 @@ Each round also probes five nodes of other zones. It finds no failure until four
 its 15 s. One long RPC timeout with a separate deadline needs one round, and late answers still count. Measuring the loop's own lag instead was not built: it misses a slow network and slow handshakes.
 
 **The same mistake for one node.** When no replica answered a write within 5 s, the first to time out was marked as down. With three nodes, all 1,000 writes of the test then had two copies. All of them are now marked as slow, which keeps three copies.
+
+## Reconnection with 300 processes
+
+The reconnection of a zone had cost 5.07 s at 1,000 processes. No machines were left to repeat that after [closing connections once](clock-gaps.md) and [bounding handshakes](reconnection-storms.md), so I put
+300 processes into three network namespaces on one machine ([set-up](../docs/scaling.md#a-zone-of-100-processes)). Storage nodes and gateways used only the C1 compiler. A zone was cut off by taking its link out of the bridge.
+The old build (ebc92fc) and the new one alternated. Each cell is the worst of four clients with no gateway in that zone, in ms, and in parentheses the worst of the other four.
+
+| Load | Build | No fault | Cut off | Reconnected | Killed | Gateways closed their connections | Idle, % per group |
+|---|---|---|---|---|---|--:|--:|
+| 2,400/s | b85fa82 | 168 | 1,189 (4,167) | 1,505 (3,628) | 1,002 (1,173) | 49 times | 2.57 |
+| | old | 110 | 1,072 (4,093) | 2,662 (4,438) | 1,121 (1,205) | 253 | 2.31 |
+| | b85fa82 | 57 | 1,193 (4,095) | 1,352 (3,471) | 831 (934) | 32 | 2.28 |
+| | old | 40 | 1,048 (4,075) | 1,870 (3,728) | 765 (878) | 280 | 1.96 |
+| | b85fa82 | 66 | 1,094 (4,084) | 1,997 (3,457) | 1,091 (1,208) | 18 | 1.74 |
+| | old | 262 | 1,079 (4,101) | 2,909 (4,889) | 1,103 (1,313) | 274 | 2.59 |
+| 8,000/s | c292195 | 640 | 1,288 (4,120) | **5,148 (7,022)** | 982 (1,104) | 29 | 1.86 |
+| | old | 476 | 1,191 (4,097) | **8,547 (9,822)** | 889 (988) | 272 | 2.09 |
+| | c292195 | 644 | 1,454 (4,120) | 3,800 (3,893) | 940 (1,008) | 32 | 1.95 |
+
+Three more runs at 8,000/s, two old and one new, were overloaded before any fault, while the host took 3 to 9 cores. Their backlogs reached 47 to 62 s and give no outage figure. No run of the twelve had a violation or a failed request.
+
+The changes shorten a reconnection by about a third, and were not measured one by one. It remains the most expensive of the three events, and the only one that grows much with the load. I think that the cause is the CPU time of
+about ten thousand TLS handshakes and of the catch-up, which here comes out of the same 32 cores as everything else, but I took no profile. Resuming TLS sessions, or reopening a zone's connections gradually, would be the next experiments.
+The idle figures, taken for 8 s just after a load, vary more between runs than between builds.
