@@ -1,7 +1,7 @@
 # Outages on one machine
 
 `chaos` with the main mix on 100,000 objects, open loop, cluster and generator on 26 (series 3: 20) of the 32 vCPUs of a shared virtual machine. Series 1 to 3 had no
-violation or failed request. Series 4 has its own set-up, and is the current one. [real-machine-faults.md](real-machine-faults.md) has the runs on separate machines.
+violation or failed request. Series 4 to 6 have their own set-up, and the last is the current one. [real-machine-faults.md](real-machine-faults.md) has the runs on separate machines.
 
 ## Series 1 (96e9667): 105,000/s, 70% of a peak of 150,000
 
@@ -87,3 +87,60 @@ unit test in e8ab41d). A and B fit that, but their details were lost and the ser
   all witnesses 779; leader killed 1,344, paused 1,393; wiped disk 2,229; old disk 1,660; paused gateway 3,404, of which 3,000 are the client's timeout; everything killed 29,032.
 - **Power loss with the bulk blob index (e8ab41d).** A whole cluster on one machine lost power just after 10 s of writes at 4,200 requests/s. An unsynced file was gone afterwards, and all 26,070 keys
   read and listed correctly. No checked write was in flight at the cut.
+
+## Series 5 (e89aa4c): 163,000/s, to see when the stalls come
+
+The same set-up as series 4, with the parser fixed. P1 to P5 passed over 39 million requests. I printed each second of each injection, and the epoch changes.
+
+| Fault, held for 3 s | Outage of each injection, ms |
+|---|---|
+| None | 904 (6.4), 780 (5.4) |
+| One witness killed | **767** (4.4), 161 (2.1), **807** (1.6), **418** (0.8), 108, 121, **660** (0.4), **793** (0.5) |
+| One witness cut off | 680, 604, 601, 630, 676, 599 |
+| All witnesses killed | 107, 231, 192, 121, 106, 171 |
+| All coordinators killed | **1,051** (0.4), 406, 95, 252, 251, 277 |
+
+Every new epoch was open 50 to 190 ms after a kill. Most of the large figures came 5 to 10 s later, so they are not the failover: [disk-stalls.md](disk-stalls.md).
+
+## Series 6: 170,831/s, 70% of a peak of 244,045, and P4 failed
+
+The peak is the median of 174,845, 244,045 and 245,577; ebc92fc alternated with it, at 215,169, 246,409 and 214,495. All memory was touched first. Faults were held for 5 s, and pauses for 30 s.
+
+| Run | Fault | Outage of each injection, ms | Of which before the nodes returned |
+|---|---|---|---|
+| A1 (5e1e592) | None | 675, 1,096 | |
+| | One witness killed | 225, 110, **5,855**, **3,253**, **850** | 140, 110, 80, 960, 86 |
+| | All witnesses killed | **3,553**, 171, **3,047**, 282, 918 | 1,088, 171, 644, 282, 257 |
+| | One witness cut off | **1,165**, 599, **6,601**, 599, 606 | 677, 599, 2,547, 599, 606 |
+| | All coordinators killed | 641, 87, 175, 245, 68 | |
+| A2 | The leader's disk slow | 879, **1,119**, 655, 611, 493 | |
+| | The leader cut off | 785, 1,329, 911, 725, 971 | |
+| | The leader killed | 775, 1,003, 814, 833, 1,163 | |
+| | A follower's disk slow | 956, 513, 504, 600, 720 | |
+| A3 | One witness paused | 639, 598, 609, 638, 814 | |
+| | The leader paused | 860, 823, 736, 795, 864 | |
+| B (b85fa82) | None | 194, 224 | |
+| | One witness killed | **273**, 245, 246, **282**, **452** | 273, 243, 246, 238, 452 |
+| | All witnesses killed | 260, 191, 311, 360, 330 | 187, 159, 240, 130, 167 |
+| | One witness cut off | 655, 810, 652, 591, 699 | the same |
+| | All coordinators killed | 132, 135, 252, 218, 169 | |
+
+200 million requests; none failed, and P1, P2, P3 and P5 passed in every run.
+
+**A1 failed P4.** The 5,855 ms began 8 s after a failover of 80 ms: throughput sank from 171,000 to 8,000/s over six seconds, and then returned at once. The 6,601 ms are two such periods, the first while the witness was still cut off
+and its successor had been serving for 3 s. The host took no CPU time. No epoch change lacked an injected cause, but those that fell into such a period took 100 to 430 ms instead of 10, so commits were slow.
+Two explanations fit, and they do not exclude each other:
+
+- The virtual disk stalled, as it [does for shorter times](disk-stalls.md). The same run lost 1,096 ms before its first fault. I had not recorded the disk's counters.
+- That build [starved reads](overload-collapse.md#reads-that-starved-behind-slow-commits) once commits took over 300 ms. The independent check found this while the series ran, and it is fixed in eaeff79.
+
+To separate them, I repeated A1 with the fix and with the disk's counters. The first attempt met a host that withheld 9 cores on average, reached my time limit of 15 minutes, and printed nothing. The second is run B, on the development machine,
+which lost about one core during the witness kills. It had no such period, so it neither confirms nor excludes either explanation. Its 282 and 452 ms coincided with the disk writing 570 to 650 MB/s and reading 420 to 470, against means of 420 and 260: blob compaction, I think.
+
+## Long runs at b85fa82
+
+- **Ten minutes at peak.** Closed loop, 4,096 connections: 134 million requests and no violation, at 196,000 to 240,000/s by the minute, and 12,748 per server CPU-second. The longest request took 1,254 ms. No log shows an election,
+  an epoch change or a transfer from a slow disk. Gateways avoided a storage node as slow 15 times; I did not count the writes that got two copies.
+- **`chaos-isolated --duration 15m --seed 7 --move-ranges --rate 3000`,** on 8 cores beside the test suite. 64 faults, 2,214 moves, 2.7 million requests, none failed; P1 to P5 passed. Worst outages in ms: witness killed 606,
+  cut off 699, paused 597; all witnesses killed 615, paused 1,654; leader 825; coordinators killed 1,099; wiped disk 1,627; old disk 1,093; all gateways killed 11,553; everything killed 18,268.
+- **The viral prefix,** after the changes to admission: 60,000 writes/s for 20 s, alternated with ebc92fc. Accepted: 99.89%, 100% and 100%, against 99.93%, 100% and 100%. Other prefixes' read p99: 32, 7.7 and 12.4 ms, against 86, 11.5 and 6.5.
