@@ -148,3 +148,10 @@ The digests of 120 seeds were equal in two separate JVMs.
 - The audit samples one hit in a hundred, so the corruption scenario adds reads until it fires. A corrupt witness
   serves stale entries until then.
 - Whether SOFAJRaft honors the `ReplicatedLog` contract is for the `raft` tests and the chaos runs to show.
+
+## One seed in 100,000 fails (b85fa82, open)
+
+Seeds 0 to 99,999 broke none of P1 to P5, but seed 29888 fails `ACCURATE_AUDIT`: no audit invalidates the caches within 20 s of a table's corruption. The trace shows why. The corrupt table was on the leader's own node.
+The leadership moved 400 ms after the corruption, and the new leader's node took the shard with a sound table, so the corrupt one had answered only 22 batches. The scenario assumes that leaders have settled
+after 3 s, and in this seed they had not. I therefore think that the test is wrong. It is unchanged, because a replacement needs a review by someone else. The replacement should wait until the leader is the preferred
+replica, and a second scenario should check that entries which a corrupt witness renewed are still audited after it has gone.
