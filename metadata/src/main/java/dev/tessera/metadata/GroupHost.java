@@ -143,8 +143,7 @@ public final class GroupHost {
     leavingGroupIds.add(groupId);
     service.removeReplica(groupId);
     raftReplica.close();
-    completedFuture(groupId)
-        .thenComposeAsync(this::confirmRemoval, node.scheduler())
+    Futures.composeAsync(() -> confirmRemoval(groupId), node.scheduler())
         .thenAcceptAsync(removed -> finishRemoval(groupId, raftReplica, removed), executor);
   }
 
