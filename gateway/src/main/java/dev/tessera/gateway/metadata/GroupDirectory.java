@@ -44,6 +44,8 @@ public final class GroupDirectory {
   private final Set<Integer> groupsToRefresh = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean refreshScheduled = new AtomicBoolean();
   private volatile RoutingTable table = RoutingTable.EMPTY;
+  private Map<String, String> zonesByAddress = Map.of();
+  private long zonesMapVersion = -1;
   private int nextPollIndex;
 
   /** Stands for every group in {@link #requestRefresh}. */
@@ -108,8 +110,7 @@ public final class GroupDirectory {
 
   /** Polls one zone after another, which spreads the replicas of each group over the cycle. */
   private void pollNextNodes() {
-    Map<String, String> zones = new HashMap<>();
-    clusterMap.get().nodes().forEach(node -> zones.put(node.ref().address(), node.zone()));
+    Map<String, String> zones = getZonesByAddress();
     List<String> addresses = new ArrayList<>(listAddresses(Set.of(ALL_GROUPS)));
     addresses.sort(Comparator.comparing(address -> zones.getOrDefault(address, "")));
     int pollCount =
@@ -120,6 +121,16 @@ public final class GroupDirectory {
       nextPollIndex %= addresses.size();
       pollNode(addresses.get(nextPollIndex++));
     }
+  }
+
+  private Map<String, String> getZonesByAddress() {
+    ClusterMap map = clusterMap.get();
+    if (map.version() != zonesMapVersion) {
+      zonesMapVersion = map.version();
+      zonesByAddress = new HashMap<>();
+      map.nodes().forEach(node -> zonesByAddress.put(node.ref().address(), node.zone()));
+    }
+    return zonesByAddress;
   }
 
   private List<String> listAddresses(Set<Integer> groupIds) {
