@@ -2,14 +2,13 @@ package dev.tessera.metadata;
 
 import dev.tessera.metadata.leader.NodeContext;
 import dev.tessera.protocol.metadata.GroupStatus;
-import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.GroupSurvey;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,22 +68,8 @@ public final class PeerCatchUp {
         service.describeGroups().stream()
             .filter(group -> group.voters().contains(node.self()))
             .toList();
-
-    return Futures.collectSuccesses(
-            groups.stream()
-                .flatMap(this::getPeerAddresses)
-                .distinct()
-                .map(address ->
-                    node.rpc()
-                        .call(
-                            address,
-                            MetadataRpc.DESCRIBE_GROUPS,
-                            Empty.INSTANCE,
-                            DESCRIBE_TIMEOUT_MILLIS)
-                        .thenApply(answer -> Map.entry(address, answer.groups())))
-                .toList())
-        .thenApply(answers ->
-            answers.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)))
+    return GroupSurvey.describeGroupsByAddress(
+            node.rpc(), groups.stream().flatMap(this::getPeers), DESCRIBE_TIMEOUT_MILLIS)
         .thenApply(statusesByAddress ->
             groups.stream()
                 .filter(group -> isWaiting(group, statusesByAddress))
@@ -95,7 +80,11 @@ public final class PeerCatchUp {
   /** A peer that answers without a status for the group is still opening its replica. */
   private boolean isWaiting(GroupStatus local, Map<String, List<GroupStatus>> statusesByAddress) {
     List<String> responding =
-        getPeerAddresses(local).filter(statusesByAddress::containsKey).toList();
+        getPeers(local)
+            .map(NodeRef::address)
+            .distinct()
+            .filter(statusesByAddress::containsKey)
+            .toList();
     List<GroupStatus> peers =
         responding.stream()
             .flatMap(address -> statusesByAddress.getOrDefault(address, List.of()).stream())
@@ -112,10 +101,7 @@ public final class PeerCatchUp {
         && currentCount <= local.voters().size() / 2;
   }
 
-  private Stream<String> getPeerAddresses(GroupStatus group) {
-    return group.voters().stream()
-        .map(NodeRef::address)
-        .filter(address -> !address.equals(node.self().address()))
-        .distinct();
+  private Stream<NodeRef> getPeers(GroupStatus group) {
+    return group.voters().stream().filter(voter -> !voter.address().equals(node.self().address()));
   }
 }

@@ -4,7 +4,9 @@ import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -18,14 +20,25 @@ public final class GroupSurvey {
    */
   public static CompletableFuture<List<GroupStatus>> describeGroups(
       RpcClient rpc, Stream<NodeRef> nodes, long timeoutMillis) {
+    return describeGroupsByAddress(rpc, nodes, timeoutMillis)
+        .thenApply(statuses -> statuses.values().stream().flatMap(List::stream).toList());
+  }
+
+  /** Like {@link #describeGroups}, with an entry for each address that answered, in call order. */
+  public static CompletableFuture<Map<String, List<GroupStatus>>> describeGroupsByAddress(
+      RpcClient rpc, Stream<NodeRef> nodes, long timeoutMillis) {
     return Futures.collectSuccesses(
             nodes
                 .map(NodeRef::address)
                 .distinct()
                 .map(address ->
-                    rpc.call(address, MetadataRpc.DESCRIBE_GROUPS, Empty.INSTANCE, timeoutMillis))
+                    rpc.call(address, MetadataRpc.DESCRIBE_GROUPS, Empty.INSTANCE, timeoutMillis)
+                        .thenApply(answer -> Map.entry(address, answer.groups())))
                 .toList())
-        .thenApply(
-            answers -> answers.stream().flatMap(answer -> answer.groups().stream()).toList());
+        .thenApply(answers -> {
+          Map<String, List<GroupStatus>> statusesByAddress = new LinkedHashMap<>();
+          answers.forEach(answer -> statusesByAddress.put(answer.getKey(), answer.getValue()));
+          return statusesByAddress;
+        });
   }
 }
