@@ -1,22 +1,12 @@
 package dev.tessera.gateway.metadata;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.gateway.VirtualScheduler;
 import dev.tessera.protocol.ObjectKey;
-import dev.tessera.protocol.cluster.ClusterMap;
-import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
-import dev.tessera.protocol.metadata.WitnessIdentity;
-import dev.tessera.rpc.Empty;
-import dev.tessera.rpc.NodeRef;
-import dev.tessera.rpc.RpcClient;
-import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.RpcMethod;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.foreign.Arena;
 import java.util.List;
@@ -24,31 +14,11 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class EpochChannelTest implements RpcClient {
-  private static final NodeRef REPLICA = new NodeRef(1, "replica");
-  private static final EpochRecord RECORD =
-      new EpochRecord(
-          0,
-          false,
-          1,
-          REPLICA,
-          List.of(),
-          new WitnessIdentity(new NodeRef(2, "witness"), 1),
-          List.of(REPLICA));
-
-  private final VirtualScheduler scheduler = new VirtualScheduler();
+class EpochChannelTest extends MockGroup {
   private final EpochChannel channel =
       new EpochChannel(
-          1,
-          RECORD,
-          new GroupCalls(
-              scheduler,
-              this,
-              new GroupDirectory(
-                  scheduler, this, () -> ClusterMap.EMPTY, () -> completedFuture(Empty.INSTANCE))),
-          new MetadataCache(1 << 20, Arena.ofAuto(), new SimpleMeterRegistry()));
+          1, RECORD, calls, new MetadataCache(1 << 20, Arena.ofAuto(), new SimpleMeterRegistry()));
   private long replicaLatencyMillis;
-  private long lastTimeoutMillis;
   private int refillCount;
 
   @ParameterizedTest
@@ -65,25 +35,12 @@ class EpochChannelTest implements RpcClient {
   }
 
   @Override
-  public <Q, R> CompletableFuture<R> call(
-      String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
-    CompletableFuture<R> result = new CompletableFuture<>();
+  void handleRequest(Object request, CompletableFuture<Object> response) {
+    assertThat(((ReadRequest) request).maxWaitMillis()).isLessThan(lastTimeoutMillis);
     scheduler.schedule(
-        timeoutMillis,
+        replicaLatencyMillis,
         () ->
-            result.completeExceptionally(
-                new RpcException(RpcException.Code.TIMEOUT, "No response")));
-    if (request instanceof ReadRequest read) {
-      assertThat(read.maxWaitMillis()).isLessThan(timeoutMillis);
-      lastTimeoutMillis = timeoutMillis;
-      byte[] response =
-          MetadataRpc.READ
-              .responseCodec()
-              .encode(new MetadataRpc.ReadResponse(1, List.of(new QueryResult.Absent())));
-      scheduler.schedule(
-          replicaLatencyMillis, () -> result.complete(method.responseCodec().decode(response)));
-    }
-    return result;
+            response.complete(new MetadataRpc.ReadResponse(1, List.of(new QueryResult.Absent()))));
   }
 
   /** Asks again after each result or failure. */

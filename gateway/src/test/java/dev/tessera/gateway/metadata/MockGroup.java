@@ -24,7 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 /** One group that owns every key, in virtual time. Subclasses answer the reads and writes. */
 abstract class MockGroup implements RpcClient {
   private static final NodeRef REPLICA = new NodeRef(1, "replica");
-  private static final EpochRecord RECORD =
+  static final EpochRecord RECORD =
       new EpochRecord(
           1,
           false,
@@ -44,6 +44,9 @@ abstract class MockGroup implements RpcClient {
   final GroupDirectory directory =
       new GroupDirectory(scheduler, this, () -> MAP, () -> completedFuture(Empty.INSTANCE));
   final GroupCalls calls = new GroupCalls(scheduler, this, directory);
+
+  /** The timeout of the last call that was passed to {@link #handleRequest}. */
+  long lastTimeoutMillis;
 
   @BeforeEach
   void startDirectory() {
@@ -71,6 +74,7 @@ abstract class MockGroup implements RpcClient {
       scheduler.schedule(
           1, () -> response.complete(new MetadataRpc.GroupStatuses(List.of(status))));
     } else {
+      lastTimeoutMillis = timeoutMillis;
       handleRequest(request, response);
     }
     return (CompletableFuture<R>) response;
