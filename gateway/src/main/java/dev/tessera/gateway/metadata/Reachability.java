@@ -7,7 +7,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -16,14 +16,23 @@ import java.util.Map;
  * through, so a lasting partition delays them once and not at every retry.
  */
 final class Reachability {
+  /** Each restarted witness has a new ID, and nothing probes the previous one. */
+  static final int MAX_NODE_COUNT = 4_096;
+
   private static final long PROBE_TIMEOUT_MILLIS = 500;
   private static final long PROBE_PERIOD_MILLIS = 100;
 
   private final Scheduler scheduler;
   private final RpcClient rpc;
 
-  /** For each unreachable node, the time of its next probe. */
-  private final Map<NodeRef, Long> probeTimes = new HashMap<>();
+  /** For each unreachable node, the time of its next probe. The least recently used is evicted. */
+  private final Map<NodeRef, Long> probeTimes =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true) {
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<NodeRef, Long> eldest) {
+          return size() > MAX_NODE_COUNT;
+        }
+      };
 
   Reachability(Scheduler scheduler, RpcClient rpc) {
     this.scheduler = scheduler;
