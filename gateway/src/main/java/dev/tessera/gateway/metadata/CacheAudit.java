@@ -9,36 +9,44 @@ import dev.tessera.rpc.Futures;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Compares a small sample of cache hits with storage. If they differ, a write has committed since
- * the entry was validated, and the witness must now say so. A witness that does not is corrupt.
+ * the entry was validated, and the witness must now say so. Otherwise its table is corrupt, or that
+ * of an earlier witness was when it renewed the entry.
  */
 final class CacheAudit {
   private static final Logger LOGGER = LoggerFactory.getLogger(CacheAudit.class);
   private static final Codec<QueryResult> RESULT_CODEC = Codec.of(QueryResult.class);
-  private static final int MIN_HITS_PER_AUDIT = 100;
+  private static final int MEAN_HITS_PER_AUDIT = 100;
   private static final long MIN_PERIOD_MILLIS = 50;
   private static final long REPORT_TIMEOUT_MILLIS = 1_000;
   private static final int MAX_REPORT_ATTEMPT_COUNT = 1_000;
 
   private final GroupCalls calls;
+  private final RandomGenerator random;
   private final Counter mismatches;
-  private int hitCount;
+  private final Set<MetadataRpc.GroupEpoch> pendingReports = new HashSet<>();
+  private int remainingHitCount;
   private long nextAuditMillis = Long.MIN_VALUE;
 
-  CacheAudit(GroupCalls calls, MeterRegistry metrics) {
+  CacheAudit(GroupCalls calls, RandomGenerator random, MeterRegistry metrics) {
     this.calls = calls;
+    this.random = random;
+    this.remainingHitCount = drawHitCount(random);
     this.mismatches = metrics.counter("tessera.audit.mismatches");
   }
 
   void sampleHit(EpochChannel channel, Query query, CacheEntry entry) {
-    if (++hitCount < MIN_HITS_PER_AUDIT) {
+    if (--remainingHitCount > 0) {
       return;
     }
-    hitCount = 0;
+    remainingHitCount = drawHitCount(random);
     long nowMillis = calls.getScheduler().getMillis();
     if (nowMillis >= nextAuditMillis) {
       nextAuditMillis = nowMillis + MIN_PERIOD_MILLIS;
@@ -47,22 +55,46 @@ final class CacheAudit {
   }
 
   /**
-   * The leader's next epoch drops the table, and invalidates the group's entries in every gateway.
+   * Reports that the witness of {@code channel} returned an impossible {@code marker} for {@code
+   * query}. The leader's next epoch drops the table, and invalidates the group's entries in every
+   * gateway.
    */
-  private void reportWitness(int groupId, int epoch, int attemptCount) {
-    EpochRecord record = calls.getDirectory().getTable().getRecord(groupId);
+  void reportMarker(EpochChannel channel, Query query, long marker) {
+    MetadataRpc.GroupEpoch report =
+        new MetadataRpc.GroupEpoch(channel.getGroupId(), channel.getEpoch());
+    if (pendingReports.add(report)) {
+      mismatches.increment();
+      LOGGER.error(
+          "A witness table of groupId={} is or was corrupt: epoch={} returned marker={} for key={}",
+          report.groupId(),
+          report.epoch(),
+          marker,
+          query.getStart());
+      sendReport(report, 1);
+    }
+  }
+
+  /** With a fixed interval, a client that reads keys in a cycle has some of them never audited. */
+  private static int drawHitCount(RandomGenerator random) {
+    return random.nextInt(1, 2 * MEAN_HITS_PER_AUDIT);
+  }
+
+  private void sendReport(MetadataRpc.GroupEpoch report, int attemptCount) {
+    EpochRecord record = calls.getDirectory().getTable().getRecord(report.groupId());
     Futures.onComplete(
         calls.call(
-            groupId,
+            report.groupId(),
             record.epoch(),
             record.leader(),
             MetadataRpc.REPORT_CORRUPT_WITNESS,
-            new MetadataRpc.GroupEpoch(groupId, epoch),
+            report,
             REPORT_TIMEOUT_MILLIS),
-        _ -> {},
+        _ -> pendingReports.remove(report),
         _ -> {
           if (attemptCount < MAX_REPORT_ATTEMPT_COUNT) {
-            calls.retryLater(groupId, () -> reportWitness(groupId, epoch, attemptCount + 1));
+            calls.retryLater(report.groupId(), () -> sendReport(report, attemptCount + 1));
+          } else {
+            pendingReports.remove(report);
           }
         });
   }
@@ -103,13 +135,7 @@ final class CacheAudit {
     @Override
     public void onValidated(long marker, long through) {
       if (marker <= cachedAsOf) {
-        mismatches.increment();
-        LOGGER.error(
-            "The witness of groupId={} epoch={} validated a stale entry of key={}",
-            channel.getGroupId(),
-            channel.getEpoch(),
-            query.getStart());
-        reportWitness(channel.getGroupId(), channel.getEpoch(), 1);
+        reportMarker(channel, query, marker);
       }
     }
 

@@ -10,6 +10,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +27,11 @@ final class ValidatedReads {
   private final Map<Integer, EpochChannel> channels = new HashMap<>();
   private int pendingCount;
 
-  ValidatedReads(GroupCalls calls, MetadataCache cache, MeterRegistry metrics) {
+  ValidatedReads(
+      GroupCalls calls, MetadataCache cache, RandomGenerator random, MeterRegistry metrics) {
     this.calls = calls;
     this.cache = cache;
-    this.audit = new CacheAudit(calls, metrics);
+    this.audit = new CacheAudit(calls, random, metrics);
   }
 
   CompletableFuture<QueryResult> readQuery(Query query, Requester requester) {
@@ -149,6 +151,12 @@ final class ValidatedReads {
 
     @Override
     public void onValidated(long marker, long witnessThrough) {
+      if (marker > witnessThrough) {
+        // No write has this version, so no refill could reach it.
+        audit.reportMarker(channel, query, marker);
+        onFailure();
+        return;
+      }
       validated = true;
       minVersion = Math.max(marker, arrivalVersion);
       through = witnessThrough;

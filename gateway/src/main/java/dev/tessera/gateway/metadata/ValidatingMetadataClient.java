@@ -28,7 +28,10 @@ public final class ValidatingMetadataClient implements MetadataClient {
   private final RoutedWrites writes;
   private final WriteAdmission admission;
 
-  /** {@code rpc} is a client on {@code scheduler}. {@code random} makes request IDs unique. */
+  /**
+   * {@code rpc} is a client on {@code scheduler}. {@code random} makes request IDs unique, and
+   * selects the audited hits.
+   */
   public ValidatingMetadataClient(
       Scheduler scheduler,
       RpcClient rpc,
@@ -40,7 +43,7 @@ public final class ValidatingMetadataClient implements MetadataClient {
     this.directory = directory;
     this.cache = cache;
     this.admission = new WriteAdmission(scheduler, metrics);
-    this.reads = new ValidatedReads(calls, cache, metrics);
+    this.reads = new ValidatedReads(calls, cache, random, metrics);
     this.listings = new Listings(reads);
     this.writes = new RoutedWrites(calls, random, this::cacheWrite);
   }

@@ -14,6 +14,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.foreign.Arena;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,11 @@ class ValidatedReadsTest extends MockGroup {
 
   private final MeterRegistry metrics = new SimpleMeterRegistry();
   private final ValidatedReads reads =
-      new ValidatedReads(calls, new MetadataCache(8 << 20, Arena.ofAuto(), metrics), metrics);
+      new ValidatedReads(
+          calls,
+          new MetadataCache(8 << 20, Arena.ofAuto(), metrics),
+          new SplittableRandom(1),
+          metrics);
   private boolean witnessAvailable = true;
   private boolean clientsWaiting = true;
   private int refilledQueryCount;
