@@ -9,8 +9,10 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.ObjectPage;
+import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -68,8 +70,8 @@ final class Clients {
     return status;
   }
 
-  void getObject(GatewayNode gateway, ObjectKey key) {
-    sendRead(
+  CompletableFuture<Optional<ObjectRecord>> getObject(GatewayNode gateway, ObjectKey key) {
+    return sendRead(
         gateway,
         key,
         key,
@@ -133,13 +135,13 @@ final class Clients {
     return cluster.findOwnerId(ObjectKey.of(listing.prefix().getBucketId(), entry.name()));
   }
 
-  private <T> void sendRead(
+  private <T> CompletableFuture<T> sendRead(
       GatewayNode gateway,
       ObjectKey key,
       Object description,
       Function<MetadataClient, CompletableFuture<T>> operation,
       BiConsumer<Long, T> checkResult) {
-    sendRequest(
+    return sendRequest(
         gateway,
         key,
         description,

@@ -26,7 +26,7 @@ public enum Invariant {
   SINGLE_OWNER,
   /** A closed bucket is empty and refuses every request; an open one refuses none. */
   BUCKET_STATE,
-  /** The audit replaces a corrupt witness, and no other. */
+  /** The audit invalidates the caches after the corruption of a table, and only then. */
   ACCURATE_AUDIT,
   /** After the faults end, requests succeed, changes finish and garbage is deleted. */
   LIVENESS,

@@ -28,6 +28,7 @@ import static dev.tessera.simulation.Fault.STALL_REPLICAS;
 import static dev.tessera.simulation.Fault.TRANSFER_LEADERSHIP;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A family of runs. A seed selects one, and then a random subset of its faults. */
 public enum Scenario {
@@ -69,9 +70,13 @@ public enum Scenario {
       DEPOSE_LEADER),
   REPLICA_CHANGES(
       CHANGE_REPLICAS, CHANGE_REPLICAS, MOVE_RANGE, CRASH_LEADER, FAIL_REPLICA, PARTITION_NODES),
-  /** The only fault is a corrupt marker table. */
+  /** The only fault is a marker table that loses every update. */
   CORRUPT_WITNESS,
-  ALL_FAULTS(Fault.values());
+  ALL_FAULTS(Fault.values()),
+  /** A witness renews stale entries, and is lost before an audit samples one. */
+  LOST_CORRUPT_WITNESS,
+  /** The only fault is a marker table whose slots exceed every version. */
+  EXCESSIVE_MARKERS;
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<Fault> faults;
@@ -80,9 +85,18 @@ public enum Scenario {
     this.faults = List.of(faults);
   }
 
-  static Scenario selectScenario(long seed) {
-    // The last scenario gets the three remaining shares.
-    return values()[Math.min(Math.floorMod(seed, values().length + 2), values().length - 1)];
+  /** Returns the scenarios that {@code seed} runs, each on a new cluster. */
+  static List<Scenario> selectScenarios(long seed) {
+    // ALL_FAULTS gets three shares. The scenarios after it run with CORRUPT_WITNESS.
+    int lastIndex = List.of(values()).indexOf(ALL_FAULTS);
+    Scenario scenario = values()[Math.min(Math.floorMod(seed, lastIndex + 3), lastIndex)];
+    return scenario.corruptsTable()
+        ? Stream.of(values()).filter(Scenario::corruptsTable).toList()
+        : List.of(scenario);
+  }
+
+  boolean corruptsTable() {
+    return faults.isEmpty();
   }
 
   List<Fault> getFaults() {

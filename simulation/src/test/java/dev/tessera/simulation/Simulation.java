@@ -36,6 +36,9 @@ public final class Simulation {
   /** Longer than the periods of upload expiry and of the handover to the preferred leader. */
   private static final int LONG_IDLE_MILLIS = 130_000;
 
+  /** For this long, the leadership of a new group moves to its preferred replica at once. */
+  private static final int NEW_GROUP_MILLIS = 5_000;
+
   /**
    * The outcome of a run.
    *
@@ -43,7 +46,11 @@ public final class Simulation {
    * @param violation null if every invariant held
    */
   record Result(
-      long seed, long digest, Map<RarePath, Long> pathCounts, InvariantViolation violation) {}
+      long seed,
+      Scenario scenario,
+      long digest,
+      Map<RarePath, Long> pathCounts,
+      InvariantViolation violation) {}
 
   private final Simulator simulator;
   private final Scenario scenario;
@@ -96,7 +103,7 @@ public final class Simulation {
     for (RarePath path : RarePath.values()) {
       pathCounts.put(path, simulator.getPathCount(path));
     }
-    return new Result(seed, simulator.getDigest(), pathCounts, violation);
+    return new Result(seed, scenario, simulator.getDigest(), pathCounts, violation);
   }
 
   /** Returns the message of the first violation, or null. Its types cross class loaders. */
@@ -106,7 +113,9 @@ public final class Simulation {
   }
 
   private Consumer<Object> observeRequest(Node server, RpcMethod<?, ?> method, Object request) {
-    return messages.observeRequest(server, method, request).andThen(_ -> corruption.clearSlots());
+    return messages
+        .observeRequest(server, method, request)
+        .andThen(_ -> corruption.overwriteSlots());
   }
 
   private void run() {
@@ -118,7 +127,7 @@ public final class Simulation {
     workload.raiseRate(FAULT_PHASE_MILLIS / 8);
     workload.start();
     simulator.runFor(FAULT_PHASE_MILLIS / 8);
-    if (scenario == Scenario.CORRUPT_WITNESS) {
+    if (scenario.corruptsTable()) {
       corruptWitness();
     } else {
       injectFaults();
@@ -135,9 +144,17 @@ public final class Simulation {
       // The leader then hosts the corrupt table itself, and has no other witness to choose.
       cluster.getWitnesses().forEach(Node::crash);
     }
-    // Leaders and witnesses settle first, so that only the audit replaces the corrupt table.
     simulator.runFor(3_000);
-    corruption.runScenario();
+    switch (scenario) {
+      case LOST_CORRUPT_WITNESS -> {
+        // No later write may replace a stale entry.
+        workload.stop();
+        simulator.runFor(NEW_GROUP_MILLIS);
+        corruption.runWithLostWitness();
+      }
+      case EXCESSIVE_MARKERS -> corruption.runWithExcessiveMarkers();
+      default -> corruption.runWithLostUpdates();
+    }
   }
 
   private void injectFaults() {
@@ -251,7 +268,7 @@ public final class Simulation {
           .getVotingReplicas()
           .forEach(replica -> groups.checkStore(group.getRecord(), replica.getStore()));
     }
-    if (scenario != Scenario.CORRUPT_WITNESS && readCounter("tessera.audit.mismatches") > 0) {
+    if (!scenario.corruptsTable() && readCounter("tessera.audit.mismatches") > 0) {
       simulator.reportViolation(Invariant.ACCURATE_AUDIT, "The audit reported a correct witness");
     }
     simulator.countPath(RarePath.CACHE_HIT, readCounter("tessera.cache.hits"));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.EnumMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -33,7 +34,13 @@ class SimulationTest {
             result.pathCounts().forEach((path, count) -> pathCounts.merge(path, count, Long::sum));
             if (result.violation() != null) {
               violations.put(result.seed(), result.violation());
-              System.out.println("seed=" + result.seed() + " " + result.violation().getMessage());
+              System.out.println(
+                  "seed="
+                      + result.seed()
+                      + " scenario="
+                      + result.scenario()
+                      + " "
+                      + result.violation().getMessage());
             }
           }
         };
@@ -43,10 +50,7 @@ class SimulationTest {
               LongStream.range(firstSeed, firstSeed + seedCount)
                   .mapToObj(seed ->
                       CompletableFuture.runAsync(
-                          () ->
-                              recordResult.accept(
-                                  Simulation.runSeed(seed, Scenario.selectScenario(seed), tracing)),
-                          threads))
+                          () -> runSeed(seed, tracing).forEach(recordResult), threads))
                   .toArray(CompletableFuture<?>[]::new))
           .get();
     }
@@ -70,12 +74,20 @@ class SimulationTest {
   void reproducesEveryMessageFromTheSeed() {
     Set<Long> digests = new HashSet<>();
     for (long seed = 0; seed < 10; seed++) {
-      Simulation.Result first = Simulation.runSeed(seed, Scenario.selectScenario(seed), false);
-      Simulation.Result second = Simulation.runSeed(seed, Scenario.selectScenario(seed), false);
-      assertThat(second.digest()).as("seed=%d", seed).isEqualTo(first.digest());
-      assertThat(second.pathCounts()).as("seed=%d", seed).isEqualTo(first.pathCounts());
-      digests.add(first.digest());
+      for (Scenario scenario : Scenario.selectScenarios(seed)) {
+        Simulation.Result first = Simulation.runSeed(seed, scenario, false);
+        Simulation.Result second = Simulation.runSeed(seed, scenario, false);
+        assertThat(second.digest()).as("seed=%d", seed).isEqualTo(first.digest());
+        assertThat(second.pathCounts()).as("seed=%d", seed).isEqualTo(first.pathCounts());
+        digests.add(first.digest());
+      }
     }
-    assertThat(digests).hasSize(10);
+    assertThat(digests).hasSize(Scenario.values().length);
+  }
+
+  private static List<Simulation.Result> runSeed(long seed, boolean tracing) {
+    return Scenario.selectScenarios(seed).stream()
+        .map(scenario -> Simulation.runSeed(seed, scenario, tracing))
+        .toList();
   }
 }

@@ -4,18 +4,38 @@ import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.object.ObjectRecord;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
-/** A marker table whose memory loses every update. Reads may be stale until the audit notices. */
+/**
+ * Marker tables with faulty memory. Each run corrupts the table of one group, and requires that an
+ * audit invalidates the group's cache entries.
+ */
 final class TableCorruption {
-  private static final long DETECTION_TIMEOUT_MILLIS = 20_000;
+  private static final long TIMEOUT_MILLIS = 20_000;
+  private static final int READS_PER_ROUND = 20;
+
+  /** Long enough for an audit or an epoch change to finish while no fault is active. */
+  private static final long SETTLE_MILLIS = 2_000;
 
   private final Simulator simulator;
   private final Cluster cluster;
   private final ReadChecker reads;
   private final Clients clients;
   private final Workload workload;
-  private long[] corruptSlots = new long[0];
+
+  private final Map<WitnessNode, long[]> corruptTables = new HashMap<>();
+
+  private long slotValue;
+  private ObjectKey key;
+  private SimulatedGroup group;
   private boolean detected;
 
   TableCorruption(Cluster cluster, ReadChecker reads, Clients clients, Workload workload) {
@@ -26,44 +46,153 @@ final class TableCorruption {
     this.workload = workload;
   }
 
-  /** Clears the corrupt table again. Called after each response, so also after each advance. */
-  void clearSlots() {
-    Arrays.fill(corruptSlots, 0);
+  /** Called after each response, so also after each advance. */
+  void overwriteSlots() {
+    corruptTables.values().forEach(slots -> Arrays.fill(slots, slotValue));
   }
 
-  /** Corrupts a table, and runs until its group has invalidated the caches. */
-  void runScenario() {
-    ObjectKey key = simulator.drawElement(KeySpace.PERMANENT_KEYS);
-    SimulatedGroup group = cluster.getGroup(cluster.findOwnerId(key));
+  /** The table loses every update. Reads may be stale until the audit notices. */
+  void runWithLostUpdates() {
+    selectGroup();
+    reads.setFirstCheckedTime(Long.MAX_VALUE);
+    runUnderLoad();
+  }
+
+  /** No entry or refill can reach the table's markers. Every read must be fresh, and succeed. */
+  void runWithExcessiveMarkers() {
+    selectGroup();
+    slotValue = Long.MAX_VALUE;
+    clients.requireAvailability(Invariant.ACCURATE_AUDIT);
+    runUnderLoad();
+  }
+
+  /**
+   * The table renews stale entries, which its successor then accepts. Only {@link #key} is read
+   * until the detection, so the other entries are corrected only if the group invalidates them. The
+   * workload must have stopped.
+   */
+  void runWithLostWitness() {
+    selectGroup();
+    List<ObjectKey> keys =
+        KeySpace.KEYS.stream()
+            .filter(other -> cluster.findOwnerId(other) == group.getId())
+            .toList();
+    readKeys(keys);
+    String oldValue = readValue();
+    reads.setFirstCheckedTime(Long.MAX_VALUE);
+    corruptCurrentTable();
+    awaitResults(keys.stream().map(this::overwriteKey).toList());
+    readKeys(keys);
+    simulator.runFor(SETTLE_MILLIS);
+    removeWitness();
+    // In a few runs, one of the stale reads above was audited, and no stale entry is left.
+    simulator.countPathIf(readValue().equals(oldValue), RarePath.STALE_ENTRY_OUTLIVED_WITNESS);
+    awaitDetection(() -> {
+      for (int count = 0; count < READS_PER_ROUND; count++) {
+        clients.getObject(getReader(), key);
+      }
+    });
+    readKeys(KeySpace.KEYS);
+  }
+
+  private void selectGroup() {
+    key = simulator.drawElement(KeySpace.PERMANENT_KEYS);
+    group = cluster.getGroup(cluster.findOwnerId(key));
     group.addObserver((_, command, _, _) -> {
       if (!detected
           && command instanceof GroupCommand.Open open
           && open.rangeChange() instanceof RangeChange.Invalidate) {
         detected = true;
         simulator.countPath(RarePath.CORRUPT_WITNESS_REPLACED);
-        reads.setFirstCheckedTime(simulator.nextSequence());
+        // Reads are still checked from the start if the table could validate no stale entry.
+        if (slotValue == 0) {
+          reads.setFirstCheckedTime(simulator.nextSequence());
+        }
       }
     });
-    reads.setFirstCheckedTime(Long.MAX_VALUE);
-    corruptSlots = cluster.findNode(group.getRecord().witness().node()).getKeySlots(group.getId());
+  }
+
+  private void runUnderLoad() {
+    awaitDetection(() -> {
+      // A new leader may select another witness, so each table is corrupt until the detection.
+      corruptCurrentTable();
+      overwriteKey(key);
+      workload.sendWriteBurst();
+      for (int count = 0; count < READS_PER_ROUND; count++) {
+        clients.getObject(getReader(), count % 2 == 0 ? key : simulator.drawElement(KeySpace.KEYS));
+      }
+    });
+    KeySpace.KEYS.forEach(other -> clients.getObject(getReader(), other));
+    workload.raiseRate(1_000);
+    simulator.runFor(1_000);
+  }
+
+  private void awaitDetection(Runnable sendRound) {
     simulator.runUntil(
         Invariant.ACCURATE_AUDIT,
-        DETECTION_TIMEOUT_MILLIS,
+        TIMEOUT_MILLIS,
         () -> {
           if (detected) {
             return null;
           }
-          clients.write(cluster.getGateways().getFirst(), workload.createPut(key, Condition.NONE));
-          workload.sendWriteBurst();
-          for (int count = 0; count < 20; count++) {
-            clients.getObject(
-                cluster.getGateways().getLast(),
-                count % 2 == 0 ? key : simulator.drawElement(KeySpace.KEYS));
-          }
-          return "the corrupt witness of groupId=" + group.getId() + " is not replaced";
+          sendRound.run();
+          return "no audit has invalidated the entries of groupId=" + group.getId();
         });
-    KeySpace.KEYS.forEach(other -> clients.getObject(cluster.getGateways().getLast(), other));
-    workload.raiseRate(1_000);
-    simulator.runFor(1_000);
+  }
+
+  private void corruptCurrentTable() {
+    WitnessNode witness = findWitness();
+    corruptTables.put(witness, witness.getKeySlots(group.getId()));
+  }
+
+  /** Crashes a witness process, or elects another leader if the leader's node hosts the table. */
+  private void removeWitness() {
+    WitnessNode witness = findWitness();
+    if (witness instanceof StorageNode) {
+      group.electLeader(
+          simulator.drawElement(
+              group.getVotingReplicas().stream()
+                  .filter(replica -> !replica.getNode().equals(witness))
+                  .toList()));
+    } else {
+      witness.crash();
+    }
+    simulator.runUntil(
+        Invariant.LIVENESS,
+        TIMEOUT_MILLIS,
+        () -> findWitness().equals(witness) ? "witness=" + witness + " is not replaced" : null);
+    simulator.runFor(SETTLE_MILLIS);
+  }
+
+  private WitnessNode findWitness() {
+    return cluster.findNode(group.getRecord().witness().node());
+  }
+
+  private GatewayNode getReader() {
+    return cluster.getGateways().getLast();
+  }
+
+  private CompletableFuture<MutationStatus> overwriteKey(ObjectKey target) {
+    return clients.write(
+        cluster.getGateways().getFirst(), workload.createPut(target, Condition.NONE));
+  }
+
+  private String readValue() {
+    return ReadChecker.describeObject(readKeys(List.of(key)).getFirst().orElse(null));
+  }
+
+  private List<Optional<ObjectRecord>> readKeys(List<ObjectKey> keys) {
+    return awaitResults(keys.stream().map(other -> clients.getObject(getReader(), other)).toList());
+  }
+
+  private <T> List<T> awaitResults(List<CompletableFuture<T>> requests) {
+    simulator.runUntil(
+        Invariant.LIVENESS,
+        TIMEOUT_MILLIS,
+        () ->
+            requests.stream().allMatch(request -> request.state() == Future.State.SUCCESS)
+                ? null
+                : "a request has not succeeded");
+    return requests.stream().map(CompletableFuture::resultNow).toList();
   }
 }

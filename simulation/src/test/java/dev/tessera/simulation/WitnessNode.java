@@ -40,10 +40,13 @@ class WitnessNode extends Node {
     return self;
   }
 
-  /** Returns the memory of the marker table of {@code groupId}, for a fault to overwrite. */
+  /**
+   * Returns the memory of the marker table of {@code groupId}, for a fault to overwrite. It is
+   * empty before the grant.
+   */
   final long[] getKeySlots(int groupId) {
     Object shard = ((Map<?, ?>) readField(witness, "shards")).get(groupId);
-    return (long[]) readField(readField(shard, "table"), "keySlots");
+    return shard == null ? new long[0] : (long[]) readField(readField(shard, "table"), "keySlots");
   }
 
   private static Object readField(Object owner, String name) {

@@ -158,6 +158,7 @@ enum Rule {
       skipStatement("BatchTransaction", "garbage.addAll(previous.content().blobs());")),
 
   AUDIT_REPORTS_MISMATCH(replaceValue("CacheAudit", "marker <= cachedAsOf", "false")),
+  EXCESSIVE_MARKER_REPORTED(replaceValue("ValidatedReads", "marker > witnessThrough", "false")),
   CORRUPT_TABLE_DISCARDED(replaceValue("WitnessService", "!request.discardTable()", "true")),
   CORRUPTION_INVALIDATES_CACHES(
       replaceValue("StateTransition", "new OwnedRange(owned.range(), version)", "owned"));
