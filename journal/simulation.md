@@ -149,9 +149,46 @@ The digests of 120 seeds were equal in two separate JVMs.
   serves stale entries until then.
 - Whether SOFAJRaft honors the `ReplicatedLog` contract is for the `raft` tests and the chaos runs to show.
 
-## One seed in 100,000 fails (b85fa82, open)
+## Seed 29888: a wrong scenario, and two defects of the audit
 
-Seeds 0 to 99,999 broke none of P1 to P5, but seed 29888 fails `ACCURATE_AUDIT`: no audit invalidates the caches within 20 s of a table's corruption. The trace shows why. The corrupt table was on the leader's own node.
-The leadership moved 400 ms after the corruption, and the new leader's node took the shard with a sound table, so the corrupt one had answered only 22 batches. The scenario assumes that leaders have settled
-after 3 s, and in this seed they had not. I therefore think that the test is wrong. It is unchanged, because a replacement needs a review by someone else. The replacement should wait until the leader is the preferred
-replica, and a second scenario should check that entries which a corrupt witness renewed are still audited after it has gone.
+At b85fa82, seeds 0 to 99,999 broke none of P1 to P5, but seed 29888 failed `ACCURATE_AUDIT`. The first guess was that only the test was wrong, because the corrupt table had gone before any audit. That was half of it.
+
+| Millisecond | Seed 29888 at 37ba9cf |
+|---|---|
+| 4,800 | The table of group 2, on the leader's node, is corrupted. Repeated handovers to the preferred leader have failed, but the scenario assumed that leaders had settled. |
+| 5,208 | Epoch 10 opens under another leader, with a correct table. The corrupt one has answered 22 batches. |
+| 5,252 to 5,504 or later | **Reads are still stale** (found by turning P2 on from a chosen time). The corrupt table had raised the entries' `asOf` above the writes that it lost, so the correct table accepts them. |
+| from 6,000 | No read is stale: the scenario keeps writing every key. No audit can fire, and the scenario waits for one until 24,800. |
+
+So the scenario demanded a detection when nothing was left to detect. But stale entries do outlive their witness, and no test covered that. The audit can find them: it compares the successor's marker with the renewed `asOf`,
+and one mismatch invalidates the whole group. Checking whether it always does found two defects:
+
+| # | Where | What | Evidence | Fix |
+|---|---|---|---|---|
+| 6 | `CacheAudit` | It sampled exactly every 100th hit of a loop. A client that reads keys in a cycle whose length shares a factor with 100 has some of them **never audited**, with or without the corrupt witness. The simulation picks a random loop per request, so it cannot see this. | `CacheAuditTest` with the fixed interval: 3 of the 4 indexes of a cycle stay stale for 10,000 reads | The interval is uniform in 1 to 199. A hit still costs one decrement. |
+| 7 | `ValidatedReads` | Slots that are corrupted *upward* produce no hit, so nothing was audited. Each read waited for a version that never commits and failed after 10 s; the witness stayed. | `EXCESSIVE_MARKERS`: 20 of 20 seeds | A correct table has no marker above `through`, so the gateway reports one and retries the read. One comparison per read. |
+
+Rejected: distrusting an earlier witness's renewals, or auditing each such entry once. Either costs a storage read for each old entry after every witness change, which is the load that the change-log replay exists to avoid. Not measured.
+A stale entry therefore has the same bound after its witness has gone as before: it is served until any stale hit of its group is sampled.
+
+### Why the scenarios are at least as strict
+
+- `CORRUPT_WITNESS` has the same seeds, start time, load, 20 s timeout, required `Invalidate` and P2 and P3 checks. The only change is more fault: if the shard moves before the detection, the next table is corrupted too.
+  Waiting for the preferred leader would also have passed, but would have removed the runs with a leader change during the corruption. Seed 29888 passed the new scenario before the two fixes.
+- The old scenario failed any run whose table left unaudited, whether or not a stale entry remained. `LOST_CORRUPT_WITNESS` now forces that case and leaves the entries stale: the table renews a stale entry of every key of the group,
+  the witness is crashed or the leader deposed, and nothing is written again. Reads of one key must lead to an `Invalidate` within 20 s, and then all other keys must be fresh.
+  In 11,517 of 12,000 seeds the successor served the stale value (`STALE_ENTRY_OUTLIVED_WITNESS`); in the rest an audit came first.
+- `EXCESSIVE_MARKERS` checks P2 and P3 throughout, and every request must succeed within 5 s.
+- The two new scenarios run in addition, on the seeds of `CORRUPT_WITNESS`, so no scenario lost a seed.
+
+| Removed rule | Scenario | Violation, at seed 0 |
+|---|---|---|
+| `AUDIT_REPORTS_MISMATCH` | `CORRUPT_WITNESS`, `LOST_CORRUPT_WITNESS` | `ACCURATE_AUDIT` |
+| `CORRUPTION_INVALIDATES_CACHES` | `CORRUPT_WITNESS`, `LOST_CORRUPT_WITNESS` | `P2_FRESHNESS` |
+| `CORRUPT_TABLE_DISCARDED` | `CORRUPT_WITNESS` | `P2_FRESHNESS` |
+| `EXCESSIVE_MARKER_REPORTED` | `EXCESSIVE_MARKERS` | `ACCURATE_AUDIT` |
+
+Seeds 27,000 to 31,999 pass, and so do 12,000 seeds of `LOST_CORRUPT_WITNESS` and 2,000 of each of the other two.
+
+Still open, by reading: an audit's refill overwrites the entry, so if its validation then fails in an epoch change, the group's other stale entries wait for the next sample. A corrupt `through`, which is not in the table, is not detected.
+An audit after a witness change also replaces the correct successor, because the gateway does not know who renewed the entry.
