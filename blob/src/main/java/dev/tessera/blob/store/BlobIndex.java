@@ -62,7 +62,7 @@ public final class BlobIndex implements AutoCloseable {
   record Commit(
       int segmentId, int startOffset, int endOffset, boolean sealed, List<NewRecord> records) {}
 
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   /** Bounds how long a bulk update can delay a lookup that needs the queued commits. */
   private static final int MAX_ROWS_PER_UPDATE = 512;

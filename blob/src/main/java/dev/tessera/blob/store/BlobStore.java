@@ -32,6 +32,7 @@ public final class BlobStore implements AutoCloseable {
   private final ReadChannels channels;
   private final BlobIndex index;
   private final DiskSpace space;
+  private final SpareFiles spares;
   private final SegmentLog smallLog;
   private final SegmentLog largeLog;
   private final SegmentLog copyLog;
@@ -60,12 +61,13 @@ public final class BlobStore implements AutoCloseable {
       }
     }
     space = new DiskSpace(files, index, maxDiskBytes);
+    spares = new SpareFiles(files, space, segmentBytes);
     AtomicInteger nextId =
         new AtomicInteger(
             index.listSegments().stream().mapToInt(SegmentState::id).max().orElse(0) + 1);
-    smallLog = new SegmentLog("small", files, index, space, nextId, segmentBytes, metrics);
-    largeLog = new SegmentLog("large", files, index, space, nextId, segmentBytes, metrics);
-    copyLog = new SegmentLog("copy", files, index, space, nextId, segmentBytes, metrics);
+    smallLog = new SegmentLog("small", files, spares, index, space, nextId, segmentBytes, metrics);
+    largeLog = new SegmentLog("large", files, spares, index, space, nextId, segmentBytes, metrics);
+    copyLog = new SegmentLog("copy", files, spares, index, space, nextId, segmentBytes, metrics);
     corruptionCounter = metrics.counter("tessera.blob.corruptions");
   }
 
@@ -82,7 +84,9 @@ public final class BlobStore implements AutoCloseable {
         SegmentFiles.readFully(segment, tail, (long) indexedLength + end);
       }
       List<NewRecord> records =
-          SegmentFormat.parseRecords(segmentId, indexedLength, tail).stream()
+          SegmentFormat.parseRecords(
+                  segmentId, indexedLength, SegmentFormat.readSalt(segment), tail)
+              .stream()
               .map(record -> new NewRecord(record.blob(), record.location(), null))
               .toList();
       index.addCommit(
@@ -114,6 +118,10 @@ public final class BlobStore implements AutoCloseable {
     return files;
   }
 
+  SpareFiles getSpareFiles() {
+    return spares;
+  }
+
   /** Fills {@code output}, which has the encoded length of {@code range}, with verified bytes. */
   public ReadStatus readRange(BlobRange range, ByteBuffer output) {
     BlobRef blob = range.blob();
@@ -137,7 +145,7 @@ public final class BlobStore implements AutoCloseable {
       if (readRecord(range, location, output)) {
         return ReadStatus.FOUND;
       }
-      // Compaction may have moved the record and deleted its segment since the lookup.
+      // Compaction may have moved the record and reused its file since the lookup.
       triedLocation = location;
     }
   }
@@ -188,13 +196,17 @@ public final class BlobStore implements AutoCloseable {
     index.indexQueuedCommits();
   }
 
-  /** Deletes a sealed segment that has no live records. */
-  void deleteSegment(int segmentId) throws IOException {
-    // The index that survives a power loss must not point into the deleted file.
+  /** Removes a sealed segment that has no live records. */
+  void removeSegment(SegmentState segment, long nowMillis) throws IOException {
+    // The index that survives a power loss must not point into the removed segment.
     index.syncUpdates();
-    files.deleteSegment(segmentId);
-    channels.closeSegment(segmentId);
-    index.removeSegment(segmentId);
+    if (spares.canKeepFile(segment)) {
+      spares.keepFile(segment.id(), nowMillis);
+    } else {
+      files.deleteSegment(segment.id());
+    }
+    channels.closeSegment(segment.id());
+    index.removeSegment(segment.id());
   }
 
   /** Closes the store. No other method may be running. */

@@ -30,6 +30,9 @@ public final class Compactor {
   /** Bounds the age of the selection, because other segments may have emptied meanwhile. */
   private static final int MAX_COPIES_PER_ROUND = 4;
 
+  /** A deletion can block the disk, so a pause of this multiple of its duration follows each. */
+  private static final int REMOVAL_PAUSE_FACTOR = 3;
+
   private final BlobStore store;
   private final BlobIndex index;
   private final LongSupplier clockMillis;
@@ -59,6 +62,7 @@ public final class Compactor {
   public boolean compactSegments() throws IOException, InterruptedException {
     index.indexQueuedCommits();
     store.getSpace().refreshUsableBytes();
+    store.getSpareFiles().deleteUnneededFile(clockMillis.getAsLong() - idleMillis);
     double maxLiveFraction = computeMaxLiveFraction();
     boolean deletedAny = false;
     int copyCount = 0;
@@ -102,13 +106,12 @@ public final class Compactor {
   }
 
   private double computeMaxLiveFraction() {
-    long freeBytes = store.getSpace().getFreeBytes();
-    if (freeBytes < store.getSpace().getCapacityBytes() / 20) {
+    if (store.getSpace().isNearlyFull()) {
       return MAX_LIVE_FRACTION_WHEN_FULL;
     }
     long garbageBytes = index.getDiskBytes() - index.computeLiveBytes();
     return Math.clamp(
-        (double) garbageBytes / Math.max(1, freeBytes),
+        (double) garbageBytes / Math.max(1, store.getSpace().getFreeBytes()),
         MAX_LIVE_FRACTION_WHEN_EMPTY,
         MAX_LIVE_FRACTION_UNDER_PRESSURE);
   }
@@ -128,10 +131,18 @@ public final class Compactor {
       observations.put(segmentId, new Observation(segment, clockMillis.getAsLong(), true));
       return false;
     }
-    store.deleteSegment(segmentId);
+    removeSegment(segment);
     observations.remove(segmentId);
     reclaimedCounter.increment(segment.length());
     return true;
+  }
+
+  private void removeSegment(SegmentState segment) throws IOException, InterruptedException {
+    long startMillis = clockMillis.getAsLong();
+    store.removeSegment(segment, startMillis);
+    if (!store.getSpace().isNearlyFull()) {
+      Thread.sleep(REMOVAL_PAUSE_FACTOR * (clockMillis.getAsLong() - startMillis));
+    }
   }
 
   private void copyLiveRecords(int segmentId) throws InterruptedException {

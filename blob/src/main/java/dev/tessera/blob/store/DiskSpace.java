@@ -48,6 +48,11 @@ public final class DiskSpace {
     return full ? 0 : Math.max(0, computeFreeBytes());
   }
 
+  /** Returns whether less than 5% of the capacity is free for new blobs. */
+  boolean isNearlyFull() {
+    return getFreeBytes() < capacityBytes / 20;
+  }
+
   /** Returns whether copies that compaction makes, which may use half of the reserve, fit. */
   boolean hasRoomForCompaction() {
     return usableBytes > reserveBytes / 2;

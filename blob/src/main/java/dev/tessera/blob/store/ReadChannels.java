@@ -35,7 +35,7 @@ final class ReadChannels implements AutoCloseable {
     }
   }
 
-  /** Frees the space of a segment whose file has been deleted. */
+  /** Releases the file of a segment that has been removed. */
   void closeSegment(int segmentId) throws IOException {
     replaceSlot(segmentId % SLOT_COUNT, null);
   }

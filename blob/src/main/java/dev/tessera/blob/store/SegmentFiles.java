@@ -15,6 +15,7 @@ import java.util.List;
 /** The directory of segment files. Every access to them passes through this class. */
 public class SegmentFiles {
   private static final String SUFFIX = ".segment";
+  private static final String SPARE_SUFFIX = ".spare";
   private static final OpenOption DIRECT = loadDirectOption();
 
   /** Keeps the disk's queue short, so that small commits do not wait behind large transfers. */
@@ -30,15 +31,28 @@ public class SegmentFiles {
   }
 
   public Path getPath(int segmentId) {
+    return getPath(segmentId, SUFFIX);
+  }
+
+  private Path getPath(int segmentId, String suffix) {
     String digits = Integer.toString(segmentId);
-    return directory.resolve("0".repeat(10 - digits.length()) + digits + SUFFIX);
+    return directory.resolve("0".repeat(10 - digits.length()) + digits + suffix);
   }
 
   List<Integer> listSegmentIds() throws IOException {
+    return listIds(SUFFIX);
+  }
+
+  /** Returns the former segment IDs of the {@link SpareFiles}. */
+  List<Integer> listSpareIds() throws IOException {
+    return listIds(SPARE_SUFFIX);
+  }
+
+  private List<Integer> listIds(String suffix) throws IOException {
     return DurableFiles.listDirectory(directory).stream()
         .map(path -> path.getFileName().toString())
-        .filter(name -> name.matches("\\d{10}\\" + SUFFIX))
-        .map(name -> Integer.valueOf(name.replace(SUFFIX, "")))
+        .filter(name -> name.matches("\\d{10}\\" + suffix))
+        .map(name -> Integer.valueOf(name.replace(suffix, "")))
         .toList();
   }
 
@@ -47,6 +61,11 @@ public class SegmentFiles {
     Files.createFile(getPath(segmentId));
     DurableFiles.syncPath(directory);
     return FileChannel.open(getPath(segmentId), StandardOpenOption.WRITE, DIRECT);
+  }
+
+  /** Like {@link #createSegment}, but with the spare file of {@code formerSegmentId}. */
+  FileChannel reuseSpare(int formerSegmentId, int segmentId) throws IOException {
+    return renameAndOpen(getPath(formerSegmentId, SPARE_SUFFIX), getPath(segmentId));
   }
 
   /** Writes the bytes of {@code data}, which are aligned in memory and in the file. */
@@ -100,6 +119,20 @@ public class SegmentFiles {
   void deleteSegment(int segmentId) throws IOException {
     Files.deleteIfExists(getPath(segmentId));
     DurableFiles.syncPath(directory);
+  }
+
+  /** Like {@link #deleteSegment}, but keeps the file as a spare and opens it for writes. */
+  FileChannel createSpare(int segmentId) throws IOException {
+    return renameAndOpen(getPath(segmentId), getPath(segmentId, SPARE_SUFFIX));
+  }
+
+  private static FileChannel renameAndOpen(Path source, Path target) throws IOException {
+    DurableFiles.renamePath(source, target);
+    return FileChannel.open(target, StandardOpenOption.WRITE, DIRECT);
+  }
+
+  void deleteSpare(int formerSegmentId) throws IOException {
+    Files.delete(getPath(formerSegmentId, SPARE_SUFFIX));
   }
 
   protected long getUsableBytes() throws IOException {

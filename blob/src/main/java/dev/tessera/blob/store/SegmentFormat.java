@@ -2,8 +2,10 @@ package dev.tessera.blob.store;
 
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -12,7 +14,11 @@ import java.util.zip.CRC32C;
  * The layout of a segment: a sequence of commits, each a run of records that is padded to a
  * multiple of {@link #ALIGNMENT}, so that no commit rewrites a block of an earlier one. A record is
  * a header and the {@link BlobRange} encoding of the whole blob. The header is the format version
- * (1 byte), volume ID, generation, blob ID, length, and the CRC32C of those.
+ * (1 byte), volume ID, generation, blob ID, length, and the CRC32C of those XOR the segment's salt.
+ *
+ * <p>A reused file starts with a block of padding that holds a random salt, so that neither the old
+ * records after the last commit nor a client's bytes in them pass as records. Other files have salt
+ * 0.
  */
 final class SegmentFormat {
   static final byte VERSION = 1;
@@ -32,11 +38,22 @@ final class SegmentFormat {
     return Math.ceilDiv(length, ALIGNMENT) * ALIGNMENT;
   }
 
-  static void writeRecord(BlobRef blob, ByteBuffer encodedBlob, ByteBuffer output) {
+  static void writeSalt(int salt, ByteBuffer output) {
+    output.put(PADDING_MARKER).putInt(salt);
+    writeZeros(ALIGNMENT - output.position(), output);
+  }
+
+  static int readSalt(FileChannel segment) throws IOException {
+    ByteBuffer start = ByteBuffer.allocate(1 + Integer.BYTES);
+    segment.read(start, 0);
+    return start.get(0) == PADDING_MARKER ? start.getInt(1) : 0;
+  }
+
+  static void writeRecord(BlobRef blob, ByteBuffer encodedBlob, int salt, ByteBuffer output) {
     int start = output.position();
     output.put(VERSION).putInt(blob.volumeId()).putInt(blob.generation());
     output.putLong(blob.id()).putInt(blob.length());
-    output.putInt(computeHeaderChecksum(output, start)).put(encodedBlob.duplicate());
+    output.putInt(computeHeaderChecksum(output, start) ^ salt).put(encodedBlob.duplicate());
   }
 
   /** Pads a commit. An empty one becomes one block of padding. */
@@ -57,7 +74,7 @@ final class SegmentFormat {
    * stops at the first damaged header and never searches for the next, because a blob's own bytes
    * may look like records.
    */
-  static List<LocatedBlob> parseRecords(int segmentId, int baseOffset, ByteBuffer input) {
+  static List<LocatedBlob> parseRecords(int segmentId, int baseOffset, int salt, ByteBuffer input) {
     List<LocatedBlob> records = new ArrayList<>();
     int start = 0;
     while (start + HEADER_LENGTH <= input.limit()) {
@@ -68,7 +85,7 @@ final class SegmentFormat {
       input.position(start);
       byte version = input.get();
       BlobRef blob = new BlobRef(input.getInt(), input.getInt(), input.getLong(), input.getInt());
-      if (input.getInt() != computeHeaderChecksum(input, start)) {
+      if (input.getInt() != (computeHeaderChecksum(input, start) ^ salt)) {
         break;
       }
       if (version != VERSION) {

@@ -66,10 +66,12 @@ public final class SegmentLog implements AutoCloseable {
 
   private static final int ZEROS_AHEAD_BYTES = 512 << 10;
 
+  private static final long IDLE_SECONDS = 10;
   private static final long MAX_QUEUED_BYTES = 96 << 20;
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
 
   private final SegmentFiles files;
+  private final SpareFiles spares;
   private final BlobIndex index;
   private final DiskSpace space;
   private final AtomicInteger nextSegmentId;
@@ -83,6 +85,7 @@ public final class SegmentLog implements AutoCloseable {
   private volatile boolean stopped;
   private @Nullable FileChannel segment;
   private volatile int segmentId;
+  private int salt;
   private int segmentLength;
   private int fileLength;
 
@@ -91,12 +94,14 @@ public final class SegmentLog implements AutoCloseable {
   SegmentLog(
       String name,
       SegmentFiles files,
+      SpareFiles spares,
       BlobIndex index,
       DiskSpace space,
       AtomicInteger nextSegmentId,
       int segmentBytes,
       MeterRegistry metrics) {
     this.files = files;
+    this.spares = spares;
     this.index = index;
     this.space = space;
     this.nextSegmentId = nextSegmentId;
@@ -151,7 +156,7 @@ public final class SegmentLog implements AutoCloseable {
     try {
       Request first;
       do {
-        first = queue.take();
+        first = takeRequest();
         group.add(first);
         boolean stored = true;
         if (first.kind() == Kind.APPEND) {
@@ -178,6 +183,19 @@ public final class SegmentLog implements AutoCloseable {
     }
   }
 
+  /** Waits for a request. An idle log frees the unused end of a reused file. */
+  private Request takeRequest() throws IOException, InterruptedException {
+    Request request = queue.poll(IDLE_SECONDS, TimeUnit.SECONDS);
+    if (request != null) {
+      return request;
+    }
+    if (segment != null && fileLength > segmentLength + ZEROS_AHEAD_BYTES) {
+      fileLength = segmentLength;
+      segment.truncate(fileLength);
+    }
+    return queue.take();
+  }
+
   private void gatherAppends(List<Request> group) {
     int length = group.getFirst().length();
     for (Request next = queue.peek();
@@ -195,10 +213,7 @@ public final class SegmentLog implements AutoCloseable {
       return false;
     }
     if (segment == null) {
-      segmentId = nextSegmentId.getAndIncrement();
-      segmentLength = 0;
-      fileLength = 0;
-      segment = files.createSegment(segmentId);
+      segment = openSegment();
     }
     List<NewRecord> records = fillBuffer(group);
     int length = buffer.position();
@@ -233,6 +248,20 @@ public final class SegmentLog implements AutoCloseable {
     return true;
   }
 
+  private FileChannel openSegment() throws IOException {
+    segmentId = nextSegmentId.getAndIncrement();
+    SpareFiles.Spare spare = spares.takeFile();
+    FileChannel file =
+        spare == null
+            ? files.createSegment(segmentId)
+            : files.reuseSpare(spare.formerSegmentId(), segmentId);
+    salt = spare == null ? 0 : spare.salt();
+    segmentLength = spare == null ? 0 : SegmentFormat.ALIGNMENT;
+    fileLength = (int) file.size();
+
+    return file;
+  }
+
   private static boolean replacesOnly(List<Request> group) {
     return group.stream()
         .map(Request::entries)
@@ -249,7 +278,7 @@ public final class SegmentLog implements AutoCloseable {
         records.add(
             new NewRecord(
                 blob, new BlobLocation(segmentId, offset, blob.length()), entry.replaced()));
-        SegmentFormat.writeRecord(blob, entry.encodedBlob(), buffer);
+        SegmentFormat.writeRecord(blob, entry.encodedBlob(), salt, buffer);
       }
     }
     SegmentFormat.writePadding(buffer);

@@ -35,9 +35,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlobStoreTest {
   private static final int SEGMENT_BYTES = 256 << 10;
+
+  /** The length of a blob whose record fills one block. */
+  private static final int BLOCK_BLOB_LENGTH =
+      SegmentFormat.ALIGNMENT - SegmentFormat.HEADER_LENGTH - Integer.BYTES;
 
   @TempDir Path directory;
   private final MeterRegistry metrics = new SimpleMeterRegistry();
@@ -60,9 +66,17 @@ class BlobStoreTest {
 
     @Override
     FileChannel createSegment(int segmentId) throws IOException {
-      FileChannel segment = super.createSegment(segmentId);
+      return trackSegment(segmentId, super.createSegment(segmentId));
+    }
+
+    @Override
+    FileChannel reuseSpare(int formerSegmentId, int segmentId) throws IOException {
+      return trackSegment(segmentId, super.reuseSpare(formerSegmentId, segmentId));
+    }
+
+    private FileChannel trackSegment(int segmentId, FileChannel segment) throws IOException {
       segmentIds.put(segment, segmentId);
-      syncedContents.put(segmentId, new byte[0]);
+      syncedContents.put(segmentId, Files.readAllBytes(getPath(segmentId)));
       return segment;
     }
 
@@ -275,7 +289,7 @@ class BlobStoreTest {
       Arrays.fill(withHole, offset, offset + 512, (byte) 0);
       for (byte[] damaged : List.of(withHole, Arrays.copyOf(segment, offset))) {
         List<BlobRef> parsed =
-            SegmentFormat.parseRecords(1, 0, ByteBuffer.wrap(damaged)).stream()
+            SegmentFormat.parseRecords(1, 0, 0, ByteBuffer.wrap(damaged)).stream()
                 .map(LocatedBlob::blob)
                 .toList();
         assertThat(parsed)
@@ -369,6 +383,68 @@ class BlobStoreTest {
     assertStatus(live, ReadStatus.FOUND);
     assertStatus(garbage, ReadStatus.DELETED);
     assertThat(store.getIndex().getDiskBytes()).isLessThan(2 * 10_000L * live.size());
+  }
+
+  /** Fills one segment for each spare file with one blob for each block, and deletes them. */
+  private void createSpareFiles(int fileCount) throws Exception {
+    for (int index = 0; index < fileCount; index++) {
+      store
+          .getIndex()
+          .deleteBlobs(
+              writeBlobs(SEGMENT_BYTES / SegmentFormat.ALIGNMENT, BLOCK_BLOB_LENGTH), _ -> false);
+    }
+    new Compactor(store, () -> 0, 1, metrics).compactSegments();
+    assertThat(files.listSpareIds()).hasSize(fileCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void recoversOnlyNewRecordsOfReusedFile(int reuseCount) throws Exception {
+    for (int round = 0; round < reuseCount; round++) {
+      createSpareFiles(1);
+    }
+    List<BlobRef> blobs = writeBlobs(3, BLOCK_BLOB_LENGTH);
+    assertThat(files.listSpareIds()).isEmpty();
+    assertThat(Files.size(files.getPath(reuseCount + 1))).isGreaterThanOrEqualTo(SEGMENT_BYTES);
+    assertStatus(blobs, ReadStatus.FOUND);
+    // Without the index and its tombstones, an old record that passed would count as a blob.
+    cutPower(Files.createTempDirectory(directory, "image"));
+    assertStatus(blobs, ReadStatus.FOUND);
+    assertThat(store.getIndex().getVolume(1).blobCount()).isEqualTo(blobs.size());
+  }
+
+  @Test
+  void recoversUnindexedEndOfReusedFile() throws Exception {
+    createSpareFiles(1);
+    List<BlobRef> blobs = new ArrayList<>(writeBlobs(3, 5_000));
+    store.getIndex().indexQueuedCommits();
+    store.getIndex().syncUpdates();
+    Path image = copyIndex();
+    blobs.addAll(writeBlobs(3, 5_000));
+    cutPower(image);
+    assertStatus(blobs, ReadStatus.FOUND);
+  }
+
+  @Test
+  void deletesSpareFilesWhenIdleOrShortOfSpaceOrRestarted() throws Exception {
+    createSpareFiles(3);
+    new Compactor(store, () -> 9, 10, metrics).compactSegments();
+    assertThat(files.listSpareIds()).hasSize(3);
+    new Compactor(store, () -> 10, 10, metrics).compactSegments();
+    assertThat(files.listSpareIds()).hasSize(2);
+    files.usableBytes = 0;
+    new Compactor(store, () -> 9, 10, metrics).compactSegments();
+    assertThat(files.listSpareIds()).hasSize(1);
+    cutPower(copyIndex());
+    assertThat(files.listSpareIds()).isEmpty();
+  }
+
+  @Test
+  void removesSegmentWhoseFileWasDeletedBeforeCrash() throws Exception {
+    store.getIndex().deleteBlobs(writeBlobs(30, 10_000), _ -> false);
+    Files.delete(files.getPath(1));
+    compactSegments();
+    assertThat(store.getIndex().listSegments()).isEmpty();
   }
 
   @Test
