@@ -74,6 +74,7 @@ final class FaultInjector {
     long startStealMillis = readStealMillis();
     long healMillis = startMillis;
     long readyMillis = 0;
+    DiskProbe probe = new DiskProbe(cluster.directory());
     progress.println(
         "== "
             + Instant.ofEpochMilli(startMillis)
@@ -106,7 +107,8 @@ final class FaultInjector {
               readyMillis == 0 ? System.currentTimeMillis() : readyMillis,
               after.countViolations() - before.countViolations(),
               (double) (readStealMillis() - startStealMillis)
-                  / Math.max(1, System.currentTimeMillis() - startMillis)));
+                  / Math.max(1, System.currentTimeMillis() - startMillis),
+              probe.stopAndGetLongestMillis()));
     }
   }
 

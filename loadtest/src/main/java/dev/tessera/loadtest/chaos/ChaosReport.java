@@ -132,7 +132,7 @@ public record ChaosReport(
   /** Prints the faults and the verdicts as text. */
   public void print(PrintWriter output) {
     output.printf(
-        "%n%-26s %10s %12s %11s %7s %10s %11s %12s  %s%n",
+        "%n%-26s %10s %12s %11s %7s %10s %11s %12s %8s  %s%n",
         "fault",
         "outage ms",
         "before heal",
@@ -141,11 +141,12 @@ public record ChaosReport(
         "violations",
         "late writes",
         "stolen cores",
+        "fsync ms",
         "nodes");
     for (FaultReport fault : faults) {
       output.println(
           format(
-              "%-26s %,10.0f %,12.0f %11.1f %7d %10d %11d %12.1f  %s",
+              "%-26s %,10.0f %,12.0f %11.1f %7d %10d %11d %12.1f %,8.0f  %s",
               fault.fault().getLabel(),
               fault.outageMillis(),
               fault.outageBeforeHealMillis(),
@@ -154,6 +155,7 @@ public record ChaosReport(
               fault.violations(),
               fault.lateWrites(),
               fault.stolenCores(),
+              fault.longestSyncMillis(),
               String.join(" ", fault.nodes())));
     }
     if (rangeMoves > 0) {

@@ -25,7 +25,8 @@ public record FaultReport(
     long failedRequests,
     long violations,
     long lateWrites,
-    double stolenCores) {
+    double stolenCores,
+    double longestSyncMillis) {
 
   /** Each sample belongs to the last fault that started before the sample ended. */
   static FaultReport of(
@@ -60,7 +61,8 @@ public record FaultReport(
                     .findings()
                     .countLateWrites(injection.startEpochMillis(), nextStartEpochMillis))
             .sum(),
-        injection.stolenCores());
+        injection.stolenCores(),
+        injection.longestSyncMillis());
   }
 
   double computeDurationMillis() {

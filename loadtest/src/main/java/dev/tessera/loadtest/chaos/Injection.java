@@ -9,6 +9,8 @@ import java.util.List;
  * @param readyEpochMillis when the cluster had full redundancy again
  * @param violations the checker's violations from the start until latency was normal again
  * @param stolenCores the mean number of cores that a hypervisor withheld in that time
+ * @param longestSyncMillis the slowest of the injector's own writes to the cluster's disk in that
+ *     time
  */
 public record Injection(
     Fault fault,
@@ -17,4 +19,5 @@ public record Injection(
     long healEpochMillis,
     long readyEpochMillis,
     long violations,
-    double stolenCores) {}
+    double stolenCores,
+    double longestSyncMillis) {}

@@ -153,6 +153,7 @@ class ChaosReportTest {
         healSeconds * 1000,
         healSeconds * 1000 + 1000,
         0,
+        0,
         0);
   }
 }
