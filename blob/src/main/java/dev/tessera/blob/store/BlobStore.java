@@ -1,6 +1,7 @@
 package dev.tessera.blob.store;
 
 import dev.tessera.blob.store.BlobIndex.NewRecord;
+import dev.tessera.blob.store.SegmentLog.Purpose;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
@@ -65,9 +66,12 @@ public final class BlobStore implements AutoCloseable {
     AtomicInteger nextId =
         new AtomicInteger(
             index.listSegments().stream().mapToInt(SegmentState::id).max().orElse(0) + 1);
-    smallLog = new SegmentLog("small", files, spares, index, space, nextId, segmentBytes, metrics);
-    largeLog = new SegmentLog("large", files, spares, index, space, nextId, segmentBytes, metrics);
-    copyLog = new SegmentLog("copy", files, spares, index, space, nextId, segmentBytes, metrics);
+    smallLog =
+        new SegmentLog(Purpose.SMALL, files, spares, index, space, nextId, segmentBytes, metrics);
+    largeLog =
+        new SegmentLog(Purpose.LARGE, files, spares, index, space, nextId, segmentBytes, metrics);
+    copyLog =
+        new SegmentLog(Purpose.COPY, files, spares, index, space, nextId, segmentBytes, metrics);
     corruptionCounter = metrics.counter("tessera.blob.corruptions");
   }
 

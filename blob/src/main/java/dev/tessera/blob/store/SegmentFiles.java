@@ -19,7 +19,7 @@ public class SegmentFiles {
   private static final OpenOption DIRECT = loadDirectOption();
 
   /** Keeps the disk's queue short, so that small commits do not wait behind large transfers. */
-  private static final int MAX_TRANSFER_BYTES = 1 << 20;
+  static final int MAX_BULK_TRANSFER_BYTES = 1 << 20;
 
   private final Path directory;
   private final FileStore fileSystem;
@@ -70,13 +70,7 @@ public class SegmentFiles {
 
   /** Writes the bytes of {@code data}, which are aligned in memory and in the file. */
   protected void writeBlocks(FileChannel segment, ByteBuffer data, int offset) throws IOException {
-    int start = 0;
-    while (start < data.limit()) {
-      start +=
-          segment.write(
-              data.slice(start, Math.min(MAX_TRANSFER_BYTES, data.limit() - start)),
-              (long) offset + start);
-    }
+    DurableFiles.writeFully(segment, data, offset);
   }
 
   protected void syncBlocks(FileChannel segment) throws IOException {
@@ -99,7 +93,8 @@ public class SegmentFiles {
     while (output.hasRemaining()) {
       int count =
           segment.read(
-              output.slice(output.position(), Math.min(MAX_TRANSFER_BYTES, output.remaining())),
+              output.slice(
+                  output.position(), Math.min(MAX_BULK_TRANSFER_BYTES, output.remaining())),
               position);
       if (count < 0) {
         throw new EOFException("Segment ends at offset=" + position);

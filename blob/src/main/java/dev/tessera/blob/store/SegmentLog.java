@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +40,22 @@ public final class SegmentLog implements AutoCloseable {
    * @param replaced the location to replace, or null to add the blob if it is absent
    */
   public record Entry(BlobRef blob, ByteBuffer encodedBlob, @Nullable BlobLocation replaced) {}
+
+  /** What a log holds, and how it writes. */
+  enum Purpose {
+    /** Long commits with one write each keep up when the disk's latency rises. */
+    SMALL(16 << 20, 16 << 20),
+    LARGE(MAX_APPEND_BYTES, SegmentFiles.MAX_BULK_TRANSFER_BYTES),
+    COPY(MAX_APPEND_BYTES, SegmentFiles.MAX_BULK_TRANSFER_BYTES);
+
+    private final int maxCommitBytes;
+    private final int maxWriteBytes;
+
+    Purpose(int maxCommitBytes, int maxWriteBytes) {
+      this.maxCommitBytes = maxCommitBytes;
+      this.maxWriteBytes = maxWriteBytes;
+    }
+  }
 
   private enum Kind {
     APPEND,
@@ -70,6 +87,7 @@ public final class SegmentLog implements AutoCloseable {
   private static final long MAX_QUEUED_BYTES = 96 << 20;
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
 
+  private final Purpose purpose;
   private final SegmentFiles files;
   private final SpareFiles spares;
   private final BlobIndex index;
@@ -81,7 +99,7 @@ public final class SegmentLog implements AutoCloseable {
   private final Thread thread;
   private final LinkedBlockingQueue<Request> queue = new LinkedBlockingQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
-  private final ByteBuffer buffer = SegmentFiles.allocateAligned(MAX_APPEND_BYTES);
+  private final ByteBuffer buffer;
   private volatile boolean stopped;
   private @Nullable FileChannel segment;
   private volatile int segmentId;
@@ -92,7 +110,7 @@ public final class SegmentLog implements AutoCloseable {
   private long nextCommitNanos = System.nanoTime();
 
   SegmentLog(
-      String name,
+      Purpose purpose,
       SegmentFiles files,
       SpareFiles spares,
       BlobIndex index,
@@ -100,12 +118,15 @@ public final class SegmentLog implements AutoCloseable {
       AtomicInteger nextSegmentId,
       int segmentBytes,
       MeterRegistry metrics) {
+    this.purpose = purpose;
     this.files = files;
     this.spares = spares;
     this.index = index;
     this.space = space;
     this.nextSegmentId = nextSegmentId;
     this.segmentBytes = segmentBytes;
+    buffer = SegmentFiles.allocateAligned(purpose.maxCommitBytes);
+    String name = purpose.name().toLowerCase(Locale.ROOT);
     commitCounter = metrics.counter("tessera.blob.commits", "log", name);
     byteCounter = metrics.counter("tessera.blob.written.bytes", "log", name);
     metrics.gauge("tessera.blob.queued.bytes", Tags.of("log", name), queuedBytes);
@@ -199,7 +220,9 @@ public final class SegmentLog implements AutoCloseable {
   private void gatherAppends(List<Request> group) {
     int length = group.getFirst().length();
     for (Request next = queue.peek();
-        next != null && next.kind() == Kind.APPEND && length + next.length() <= MAX_APPEND_BYTES;
+        next != null
+            && next.kind() == Kind.APPEND
+            && length + next.length() <= purpose.maxCommitBytes;
         next = queue.peek()) {
       length += next.length();
       group.add(queue.remove());
@@ -226,7 +249,7 @@ public final class SegmentLog implements AutoCloseable {
     }
     fileLength = Math.max(fileLength, segmentLength + buffer.position());
     try {
-      files.writeBlocks(segment, buffer.flip(), segmentLength);
+      writeBuffer(segment);
     } catch (IOException failure) {
       space.refreshUsableBytes();
       if (space.getFreeBytes() > 0) {
@@ -246,6 +269,16 @@ public final class SegmentLog implements AutoCloseable {
       closeSegment();
     }
     return true;
+  }
+
+  private void writeBuffer(FileChannel file) throws IOException {
+    buffer.flip();
+    for (int start = 0; start < buffer.limit(); start += purpose.maxWriteBytes) {
+      files.writeBlocks(
+          file,
+          buffer.slice(start, Math.min(purpose.maxWriteBytes, buffer.limit() - start)),
+          segmentLength + start);
+    }
   }
 
   private FileChannel openSegment() throws IOException {
