@@ -291,7 +291,6 @@ public final class SegmentLog implements AutoCloseable {
     salt = spare == null ? 0 : spare.salt();
     segmentLength = spare == null ? 0 : SegmentFormat.ALIGNMENT;
     fileLength = (int) file.size();
-
     return file;
   }
 
