@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  *
  * @param client belongs to {@code scheduler}
  * @param blockingExecutor runs file operations
- * @param wallClock dates new buckets
+ * @param wallClock dates new buckets, and expires commands
  * @param addresses the RPC addresses of the founding coordinators; for a later one, of the current
  */
 public record CoordinatorContext(

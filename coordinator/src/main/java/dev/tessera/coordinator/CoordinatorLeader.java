@@ -17,6 +17,7 @@ import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
 import dev.tessera.protocol.cluster.CoordinatorRpc.Heartbeat;
 import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
 import dev.tessera.protocol.cluster.CoordinatorRpc.SyncRequest;
+import dev.tessera.protocol.cluster.CoordinatorRpc.WallClock;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.SharedRound;
 import dev.tessera.protocol.cluster.StateChange;
@@ -126,6 +127,10 @@ final class CoordinatorLeader {
     return writer.submitEdit(request.requestId(), state -> decideCommand(state, request.command()));
   }
 
+  CompletableFuture<WallClock> handleReadClock(Empty request) {
+    return completedFuture(new WallClock(context.wallClock().millis()));
+  }
+
   CompletableFuture<ClusterStatus> handleGetStatus(Empty request) {
     checkLease();
     ClusterState state = machine.getState();
@@ -144,14 +149,21 @@ final class CoordinatorLeader {
   }
 
   private Edit decideCommand(ClusterState state, Command command) {
+    long nowMillis = context.wallClock().millis();
+    if (nowMillis > command.deadlineMillis()) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE,
+          "The command's deadlineMillis=%d is before nowMillis=%d"
+              .formatted(command.deadlineMillis(), nowMillis));
+    }
     return switch (command) {
-      case Command.CreateBucket(String name) ->
+      case Command.CreateBucket(String name, _) ->
           BucketCommands.createBucket(
               state,
               name,
               BucketPlanner.drawBucketId(
                   buildView(state), state.buckets().values(), context.random()),
-              context.wallClock().millis());
+              nowMillis);
       case Command.ConfigureBucket configure -> BucketCommands.configureBucket(state, configure);
       case Command.StartDeletion start -> BucketCommands.startDeletion(state, start);
       case Command.FinishDeletion finish -> BucketCommands.finishDeletion(state, finish);

@@ -58,6 +58,8 @@ public final class CoordinatorService {
     service.registerLeaderHandler(server, CoordinatorRpc.EXECUTE, CoordinatorLeader::handleCommand);
     service.registerLeaderHandler(
         server, CoordinatorRpc.GET_STATUS, CoordinatorLeader::handleGetStatus);
+    service.registerLeaderHandler(
+        server, CoordinatorRpc.READ_CLOCK, CoordinatorLeader::handleReadClock);
     scheduler.scheduleRepeating(CoordinatorLeader.TICK_MILLIS, service::runTick);
     scheduler.execute(() ->
         Futures.onComplete(

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BucketRegistryTest {
+  private static final long NO_DEADLINE = Long.MAX_VALUE;
+
   private SimulatedCluster cluster;
   private SimulatedNetwork network;
   private BucketRegistry first;
@@ -33,8 +35,8 @@ class BucketRegistryTest {
 
   @Test
   void givesNameToExactlyOneCreator() {
-    var firstResult = first.createBucket("photos");
-    var secondResult = second.createBucket("photos");
+    var firstResult = first.createBucket("photos", NO_DEADLINE);
+    var secondResult = second.createBucket("photos", NO_DEADLINE);
     Bucket bucket = network.await(firstResult).orElseThrow();
     assertThat(network.await(secondResult)).isEmpty();
     assertThat(first.getCachedBucket("photos")).isEqualTo(bucket);
@@ -42,10 +44,27 @@ class BucketRegistryTest {
   }
 
   @Test
+  void refusesChangesAfterTheirDeadline() {
+    long deadlineMillis = network.await(first.fetchDeadline());
+    network.runFor(3_000);
+    Bucket bucket = network.await(first.createBucket("photos", deadlineMillis)).orElseThrow();
+    network.runFor(3_000);
+    for (var change :
+        List.of(
+            first.createBucket("albums", deadlineMillis),
+            first.configureBucket(bucket, "cors", "rules", deadlineMillis),
+            first.startDeletion(bucket, deadlineMillis))) {
+      assertThatThrownBy(() -> network.await(change))
+          .hasMessageContaining("No coordinator leader answered");
+    }
+    assertThat(network.await(second.listBuckets())).containsExactly(bucket);
+  }
+
+  @Test
   void spreadsBucketsEvenlyOverGroups() {
     for (int bucketsPerGroup = 1; bucketsPerGroup <= 10; bucketsPerGroup++) {
       for (int index = 0; index < 3; index++) {
-        network.await(first.createBucket("bucket-" + bucketsPerGroup + "-" + index));
+        network.await(first.createBucket("bucket-" + bucketsPerGroup + "-" + index, NO_DEADLINE));
       }
       List<Bucket> buckets = network.await(first.listBuckets());
       for (GroupPlacement group : cluster.getStatus().map().groups()) {
@@ -60,11 +79,11 @@ class BucketRegistryTest {
   @Test
   void retriedCreateDoesNotResurrectDeletedBucketOnNewLeader() {
     network.responseLoss = CoordinatorRpc.EXECUTE::equals;
-    var created = first.createBucket("photos");
+    var created = first.createBucket("photos", NO_DEADLINE);
     network.runFor(50);
     network.responseLoss = _ -> false;
     Bucket bucket = network.await(second.fetchBucket("photos")).orElseThrow();
-    Bucket deleting = network.await(second.startDeletion(bucket)).orElseThrow();
+    Bucket deleting = network.await(second.startDeletion(bucket, NO_DEADLINE)).orElseThrow();
     assertThat(network.await(second.finishDeletion(deleting, true))).isEmpty();
     cluster.killNode(cluster.raft.getLeader().address());
 
@@ -75,11 +94,12 @@ class BucketRegistryTest {
 
   @Test
   void remembersCommandResultsWithoutConfigurationDocuments() {
-    Bucket bucket = network.await(first.createBucket("photos")).orElseThrow();
+    Bucket bucket = network.await(first.createBucket("photos", NO_DEADLINE)).orElseThrow();
 
-    Bucket configured = network.await(first.configureBucket(bucket, "cors", "rules")).orElseThrow();
-    Bucket deleting = network.await(first.startDeletion(bucket)).orElseThrow();
-    Bucket repeated = network.await(first.startDeletion(bucket)).orElseThrow();
+    Bucket configured =
+        network.await(first.configureBucket(bucket, "cors", "rules", NO_DEADLINE)).orElseThrow();
+    Bucket deleting = network.await(first.startDeletion(bucket, NO_DEADLINE)).orElseThrow();
+    Bucket repeated = network.await(first.startDeletion(bucket, NO_DEADLINE)).orElseThrow();
 
     assertThat(List.of(configured, deleting, repeated))
         .allMatch(result -> result.configuration().isEmpty());
@@ -88,12 +108,12 @@ class BucketRegistryTest {
 
   @Test
   void decidesEachDeletionAttemptOnce() {
-    Bucket bucket = network.await(first.createBucket("photos")).orElseThrow();
-    Bucket attempt = network.await(first.startDeletion(bucket)).orElseThrow();
-    assertThat(network.await(second.startDeletion(bucket))).contains(attempt);
+    Bucket bucket = network.await(first.createBucket("photos", NO_DEADLINE)).orElseThrow();
+    Bucket attempt = network.await(first.startDeletion(bucket, NO_DEADLINE)).orElseThrow();
+    assertThat(network.await(second.startDeletion(bucket, NO_DEADLINE))).contains(attempt);
     assertThat(network.await(second.finishDeletion(attempt, false)).orElseThrow().deleting())
         .isFalse();
-    Bucket nextAttempt = network.await(second.startDeletion(bucket)).orElseThrow();
+    Bucket nextAttempt = network.await(second.startDeletion(bucket, NO_DEADLINE)).orElseThrow();
 
     assertThat(nextAttempt.deletionAttempt()).isEqualTo(2);
     assertThat(network.await(first.finishDeletion(attempt, true))).contains(nextAttempt);
@@ -101,29 +121,31 @@ class BucketRegistryTest {
 
   @Test
   void ignoresCommandsForEarlierBucketOfSameName() {
-    Bucket old = network.await(first.createBucket("photos")).orElseThrow();
+    Bucket old = network.await(first.createBucket("photos", NO_DEADLINE)).orElseThrow();
     network.await(
-        first.finishDeletion(network.await(first.startDeletion(old)).orElseThrow(), true));
-    Bucket current = network.await(first.createBucket("photos")).orElseThrow();
+        first.finishDeletion(
+            network.await(first.startDeletion(old, NO_DEADLINE)).orElseThrow(), true));
+    Bucket current = network.await(first.createBucket("photos", NO_DEADLINE)).orElseThrow();
 
-    assertThat(network.await(second.configureBucket(old, "cors", "rules"))).isEmpty();
-    assertThat(network.await(second.startDeletion(old))).isEmpty();
+    assertThat(network.await(second.configureBucket(old, "cors", "rules", NO_DEADLINE))).isEmpty();
+    assertThat(network.await(second.startDeletion(old, NO_DEADLINE))).isEmpty();
     assertThat(network.await(second.fetchBucket("photos"))).contains(current);
   }
 
   @Test
   void distributesConfigurationAndLimitsItsSize() {
-    Bucket bucket = network.await(first.createBucket("photos")).orElseThrow();
-    network.await(first.configureBucket(bucket, "cors", "rules"));
+    Bucket bucket = network.await(first.createBucket("photos", NO_DEADLINE)).orElseThrow();
+    network.await(first.configureBucket(bucket, "cors", "rules", NO_DEADLINE));
     String oversized = "x".repeat(BucketCommands.MAX_TOTAL_CONFIGURATION_CHARS);
-    assertThatThrownBy(() -> network.await(first.configureBucket(bucket, "cors", oversized)))
+    assertThatThrownBy(
+            () -> network.await(first.configureBucket(bucket, "cors", oversized, NO_DEADLINE)))
         .hasMessageContaining("the limit is");
     network.runFor(1_100);
     assertThat(second.getCachedBucket("photos").configuration())
         .containsExactly(new Attribute("cors", "rules"));
     assertThat(
             network
-                .await(second.configureBucket(bucket, "cors", null))
+                .await(second.configureBucket(bucket, "cors", null, NO_DEADLINE))
                 .orElseThrow()
                 .configuration())
         .isEmpty();
@@ -131,12 +153,13 @@ class BucketRegistryTest {
 
   @Test
   void catchesUpFromBeyondHistory() {
-    Bucket deleted = network.await(second.createBucket("deleted")).orElseThrow();
+    Bucket deleted = network.await(second.createBucket("deleted", NO_DEADLINE)).orElseThrow();
     network.partition = (address, _) -> address.equals("gateway2");
     network.await(
-        first.finishDeletion(network.await(first.startDeletion(deleted)).orElseThrow(), true));
+        first.finishDeletion(
+            network.await(first.startDeletion(deleted, NO_DEADLINE)).orElseThrow(), true));
     for (int index = 0; index < CoordinatorStateMachine.MAX_HISTORY_LENGTH; index++) {
-      network.await(first.createBucket("bucket" + index));
+      network.await(first.createBucket("bucket" + index, NO_DEADLINE));
     }
     network.partition = (_, _) -> false;
     assertThat(network.await(second.listBuckets())).isEqualTo(network.await(first.listBuckets()));
@@ -145,7 +168,7 @@ class BucketRegistryTest {
 
   @Test
   void keepsCachedBucketsButFetchesNothingWithoutMajority() {
-    Bucket bucket = network.await(first.createBucket("photos")).orElseThrow();
+    Bucket bucket = network.await(first.createBucket("photos", NO_DEADLINE)).orElseThrow();
     network.runFor(1_100);
     SimulatedCluster.ADDRESSES.stream()
         .filter(address -> !address.equals(cluster.raft.getLeader().address()))

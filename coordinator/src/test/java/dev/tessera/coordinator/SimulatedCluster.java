@@ -13,7 +13,7 @@ import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.rpc.NodeRef;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -90,7 +90,7 @@ final class SimulatedCluster {
               host,
               host,
               random,
-              InstantSource.system(),
+              () -> Instant.ofEpochMilli(host.getMillis()),
               raft.createHost(host, ref),
               ADDRESSES,
               settings),

@@ -6,6 +6,8 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BucketTest extends GatewayFixture {
   @Override
@@ -29,6 +31,25 @@ class BucketTest extends GatewayFixture {
           .as(name)
           .isEqualTo("400 InvalidBucketName");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PUT,/albums", "DELETE,/photos", "DELETE,/photos?cors"})
+  void changesBucketOnlyIfRequestIsCurrentAfterCoordinatorClockWasRead(String method, String target)
+      throws Exception {
+    registry.changeDeadlines.clear();
+    registry.deadlineSupplier =
+        () -> {
+          metadata.deadlinesExpired = true;
+          return 1;
+        };
+    assertThat(getOutcome(sign(method, target, ""))).isEqualTo("503 ServiceUnavailable");
+    assertThat(registry.changeDeadlines).isEmpty();
+
+    metadata.deadlinesExpired = false;
+    registry.deadlineSupplier = () -> 2;
+    assertThat(getOutcome(sign(method, target, ""))).startsWith("20");
+    assertThat(registry.changeDeadlines).containsExactly(2L);
   }
 
   @Test

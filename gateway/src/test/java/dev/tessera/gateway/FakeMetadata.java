@@ -18,6 +18,7 @@ import dev.tessera.protocol.metadata.ObjectPage;
 import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
+import dev.tessera.rpc.RpcException;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,6 +43,7 @@ final class FakeMetadata {
   final AtomicInteger deadlineCount = new AtomicInteger();
   final List<WriteDeadline> writeDeadlines = new CopyOnWriteArrayList<>();
   volatile boolean admitting = true;
+  volatile boolean deadlinesExpired;
   volatile RuntimeException failure;
   volatile Runnable afterNextRead;
   private final NavigableMap<ObjectKey, NavigableMap<String, Upload>> uploads = new TreeMap<>();
@@ -123,7 +125,10 @@ final class FakeMetadata {
       public CompletableFuture<MutationStatus> writeMutation(
           Mutation mutation, WriteDeadline deadline) {
         writeDeadlines.add(deadline);
-        return call(loop, mutation.key(), () -> apply(mutation));
+        return deadlinesExpired
+            ? CompletableFuture.failedFuture(
+                new RpcException(RpcException.Code.UNAVAILABLE, "The deadline has passed"))
+            : call(loop, mutation.key(), () -> apply(mutation));
       }
 
       @Override

@@ -13,13 +13,17 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
 /** A bucket registry whose local copy changes only through this gateway's own calls. */
 final class FakeRegistry implements BucketRegistry {
   final Map<String, Bucket> current = new ConcurrentSkipListMap<>();
   volatile boolean available = true;
+  final List<Long> changeDeadlines = new CopyOnWriteArrayList<>();
+  volatile LongSupplier deadlineSupplier = () -> 0;
   private final Map<String, Bucket> cached = new ConcurrentHashMap<>();
   private final AtomicLong nextId = new AtomicLong();
 
@@ -41,7 +45,13 @@ final class FakeRegistry implements BucketRegistry {
   }
 
   @Override
-  public CompletableFuture<Optional<Bucket>> createBucket(String name) {
+  public CompletableFuture<Long> fetchDeadline() {
+    return completedFuture(deadlineSupplier.getAsLong());
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> createBucket(String name, long deadlineMillis) {
+    changeDeadlines.add(deadlineMillis);
     return current.putIfAbsent(
                 name, new Bucket(name, nextId.incrementAndGet(), 0, 0, false, List.of()))
             == null
@@ -51,7 +61,8 @@ final class FakeRegistry implements BucketRegistry {
 
   @Override
   public CompletableFuture<Optional<Bucket>> configureBucket(
-      Bucket bucket, String name, String value) {
+      Bucket bucket, String name, String value, long deadlineMillis) {
+    changeDeadlines.add(deadlineMillis);
     return update(
         bucket,
         old ->
@@ -65,7 +76,8 @@ final class FakeRegistry implements BucketRegistry {
   }
 
   @Override
-  public CompletableFuture<Optional<Bucket>> startDeletion(Bucket bucket) {
+  public CompletableFuture<Optional<Bucket>> startDeletion(Bucket bucket, long deadlineMillis) {
+    changeDeadlines.add(deadlineMillis);
     return update(
         bucket, old -> old.deleting() ? old : withDeletion(old, old.deletionAttempt() + 1, true));
   }

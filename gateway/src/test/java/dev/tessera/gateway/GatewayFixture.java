@@ -77,7 +77,7 @@ abstract class GatewayFixture {
         "ADMIN",
         new AccessKey(
             "ADMIN", ADMIN.secretAccessKey(), "", List.of(new Grant("*", "", Permission.ADMIN))));
-    registry.createBucket(BUCKET);
+    registry.createBucket(BUCKET, Long.MAX_VALUE);
     gateway =
         new Gateway(
             configure(

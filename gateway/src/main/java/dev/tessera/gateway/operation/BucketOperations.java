@@ -16,6 +16,7 @@ import dev.tessera.s3.xml.XmlElement;
 import dev.tessera.s3.xml.XmlWriter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -79,7 +80,7 @@ record BucketOperations(Store store, BucketRegistry registry, String region) {
     return store
         .readBody(request, MAX_CONFIGURATION_BYTES, Function.identity())
         .thenAccept(this::checkConfiguration)
-        .thenCompose(_ -> registry.createBucket(name))
+        .thenCompose(_ -> registerBucket(request))
         .thenCompose(created ->
             created.isPresent()
                 ? completedFuture(created)
@@ -87,7 +88,7 @@ record BucketOperations(Store store, BucketRegistry registry, String region) {
                     .buckets()
                     .existsAfterDeletion(name)
                     .thenCompose(
-                        exists -> exists ? completedFuture(created) : registry.createBucket(name)))
+                        exists -> exists ? completedFuture(created) : registerBucket(request)))
         .exceptionallyCompose(failure ->
             failedFuture(
                 RpcException.hasCode(failure, RpcException.Code.INVALID)
@@ -136,8 +137,18 @@ record BucketOperations(Store store, BucketRegistry registry, String region) {
                         .thenCompose(empty -> {
                           Failures.checkStatus(
                               empty ? MutationStatus.OK : MutationStatus.BUCKET_NOT_EMPTY);
-                          return buckets.deleteBucket(bucket).thenApply(_ -> new S3Response(204));
+                          return buckets
+                              .deleteBucket(request, bucket)
+                              .thenApply(_ -> new S3Response(204));
                         })));
+  }
+
+  private CompletableFuture<Optional<Bucket>> registerBucket(Request request) {
+    return store
+        .buckets()
+        .fetchDeadline(request)
+        .thenCompose(
+            deadlineMillis -> registry.createBucket(request.head.bucket(), deadlineMillis));
   }
 
   /** Proves that the bucket exists, without a coordinator if it is cached. */

@@ -9,6 +9,8 @@ import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
+import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.rpc.Futures;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,10 @@ import java.util.function.Function;
 final class BucketResolver {
   private static final int MAX_ATTEMPTS = 5;
   private static final byte[] NO_DELIMITER = new byte[0];
+
+  /** Changes nothing, because no bucket has ID 0. */
+  private static final Mutation DEADLINE_CHECK =
+      new Mutation.DeleteObject(ObjectKey.of(0, ""), Condition.NONE);
 
   private final BucketRegistry registry;
   private final MetadataClient metadata;
@@ -56,10 +62,24 @@ final class BucketResolver {
         .thenApply(page -> page.entries().isEmpty());
   }
 
-  /** Deletes a bucket, or fails with the reason why it remains. */
-  CompletableFuture<?> deleteBucket(Bucket bucket) {
+  /**
+   * Returns the coordinators' deadline for the change that {@code request} makes. The request may
+   * have waited in a paused gateway until its client has continued elsewhere. So a group must
+   * accept a write under the request's own deadline, after the coordinators' clock was read.
+   */
+  CompletableFuture<Long> fetchDeadline(Request request) {
     return registry
-        .startDeletion(bucket)
+        .fetchDeadline()
+        .thenCompose(deadlineMillis ->
+            metadata
+                .writeMutation(DEADLINE_CHECK, request.getDeadline())
+                .thenApply(_ -> deadlineMillis));
+  }
+
+  /** Deletes a bucket, or fails with the reason why it remains. */
+  CompletableFuture<?> deleteBucket(Request request, Bucket bucket) {
+    return fetchDeadline(request)
+        .thenCompose(deadlineMillis -> registry.startDeletion(bucket, deadlineMillis))
         .thenCompose(started -> decideDeletion(started.orElseThrow(Failures::createNoSuchBucket)))
         .thenAccept(Failures::checkStatus);
   }

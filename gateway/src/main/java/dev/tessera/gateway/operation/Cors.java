@@ -105,7 +105,12 @@ final class Cors {
     return store
         .buckets()
         .fetchBucket(request.head.bucket())
-        .thenCompose(bucket -> registry.configureBucket(bucket, CONFIGURATION_NAME, document))
+        .thenCompose(bucket ->
+            store
+                .buckets()
+                .fetchDeadline(request)
+                .thenCompose(deadlineMillis ->
+                    registry.configureBucket(bucket, CONFIGURATION_NAME, document, deadlineMillis)))
         .exceptionallyCompose(failure ->
             failedFuture(
                 RpcException.hasCode(failure, RpcException.Code.INVALID)

@@ -32,6 +32,10 @@ final class Request implements Requester {
     return exchange.isConnected();
   }
 
+  WriteDeadline getDeadline() {
+    return requireNonNull(deadline);
+  }
+
   AccessKey getAccessKey() {
     return requireNonNull(accessKey);
   }

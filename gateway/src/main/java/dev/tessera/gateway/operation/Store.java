@@ -1,6 +1,5 @@
 package dev.tessera.gateway.operation;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.metadata.MetadataClient;
@@ -74,7 +73,7 @@ record Store(MetadataClient metadata, BucketResolver buckets, TransferResources 
     if (!request.isWaiting()) {
       throw S3Error.REQUEST_TIMEOUT.withMessage("The connection closed before the commit.");
     }
-    return metadata.writeMutation(mutation, requireNonNull(request.deadline));
+    return metadata.writeMutation(mutation, request.getDeadline());
   }
 
   /** Commits a mutation of the request's key, and fails unless the verdict is {@code OK}. */

@@ -20,21 +20,27 @@ public interface BucketRegistry {
   /** Returns all buckets in name order. */
   CompletableFuture<List<Bucket>> listBuckets();
 
+  /**
+   * Returns a time on the coordinators' clock, a few seconds ahead. After it, a change with that
+   * {@code deadlineMillis} is refused, wherever it has waited.
+   */
+  CompletableFuture<Long> fetchDeadline();
+
   /** Returns the new bucket, or nothing if the name is taken. */
-  CompletableFuture<Optional<Bucket>> createBucket(String name);
+  CompletableFuture<Optional<Bucket>> createBucket(String name, long deadlineMillis);
 
   /**
    * Sets a configuration document, or removes it if {@code value} is null. Nothing if the bucket is
    * gone.
    */
   CompletableFuture<Optional<Bucket>> configureBucket(
-      Bucket bucket, String name, @Nullable String value);
+      Bucket bucket, String name, @Nullable String value, long deadlineMillis);
 
   /**
    * Starts a deletion attempt unless one is undecided, and returns the bucket. Nothing if it is
    * gone.
    */
-  CompletableFuture<Optional<Bucket>> startDeletion(Bucket bucket);
+  CompletableFuture<Optional<Bucket>> startDeletion(Bucket bucket, long deadlineMillis);
 
   /**
    * Decides attempt {@code bucket.deletionAttempt()} unless it is already decided. Returns the

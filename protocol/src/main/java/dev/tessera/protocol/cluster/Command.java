@@ -5,18 +5,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A change that a gateway or an operator requests from the coordinator. */
 public sealed interface Command {
+  /** Returns the time on the leader's wall clock after which it refuses the command. */
+  default long deadlineMillis() {
+    return Long.MAX_VALUE;
+  }
+
   /** See {@link BucketRegistry#createBucket}. */
   @Tag(1)
-  record CreateBucket(String name) implements Command {}
+  record CreateBucket(String name, long deadlineMillis) implements Command {}
 
   /** See {@link BucketRegistry#configureBucket}. */
   @Tag(2)
-  record ConfigureBucket(String name, long id, String document, @Nullable String value)
+  record ConfigureBucket(
+      String name, long id, String document, @Nullable String value, long deadlineMillis)
       implements Command {}
 
   /** See {@link BucketRegistry#startDeletion}. */
   @Tag(3)
-  record StartDeletion(String name, long id) implements Command {}
+  record StartDeletion(String name, long id, long deadlineMillis) implements Command {}
 
   /** See {@link BucketRegistry#finishDeletion}. */
   @Tag(4)

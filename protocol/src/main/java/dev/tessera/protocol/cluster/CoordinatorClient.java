@@ -180,6 +180,16 @@ public final class CoordinatorClient {
     return callFrom(loop, () -> linearizableSync.joinNextRound().thenApply(_ -> getState()));
   }
 
+  /** See {@link BucketRegistry#fetchDeadline}. */
+  CompletableFuture<Long> fetchDeadline(Executor loop) {
+    return callFrom(
+        loop,
+        () ->
+            connection
+                .call(CoordinatorRpc.READ_CLOCK, Empty.INSTANCE, COMMAND_TIMEOUT_MILLIS)
+                .thenApply(clock -> clock.epochMillis() + COMMAND_TIMEOUT_MILLIS));
+  }
+
   /** Executes {@code command}, then tries to bring the local copy up to its result. */
   CompletableFuture<CommandResult> executeCommand(Executor loop, Command command) {
     return callFrom(

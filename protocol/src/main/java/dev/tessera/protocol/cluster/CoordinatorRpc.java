@@ -29,7 +29,13 @@ public final class CoordinatorRpc {
   public static final RpcMethod<StateVersion, StateDelta> SYNC_FROM_STORAGE =
       RpcMethod.of(104, "storage.syncState", StateVersion.class, StateDelta.class);
 
+  public static final RpcMethod<Empty, WallClock> READ_CLOCK =
+      RpcMethod.of(107, "coordinator.readClock", Empty.class, WallClock.class);
+
   private CoordinatorRpc() {}
+
+  /** The time with which the leader compares the deadlines of commands. */
+  public record WallClock(long epochMillis) {}
 
   /** Identifies a {@link ClusterState}. */
   public record StateVersion(long clusterId, long version) {

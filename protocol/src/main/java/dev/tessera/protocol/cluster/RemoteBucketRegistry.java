@@ -34,19 +34,25 @@ final class RemoteBucketRegistry implements BucketRegistry {
   }
 
   @Override
-  public CompletableFuture<Optional<Bucket>> createBucket(String name) {
-    return executeCommand(new Command.CreateBucket(name));
+  public CompletableFuture<Long> fetchDeadline() {
+    return client.fetchDeadline(loop);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> createBucket(String name, long deadlineMillis) {
+    return executeCommand(new Command.CreateBucket(name, deadlineMillis));
   }
 
   @Override
   public CompletableFuture<Optional<Bucket>> configureBucket(
-      Bucket bucket, String name, @Nullable String value) {
-    return executeCommand(new Command.ConfigureBucket(bucket.name(), bucket.id(), name, value));
+      Bucket bucket, String name, @Nullable String value, long deadlineMillis) {
+    return executeCommand(
+        new Command.ConfigureBucket(bucket.name(), bucket.id(), name, value, deadlineMillis));
   }
 
   @Override
-  public CompletableFuture<Optional<Bucket>> startDeletion(Bucket bucket) {
-    return executeCommand(new Command.StartDeletion(bucket.name(), bucket.id()));
+  public CompletableFuture<Optional<Bucket>> startDeletion(Bucket bucket, long deadlineMillis) {
+    return executeCommand(new Command.StartDeletion(bucket.name(), bucket.id(), deadlineMillis));
   }
 
   @Override
