@@ -25,6 +25,7 @@ not separate the two causes. Reads of 8 KiB: 2.6 us from the page cache; 33 us o
 ## Decision
 - O_DIRECT to growing files. fallocate gained nothing, which departs from the design's "preallocated". Reusing files would
   gain 0.4 us for each blob, but old records in a reused file look valid, so recovery would need a nonce in each commit.
+  Files were reused later, for [another reason](disk-stalls.md#deleting-a-segment-blocks-the-disk).
 - O_DIRECT leaves recent blobs out of the page cache, and the disk cannot serve 60,000 reads/s. So nodes keep recent small
   blobs in the same off-heap ring cache as gateways. Each batch is cached by one replica only, and read there first, which
   triples the effective size.
@@ -33,6 +34,7 @@ not separate the two causes. Reads of 8 KiB: 2.6 us from the page cache; 33 us o
   extends the file now writes 512 KiB of zeros ahead. End to end, a lone 4 KiB write took 1.2 ms before the change at load
   11, and 1.2-2.4 ms after it at load 30-60: the gain is **not confirmed**, and the goal of under 1 ms is not shown.
 - Large writes go down in 1 MiB pieces. Beside saturating 4 MiB writes, small writes had p50 25 ms before and 12-15 ms after.
+  Cutting the commits of small blobs in the same way [was a mistake](disk-stalls.md#the-stalls-of-6-s).
 
 ## Index
 An in-memory table needs about 3 GB for 100 million blobs, and a rebuild at each start. I chose RocksDB, with one row for

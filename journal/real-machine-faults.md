@@ -125,3 +125,9 @@ After the power loss of everything, the processes had started within 7 s. The bu
 | Its replacement, limited to 60 Mbit/s, loses power with 1.5 of 57 MiB of a snapshot installed | 121 |
 | All storage machines lose power during the second installation; fully redundant 43 s after the restart | 12,869 |
 | One disk limited to 20 operations/s for 10 s | 934, 700, 627, 605, 628, 448 |
+
+## Power loss with reused segment files
+
+At 244686c: three storage machines of 2 cores, and one of 4 for everything else. 12,000 objects of 48 KiB, 1,400 requests/s of which 46% were overwrites, so that each node filled a segment about every 2 s.
+Two machines lost power alone (0.6 and 0.9 s), and then all three, three times (10.2, 11.4 and 14.4 s). At each of those 11 cuts, the node's three newest segments were reused files. In the first four faults, recovery found up to 273 unindexed records in a segment.
+All 475,297 requests and the final verification were right, and no node logged a corrupt record.
