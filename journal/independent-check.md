@@ -45,6 +45,7 @@ history, it reported 27 of 27 reads that were replaced with the preceding versio
 | 2 | `a62981c` | 164,857 | 21 phases; 35 SIGKILL, 17 SIGSTOP, 12 SIGTERM, 319 range moves | None of consistency; one delay over 5 s, of finding 5 |
 | 3 | | | See [Round 3](#round-3) | |
 | 4 | | | See [Round 4](#round-4) | |
+| 5 | | | See [Round 5](#round-5) | |
 
 ## Promises
 
@@ -278,3 +279,56 @@ TLS between nodes, power loss, frozen clocks, full disks, today's signature and 
 
 `ChaosIT`'s faults last 6 s instead of 3, which is stricter, because the heal no longer ends an outage before P4's limit. `ChaosReportTest` moved one
 input to match the stricter attribution, which has a new test. The mutant `FENCE_MAJORITY` is now harder to detect.
+
+## Round 5
+
+A fourth model, which also wrote none of Tessera, checked the changes since `37ba9cf`. It ran round 4's four clusters and two new ones, on 20 cores of a busy machine.
+
+| New check | What it does |
+|---|---|
+| Segment reuse | Overwrites 20 MB/s of equal and mixed sizes under readers and the scrubber. Bodies hold copies of real records at aligned offsets, and unsalted headers of an unknown version, which stop a node that accepts one. SIGKILL hits one storage node, all of them, and all during commits of up to 8.5 MiB. One index is rebuilt. A reuse counts when a spare file's inode reappears as a segment. |
+| Full disk | Fills `max-blob-size=1100MiB` while a log is in a reused file, kills a node, deletes, and writes again |
+| Corruption reports | Every phase fails on a log line with "corrupt" or a nonzero audit or blob corruption counter, except on the two nodes whose files were damaged |
+| Late bucket writes | Leaves CreateBucket and DeleteBucket in a gateway that is paused for 32 s |
+
+Two waits of the old harness, for reclaimed space and for idle logs, passed when the run's time ended; they now fail. A build whose salt is always 0 failed the reuse phases.
+All 5,956 violations planted in the register histories were reported.
+
+| Run | Commit | Requests | Faults | Violations |
+|---|---|--:|---|---|
+| 1 | `98d5bde` | 10,262,855 | 75 cuts, 172 SIGKILL, 28 SIGSTOP, 20 SIGTERM, 5 slow disks | One late CreateBucket, which led to finding 12 |
+| 2, with late bucket writes and long commits | `98d5bde` | 9,802,500 | 70 cuts, 177 SIGKILL, 29 SIGSTOP, 20 SIGTERM, 8 slow disks | Finding 12; one error of the check |
+| 3, partial | `7e5eaa8` | 232,613 | Late bucket writes, the full disk, and three failover phases | None |
+
+**No complete run has passed, and none has the fix of finding 12.**
+
+| Promise | Verdict in runs 1 and 2 |
+|---|---|
+| P1 to P3, P5, F1 to F3, and the S3, key and disk promises of the earlier rounds | Held for objects. **Broken for buckets**: finding 12. |
+| P4 | Held. The slowest request of a phase with that limit took 1.8 s in run 1 and 3.2 s in run 2, which exceeds README's "about 2 s"; the machine was overloaded. |
+| Recovery accepts no old bytes of a reused file | Held in 133 reuses, and 44 recoveries of a file with an old tail. The rebuilds found exactly the 5,257 records that an independent parser found. |
+| The audit reports no correct witness; no false corruption | Held |
+| Deleted objects free their space | Held. `du` of three nodes' segments fell to at most 6 MiB within 90 s. |
+| A full disk gives 507, serves reads and deletes, and recovers | Held. A PUT succeeded 9 s after the deletes. See finding 13. |
+
+Not checked: what round 4 left out, apart from `max-blob-size`; so neither power loss in a reused file, nor a file system that is really full. Late CORS changes were only read.
+
+### Findings
+
+12. **A late CreateBucket or DeleteBucket undid acknowledged changes. Fixed in `406f50d`** ([details](late-bucket-writes.md)). In run 1, an unacknowledged CreateBucket took effect 8.3 s after it was sent. That is
+    past the checker's 8 s but within the documented limit; the code, however, had no limit at all. In the new phase, with sockets left open, 3 of 4 deleted buckets reappeared and 4 of 4 recreated, empty buckets were deleted.
+    With the fix, all 16 buckets kept their state. The checker keeps its 8 s, so it can still report a write that the documents allow.
+13. **Real disk use exceeds `max-blob-size`** by the unused end of each log's reused file. `du` stayed at 1,163 MiB of 1,100 under slow writes, and peaked at 1,189. The documents exempt only spare files.
+14. **Salted segments have the old record version,** and the salt has no checksum. By reading: an older build, or a damaged first block, would silently skip such a segment's records in a recovery or rebuild. Peers have copies, and no version is released.
+
+**Errors of the check itself.** A trial applied P4 to its own kill of all gateways; the limit now covers the rebuild before it. Run 2 expected a reuse with about 570 MiB free, but one spare file needs 640 MiB.
+That phase now deletes more objects first, and has the same requirement.
+
+### Changed tests
+
+- **`CORRUPT_WITNESS` (`9bb227f`) is at least as strict together with `LOST_CORRUPT_WITNESS`, but not alone.** Seeds, load, timeout and the required invalidation are unchanged. Corrupting each successor gives the audit more chances, so a table that
+  leaves unaudited no longer fails the run. That demand was wrong when no stale entry remained, and the new scenario forces the case in which one does. On the product of `37ba9cf`, seed 29888 fails the old scenario,
+  passes those two, and fails `EXCESSIVE_MARKERS`. All 64 cases of `MutantTest` pass, with the three earlier mutants of this scenario.
+- **`EpochChannelTest` (`5ecdabd`) is as strict.** Its inputs and three assertions are the same, and an unexpected request now fails. It no longer encodes the mock's response, on which it asserted nothing. Both versions fail
+  without the timeout's growth, without its decay, and with a replica's wait as long as the timeout.
+- `BlobStoreTest`, `ValidatedReadsTest`, `ChaosReportTest` and `BucketRegistryTest` only gained arguments or cases. `SimulationTest` requires 12 distinct digests instead of 10. No test was removed.
