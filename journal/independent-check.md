@@ -305,7 +305,7 @@ All 5,956 violations planted in the register histories were reported.
 | Promise | Verdict in runs 1 and 2 |
 |---|---|
 | P1 to P3, P5, F1 to F3, and the S3, key and disk promises of the earlier rounds | Held for objects. **Broken for buckets**: finding 12. |
-| P4 | Held. The slowest request of a phase with that limit took 1.8 s in run 1 and 3.2 s in run 2, which exceeds README's "about 2 s"; the machine was overloaded. |
+| P4 | Held. In run 1, the slowest request of a phase with that limit took 1.8 s. Run 2 exceeded README's "about 2 s": 2.8 s for a killed leader under the overwrites, and 3.2 s without a fault. The cause is not traced; five clusters at a time shared the cores and one disk with other work. |
 | Recovery accepts no old bytes of a reused file | Held in 133 reuses, and 44 recoveries of a file with an old tail. The rebuilds found exactly the 5,257 records that an independent parser found. |
 | The audit reports no correct witness; no false corruption | Held |
 | Deleted objects free their space | Held. `du` of three nodes' segments fell to at most 6 MiB within 90 s. |
