@@ -92,3 +92,17 @@ made to let storage be the limit, and it still drained the backlog at up to 45,0
 bin/tessera chaos --faults pause-gateway,kill-all-gateways --fault-duration 5s --rate 20000 --objects 200000 --sizes 2KiB \
   --max-live-size 1GiB --threads 3 --warm-up 20s --no-history -- --cores=14 --memory=48GiB
 ```
+
+## All three on one set-up (9c40c1d)
+
+`bin/measure-cold-witness` on one machine, one run after another. The first two columns are the worst of three rounds. The floor-only witness is a local patch that gives each new shard an empty table; it had one round.
+
+| Event | 20 million: extra reads | Outage, ms | 1 million: extra reads | Outage, ms | Floor only, 20 million: extra reads | Outage, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| None | 0.4% | 15 | 1.0% | 18 | 0.2% | 10 |
+| One witness killed | 0.5% | 79 | 1.0% | 77 | 86.4% | 131 |
+| Both killed | 0.9% | 58 | 0.8% | 71 | 3.1% more | 89 |
+| They return | 0.9% | 55 | 0.7% | 51 | 1.0% more | 101 |
+
+19.7 million requests, none failed and no violation. With the floor only, storage reads rose from 6,400 to 44,000/s at the first kill and stayed there. The real witness's baseline drifted from 6,300 to 9,000/s
+over the 160 s, about as smoothly between events as across them; I did not run 160 s without events to separate the two.

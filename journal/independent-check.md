@@ -300,7 +300,7 @@ All 5,956 violations planted in the register histories were reported.
 | 2, with late bucket writes and long commits | `98d5bde` | 9,802,500 | 70 cuts, 177 SIGKILL, 29 SIGSTOP, 20 SIGTERM, 8 slow disks | Finding 12; one error of the check |
 | 3, partial | `7e5eaa8` | 232,613 | Late bucket writes, the full disk, and three failover phases | None |
 
-**No complete run has passed, and none has the fix of finding 12.**
+None of these is a complete run with the fix of finding 12; [that came afterwards](#complete-run-after-the-last-fix).
 
 | Promise | Verdict in runs 1 and 2 |
 |---|---|
@@ -332,3 +332,8 @@ That phase now deletes more objects first, and has the same requirement.
 - **`EpochChannelTest` (`5ecdabd`) is as strict.** Its inputs and three assertions are the same, and an unexpected request now fails. It no longer encodes the mock's response, on which it asserted nothing. Both versions fail
   without the timeout's growth, without its decay, and with a replica's wait as long as the timeout.
 - `BlobStoreTest`, `ValidatedReadsTest`, `ChaosReportTest` and `BucketRegistryTest` only gained arguments or cases. `SimulationTest` requires 12 distinct digests instead of 10. No test was removed.
+
+### Complete run after the last fix
+
+The checker's unchanged script then ran on `9c40c1d`, which has the fix of finding 12, and **passed**: six clusters, 10.3 million requests, 67 cuts, 178 SIGKILL, 29 SIGSTOP, 20 SIGTERM and 8 slow disks. It reported all 3,012 planted violations.
+The author of the fix started that run. Findings 13 and 14 are documented in `docs/blob-storage.md`, and not changed; an older build refuses the blob index's version 3.

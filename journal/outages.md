@@ -144,3 +144,42 @@ which lost about one core during the witness kills. It had no such period, so it
 - **`chaos-isolated --duration 15m --seed 7 --move-ranges --rate 3000`,** on 8 cores beside the test suite. 64 faults, 2,214 moves, 2.7 million requests, none failed; P1 to P5 passed. Worst outages in ms: witness killed 606,
   cut off 699, paused 597; all witnesses killed 615, paused 1,654; leader 825; coordinators killed 1,099; wiped disk 1,627; old disk 1,093; all gateways killed 11,553; everything killed 18,268.
 - **The viral prefix,** after the changes to admission: 60,000 writes/s for 20 s, alternated with ebc92fc. Accepted: 99.89%, 100% and 100%, against 99.93%, 100% and 100%. Other prefixes' read p99: 32, 7.7 and 12.4 ms, against 86, 11.5 and 6.5.
+
+## Series 7 (98d5bde): 189,294/s, 70% of a peak of 270,421
+
+The first series after [the two changes to blob segments](disk-stalls.md#the-stalls-of-6-s). The peak is the median of 273,622, 245,303 and 270,421; 37ba9cf alternated with it, at 258,312, 270,350 and 271,138, so the peak did not change.
+`chaos` now times its own fsyncs, which are in parentheses where they exceeded 40 ms. The host took no CPU time during the faults.
+
+| Fault | Outage of each injection, ms |
+|---|---|
+| None | 73, 62 |
+| One witness killed | 159, 99, 101, 114, 120 |
+| All witnesses killed | 161 (86), 132, 119, 101, 118 |
+| One witness cut off | 615, 601, 598, 598, 590 |
+| One witness paused | 681, 605, 598, 600, 613 |
+| All coordinators killed | 100, 85, 128, 101, 83 |
+| The leader killed | 696, 708, 800, 1,561 (59), 837 (43) |
+| The leader cut off | 780, 782, 750, 741, 797 |
+| The leader paused | 770, 866, 862, 787, 805 |
+| The leader's disk slow | 577, 502, 514, 520, 495 |
+| A follower's disk slow | 528, 513 (42), 538, 517, 497 |
+
+162 million requests, none failed or retried, and no promise failed. This host was also quieter than that of series 6, so the series alone does not show what the changes gained; the injected latency does.
+
+**Ten minutes at peak** followed on the same machine: 171.7 million requests at 278,000 to 297,000/s by the minute, and 14,325 per server CPU-second. The longest took 153 ms. There was no election, epoch change, slow node or write with two copies.
+
+**Two trials on the development machine,** at 165,000/s, with file reuse but still with commits in pieces:
+
+| Fault | Outage of each injection, ms |
+|---|---|
+| One witness killed | 155, 131, 98, 127, 192 |
+| The leader's fsync takes 450 ms; a follower's | 589, 568, 504, 510, 528; 521, 507, 512 |
+| The leader killed | 874, 692 |
+| The leader limited by a cgroup to 20 reads and 20 writes a second | 619, **2,176**, **1,018**, 512, 505, 494 |
+| A follower limited likewise | 501, 502, 517, 535 |
+
+The two misses were 509 and 784 ms until the limit ended. Their maxima came seconds later, in the slow period of the shared disk that exposed the commits in pieces. That trial was not repeated.
+
+**`chaos-isolated --duration 30m --seed 7 --move-ranges --rate 6000`** (470a8d4), on 12 cores that builds and another cluster used at times. 131 faults, 4,818 moves, 10.9 million requests, none failed; P1 to P5 passed. Worst outages in ms: witness killed 160,
+cut off 622, paused 888; all witnesses killed 957, paused 1,007; leader killed 996, cut off 1,432, paused 817; slow disk 706; coordinators 421; old disk 844; wiped disk 2,705, at about the time of those builds; one gateway killed 1,938, paused 3,474, of which
+3,000 are the client's timeout; all gateways killed 12,684; everything killed 17,915.

@@ -130,6 +130,7 @@ Rough: the 32-core machine had a load of 30 to 60 from other work.
 |---|---|
 | Seeds 0 to 99,999, on 6 threads, with defects 1 to 4 fixed | no violation; 14 min 35 s; 43 ms of CPU per seed |
 | Seeds 100,000 to 149,999, on 4 threads, at commit 3bd9b03 | no violation; 8 min 43 s |
+| Seeds 0 to 99,999, on 26 threads, at commit 244686c, with the scenarios below | no violation; 3 min 48 s |
 | In the first 100,000: checked reads; cache hits; acknowledged writes | 26.7 million; 12.2 million; 13.9 million |
 | Epochs; validations of old epochs refused | 2.6 million; 9.9 million |
 | Moves adopted; aborted | 61,158; 105,145 |
