@@ -11,7 +11,6 @@ import io.micrometer.core.instrument.Tags;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -75,14 +74,6 @@ public final class SegmentLog implements AutoCloseable {
   private static final int VERY_BUSY_COMMIT_RECORDS = 48;
   private static final long BUSY_INTERVAL_NANOS = 2_000_000;
 
-  /**
-   * Synchronizing a file that has grown takes twice as long, because its metadata is written too.
-   * So a short commit that extends the file also writes zeros for the next ones to overwrite.
-   */
-  private static final int SHORT_COMMIT_BYTES = 32 << 10;
-
-  private static final int ZEROS_AHEAD_BYTES = 512 << 10;
-
   private static final long IDLE_SECONDS = 10;
   private static final long MAX_QUEUED_BYTES = 96 << 20;
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
@@ -101,12 +92,8 @@ public final class SegmentLog implements AutoCloseable {
   private final AtomicLong queuedBytes = new AtomicLong();
   private final ByteBuffer buffer;
   private volatile boolean stopped;
-  private @Nullable FileChannel segment;
+  private @Nullable OpenSegment segment;
   private volatile int segmentId;
-  private int salt;
-  private int segmentLength;
-  private int fileLength;
-
   private long nextCommitNanos = System.nanoTime();
 
   SegmentLog(
@@ -210,9 +197,8 @@ public final class SegmentLog implements AutoCloseable {
     if (request != null) {
       return request;
     }
-    if (segment != null && fileLength > segmentLength + ZEROS_AHEAD_BYTES) {
-      fileLength = segmentLength;
-      segment.truncate(fileLength);
+    if (segment != null) {
+      segment.freeUnusedEnd();
     }
     return queue.take();
   }
@@ -236,20 +222,17 @@ public final class SegmentLog implements AutoCloseable {
       return false;
     }
     if (segment == null) {
-      segment = openSegment();
+      segmentId = nextSegmentId.getAndIncrement();
+      segment = new OpenSegment(files, spares, segmentId);
     }
-    List<NewRecord> records = fillBuffer(group);
+    List<NewRecord> records = fillBuffer(group, segment);
     int length = buffer.position();
     if (records.size() >= BUSY_COMMIT_RECORDS && length < MAX_APPEND_BYTES / 2) {
       int intervalCount = records.size() >= VERY_BUSY_COMMIT_RECORDS ? 2 : 1;
       nextCommitNanos = System.nanoTime() + intervalCount * BUSY_INTERVAL_NANOS;
     }
-    if (length <= SHORT_COMMIT_BYTES && segmentLength + length > fileLength) {
-      SegmentFormat.writeZeros(ZEROS_AHEAD_BYTES, buffer);
-    }
-    fileLength = Math.max(fileLength, segmentLength + buffer.position());
     try {
-      writeBuffer(segment);
+      segment.writeCommit(buffer, purpose.maxWriteBytes);
     } catch (IOException failure) {
       space.refreshUsableBytes();
       if (space.getFreeBytes() > 0) {
@@ -259,39 +242,16 @@ public final class SegmentLog implements AutoCloseable {
       closeSegment();
       return false;
     }
-    files.syncBlocks(segment);
+    int startOffset = segment.getLength();
+    segment.syncCommit(length);
     index.addCommit(
-        new BlobIndex.Commit(segmentId, segmentLength, segmentLength + length, false, records));
-    segmentLength += length;
+        new BlobIndex.Commit(segmentId, startOffset, segment.getLength(), false, records));
     commitCounter.increment();
-    byteCounter.increment(buffer.limit());
-    if (segmentLength >= segmentBytes) {
+    byteCounter.increment(buffer.position());
+    if (segment.getLength() >= segmentBytes) {
       closeSegment();
     }
     return true;
-  }
-
-  private void writeBuffer(FileChannel file) throws IOException {
-    buffer.flip();
-    for (int start = 0; start < buffer.limit(); start += purpose.maxWriteBytes) {
-      files.writeBlocks(
-          file,
-          buffer.slice(start, Math.min(purpose.maxWriteBytes, buffer.limit() - start)),
-          segmentLength + start);
-    }
-  }
-
-  private FileChannel openSegment() throws IOException {
-    segmentId = nextSegmentId.getAndIncrement();
-    SpareFiles.Spare spare = spares.takeFile();
-    FileChannel file =
-        spare == null
-            ? files.createSegment(segmentId)
-            : files.reuseSpare(spare.formerSegmentId(), segmentId);
-    salt = spare == null ? 0 : spare.salt();
-    segmentLength = spare == null ? 0 : SegmentFormat.ALIGNMENT;
-    fileLength = (int) file.size();
-    return file;
   }
 
   private static boolean replacesOnly(List<Request> group) {
@@ -300,17 +260,17 @@ public final class SegmentLog implements AutoCloseable {
         .allMatch(entries -> !entries.isEmpty() && entries.getFirst().replaced() != null);
   }
 
-  private List<NewRecord> fillBuffer(List<Request> group) {
+  private List<NewRecord> fillBuffer(List<Request> group, OpenSegment target) {
     List<NewRecord> records = new ArrayList<>();
     buffer.clear();
     for (Request request : group) {
       for (Entry entry : request.entries()) {
         BlobRef blob = entry.blob();
-        int offset = segmentLength + buffer.position();
+        int offset = target.getLength() + buffer.position();
         records.add(
             new NewRecord(
                 blob, new BlobLocation(segmentId, offset, blob.length()), entry.replaced()));
-        SegmentFormat.writeRecord(blob, entry.encodedBlob(), salt, buffer);
+        SegmentFormat.writeRecord(blob, entry.encodedBlob(), target.getSalt(), buffer);
       }
     }
     SegmentFormat.writePadding(buffer);
@@ -319,10 +279,10 @@ public final class SegmentLog implements AutoCloseable {
 
   private void closeSegment() throws IOException {
     if (segment != null) {
-      segment.truncate(segmentLength).close();
+      int length = segment.getLength();
+      segment.close();
       segment = null;
-      index.addCommit(
-          new BlobIndex.Commit(segmentId, segmentLength, segmentLength, true, List.of()));
+      index.addCommit(new BlobIndex.Commit(segmentId, length, length, true, List.of()));
     }
   }
 

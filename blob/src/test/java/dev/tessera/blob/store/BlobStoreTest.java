@@ -2,6 +2,7 @@ package dev.tessera.blob.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
@@ -17,6 +18,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -422,6 +424,20 @@ class BlobStoreTest {
     Path image = copyIndex();
     blobs.addAll(writeBlobs(3, 5_000));
     cutPower(image);
+    assertStatus(blobs, ReadStatus.FOUND);
+  }
+
+  @Test
+  void idleLogFreesUnusedEndOfReusedFileAndContinues() throws Exception {
+    store.getIndex().deleteBlobs(writeBlobs(10, 200_000), _ -> false);
+    new Compactor(store, () -> 0, 1, metrics).compactSegments();
+    List<BlobRef> blobs = new ArrayList<>(writeBlobs(2, BLOCK_BLOB_LENGTH));
+    assertThat(files.listSegmentIds()).containsExactly(2);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> Files.size(files.getPath(2)) == 3 * SegmentFormat.ALIGNMENT);
+    blobs.addAll(writeBlobs(2, 100));
+    cutPower(Files.createTempDirectory(directory, "image"));
     assertStatus(blobs, ReadStatus.FOUND);
   }
 
