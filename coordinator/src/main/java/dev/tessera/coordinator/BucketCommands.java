@@ -25,7 +25,7 @@ final class BucketCommands {
     if (state.buckets().size() >= MAX_BUCKET_COUNT) {
       throw Edit.createRefusal("The cluster has its maximum bucketCount=" + MAX_BUCKET_COUNT);
     }
-    return putBucket(new Bucket(name, id, nowMillis, 0, false, List.of()));
+    return putBucket(new Bucket(name, id, nowMillis, 0, false, List.of(), 0));
   }
 
   static Edit configureBucket(ClusterState state, Command.ConfigureBucket command) {
@@ -54,19 +54,23 @@ final class BucketCommands {
 
   static Edit startDeletion(ClusterState state, Command.StartDeletion command) {
     Bucket bucket = findBucket(state, command.name(), command.id());
-    return bucket == null || bucket.deleting()
-        ? new Edit(List.of(), toResult(bucket))
-        : putBucket(bucket.withDeletion(bucket.deletionAttempt() + 1, true));
+    if (bucket == null) {
+      return Edit.NONE;
+    }
+    int attempt = bucket.deletionAttempt() + (bucket.deleting() ? 0 : 1);
+    return putBucket(
+        bucket.withDeletion(
+            attempt, true, Math.max(bucket.deletionDeadlineMillis(), command.deadlineMillis())));
   }
 
-  static Edit finishDeletion(ClusterState state, Command.FinishDeletion command) {
+  static Edit finishDeletion(ClusterState state, Command.FinishDeletion command, long nowMillis) {
     Bucket bucket = findBucket(state, command.name(), command.id());
     if (bucket == null || !bucket.deleting() || bucket.deletionAttempt() != command.attempt()) {
       return new Edit(List.of(), toResult(bucket));
     }
-    return command.delete()
+    return command.delete() && nowMillis <= bucket.deletionDeadlineMillis()
         ? Edit.of(new StateChange.RemoveBucket(bucket.name()))
-        : putBucket(bucket.withDeletion(bucket.deletionAttempt(), false));
+        : putBucket(bucket.withDeletion(bucket.deletionAttempt(), false, 0));
   }
 
   private static @Nullable Bucket findBucket(ClusterState state, String name, long id) {

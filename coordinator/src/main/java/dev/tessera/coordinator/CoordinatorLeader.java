@@ -166,7 +166,7 @@ final class CoordinatorLeader {
               nowMillis);
       case Command.ConfigureBucket configure -> BucketCommands.configureBucket(state, configure);
       case Command.StartDeletion start -> BucketCommands.startDeletion(state, start);
-      case Command.FinishDeletion finish -> BucketCommands.finishDeletion(state, finish);
+      case Command.FinishDeletion finish -> BucketCommands.finishDeletion(state, finish, nowMillis);
       case Command.CreateAccessKey create -> AccessKeyCommands.createKey(state, create.key());
       case Command.PutGrant put -> AccessKeyCommands.putGrant(state, put.keyId(), put.grant());
       case Command.RevokeGrants revoke -> AccessKeyCommands.revokeGrants(state, revoke);

@@ -61,6 +61,25 @@ class BucketRegistryTest {
   }
 
   @Test
+  void abortsDeletionAfterItsDeadlineUnlessAnotherRequestExtendedIt() {
+    Bucket bucket = network.await(first.createBucket("photos", NO_DEADLINE)).orElseThrow();
+    Bucket abandoned = startDeletionAndLetItExpire(bucket);
+    assertThat(network.await(second.finishDeletion(abandoned, true)).orElseThrow().deleting())
+        .isFalse();
+
+    Bucket extended = startDeletionAndLetItExpire(bucket);
+    network.await(second.startDeletion(bucket, network.await(second.fetchDeadline())));
+    assertThat(network.await(second.finishDeletion(extended, true))).isEmpty();
+  }
+
+  private Bucket startDeletionAndLetItExpire(Bucket bucket) {
+    long deadlineMillis = network.await(first.fetchDeadline());
+    Bucket deleting = network.await(first.startDeletion(bucket, deadlineMillis)).orElseThrow();
+    network.runFor(6_000);
+    return deleting;
+  }
+
+  @Test
   void spreadsBucketsEvenlyOverGroups() {
     for (int bucketsPerGroup = 1; bucketsPerGroup <= 10; bucketsPerGroup++) {
       for (int index = 0; index < 3; index++) {

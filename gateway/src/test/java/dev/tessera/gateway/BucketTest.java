@@ -77,7 +77,7 @@ class BucketTest extends GatewayFixture {
   @Test
   void followsANameThatWasDeletedAndCreatedElsewhere() {
     closeForAttempt(true);
-    registry.current.put(BUCKET, new Bucket(BUCKET, 99, 0, 0, false, List.of()));
+    registry.current.put(BUCKET, new Bucket(BUCKET, 99, 0, 0, false, List.of(), 0));
     put("key", "content");
     assertThat(metadata.objects).containsOnlyKeys(ObjectKey.of(99, "key"));
   }

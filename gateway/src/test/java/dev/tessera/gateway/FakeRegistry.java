@@ -53,7 +53,7 @@ final class FakeRegistry implements BucketRegistry {
   public CompletableFuture<Optional<Bucket>> createBucket(String name, long deadlineMillis) {
     changeDeadlines.add(deadlineMillis);
     return current.putIfAbsent(
-                name, new Bucket(name, nextId.incrementAndGet(), 0, 0, false, List.of()))
+                name, new Bucket(name, nextId.incrementAndGet(), 0, 0, false, List.of(), 0))
             == null
         ? fetchBucket(name)
         : completedFuture(Optional.empty());
@@ -72,7 +72,8 @@ final class FakeRegistry implements BucketRegistry {
                 0,
                 old.deletionAttempt(),
                 old.deleting(),
-                value == null ? List.of() : List.of(new Attribute(name, value))));
+                value == null ? List.of() : List.of(new Attribute(name, value)),
+                0));
   }
 
   @Override
@@ -88,7 +89,7 @@ final class FakeRegistry implements BucketRegistry {
   }
 
   static Bucket withDeletion(Bucket bucket, int attempt, boolean deleting) {
-    return new Bucket(bucket.name(), bucket.id(), 0, attempt, deleting, bucket.configuration());
+    return new Bucket(bucket.name(), bucket.id(), 0, attempt, deleting, bucket.configuration(), 0);
   }
 
   private CompletableFuture<Optional<Bucket>> update(Bucket bucket, UnaryOperator<Bucket> change) {

@@ -10,6 +10,8 @@ import java.util.List;
  * @param deletionAttempt the number of the latest attempt to delete the bucket, or 0
  * @param deleting whether that attempt is undecided
  * @param configuration documents such as the CORS rules, by sub-resource name
+ * @param deletionDeadlineMillis the time on the coordinators' clock after which the undecided
+ *     attempt can only be aborted
  */
 public record Bucket(
     String name,
@@ -17,12 +19,15 @@ public record Bucket(
     long createdMillis,
     int deletionAttempt,
     boolean deleting,
-    List<Attribute> configuration) {
+    List<Attribute> configuration,
+    long deletionDeadlineMillis) {
   public Bucket withConfiguration(List<Attribute> documents) {
-    return new Bucket(name, id, createdMillis, deletionAttempt, deleting, documents);
+    return new Bucket(
+        name, id, createdMillis, deletionAttempt, deleting, documents, deletionDeadlineMillis);
   }
 
-  public Bucket withDeletion(int attempt, boolean isUndecided) {
-    return new Bucket(name, id, createdMillis, attempt, isUndecided, configuration);
+  public Bucket withDeletion(int attempt, boolean isUndecided, long deletionDeadlineMillis) {
+    return new Bucket(
+        name, id, createdMillis, attempt, isUndecided, configuration, deletionDeadlineMillis);
   }
 }

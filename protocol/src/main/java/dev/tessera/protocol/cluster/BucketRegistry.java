@@ -37,14 +37,15 @@ public interface BucketRegistry {
       Bucket bucket, String name, @Nullable String value, long deadlineMillis);
 
   /**
-   * Starts a deletion attempt unless one is undecided, and returns the bucket. Nothing if it is
-   * gone.
+   * Starts a deletion attempt, or extends the deadline of an undecided one, and returns the bucket.
+   * Nothing if it is gone.
    */
   CompletableFuture<Optional<Bucket>> startDeletion(Bucket bucket, long deadlineMillis);
 
   /**
-   * Decides attempt {@code bucket.deletionAttempt()} unless it is already decided. Returns the
-   * bucket with that ID afterwards, or nothing if it is gone.
+   * Decides attempt {@code bucket.deletionAttempt()} unless it is already decided. After its
+   * deadline, it is aborted whatever {@code delete} is. Returns the bucket with that ID afterwards,
+   * or nothing if it is gone.
    */
   CompletableFuture<Optional<Bucket>> finishDeletion(Bucket bucket, boolean delete);
 }

@@ -36,6 +36,6 @@ class ClusterStateTest {
   }
 
   private static Bucket createBucket(String name) {
-    return new Bucket(name, name.hashCode(), 0, 0, false, List.of());
+    return new Bucket(name, name.hashCode(), 0, 0, false, List.of(), 0);
   }
 }
