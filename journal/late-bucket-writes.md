@@ -23,3 +23,14 @@ The costs are one more coordinator call and one metadata commit for each bucket 
 within those 5 s to a coordinator whose clock is behind, the deadline grows by the difference, and if it is ahead, the request may get a 503.
 
 With the fix, the same phase left all 16 buckets as their clients had last set them. The commands of `tessera key` and `tessera decommission` pass through no gateway, and have no deadline.
+
+## The first fix was incomplete
+
+I had seen that a started deletion can be finished by any gateway, at any time, and judged that harmless. The check passed once, and failed in its next run (b456a03), which showed that it is not. All storage nodes were killed just after a DeleteBucket
+had started its attempt, so the client got a 503. 18 s later, a CreateBucket of that name met the undecided attempt, completed it and created the bucket again; a PUT in between got `NoSuchBucket`. There was no limit on that delay, and
+the bucket's CORS rules and open uploads would go with it.
+
+- Let only the DeleteBucket's own gateway complete an attempt, and others abort it. Not built: any concurrent reader would fail the deletion.
+- **Store the request's deadline in the attempt, after which the coordinator aborts it.** Chosen. Another DeleteBucket extends it. An attempt that an older build stored has deadline 0, and is aborted.
+
+The cost is that all of a bucket's ranges must close within those 5 s, one commit after another. I did not measure how many ranges that allows.

@@ -183,3 +183,23 @@ The two misses were 509 and 784 ms until the limit ended. Their maxima came seco
 **`chaos-isolated --duration 30m --seed 7 --move-ranges --rate 6000`** (470a8d4), on 12 cores that builds and another cluster used at times. 131 faults, 4,818 moves, 10.9 million requests, none failed; P1 to P5 passed. Worst outages in ms: witness killed 160,
 cut off 622, paused 888; all witnesses killed 957, paused 1,007; leader killed 996, cut off 1,432, paused 817; slow disk 706; coordinators 421; old disk 844; wiped disk 2,705, at about the time of those builds; one gateway killed 1,938, paused 3,474, of which
 3,000 are the client's timeout; all gateways killed 12,684; everything killed 17,915.
+
+## Series 8 (9c40c1d): 176,776/s, 70% of a peak of 252,537
+
+Series 7 again on another machine, because one pass on a quiet host says little. The peak is the median of 229,922, 252,537 and 259,101. This disk was less even: eight of the 50 injections met an fsync of over 40 ms, against four.
+
+| Fault | Outage of each injection, ms |
+|---|---|
+| None | 83, 46 |
+| One witness killed | 130, 92, 101, 104, 140 |
+| All witnesses killed | 98, 99, 348 (103), 87, 81 |
+| One witness cut off | 620 (63), 601, 603, 604 (93), 910 |
+| One witness paused | 676, 611, 621 (47), 583 (79), 613 |
+| All coordinators killed | 89, 79, 307 (59), 100, 78 |
+| The leader killed | 761, 767 (45), 866, 809, 839 |
+| The leader cut off | 951, 1,223, 736, 780, 811 (73) |
+| The leader paused | 766, 753, 795, 747, 795 |
+| The leader's disk slow | 658, 507, 496, 518, 493 |
+| A follower's disk slow | 514, 506, 496, 520, 502 |
+
+152 million requests, none failed or retried, and no promise failed. Every target was met in both series. The 348 and 307 ms show that a slow period of the disk during a witness kill would still miss its 250 ms.
