@@ -300,7 +300,7 @@ All 5,956 violations planted in the register histories were reported.
 | 2, with late bucket writes and long commits | `98d5bde` | 9,802,500 | 70 cuts, 177 SIGKILL, 29 SIGSTOP, 20 SIGTERM, 8 slow disks | Finding 12; one error of the check |
 | 3, partial | `7e5eaa8` | 232,613 | Late bucket writes, the full disk, and three failover phases | None |
 
-None of these is a complete run with the fix of finding 12; [that came afterwards](#complete-run-after-the-last-fix).
+None of these is a complete run with the fix of finding 12; [those came afterwards](#complete-runs).
 
 | Promise | Verdict in runs 1 and 2 |
 |---|---|
@@ -333,7 +333,17 @@ That phase now deletes more objects first, and has the same requirement.
   without the timeout's growth, without its decay, and with a replica's wait as long as the timeout.
 - `BlobStoreTest`, `ValidatedReadsTest`, `ChaosReportTest` and `BucketRegistryTest` only gained arguments or cases. `SimulationTest` requires 12 distinct digests instead of 10. No test was removed.
 
-### Complete run after the last fix
+### Complete runs
 
-The checker's unchanged script then ran on `9c40c1d`, which has the fix of finding 12, and **passed**: six clusters, 10.3 million requests, 67 cuts, 178 SIGKILL, 29 SIGSTOP, 20 SIGTERM and 8 slow disks. It reported all 3,012 planted violations.
-The author of the fix started that run. Findings 13 and 14 are documented in `docs/blob-storage.md`, and not changed; an older build refuses the blob index's version 3.
+The author of the fixes started these, with the checker's script unchanged. Each has six clusters, about 70 cuts, 177 SIGKILL, 29 SIGSTOP, 20 SIGTERM and 8 slow disks, and reported all of its 3,000 or so planted violations.
+
+| Commit | Requests | Result |
+|---|--:|---|
+| `9c40c1d`, with the fix of finding 12 | 10.3 million | Passed |
+| `b456a03`, after a refactoring of the blob log | 8.9 million | **Failed:** finding 15 |
+| `b7b6cc5`, with the fix of finding 15 | 6.8 million | Passed |
+
+15. **A DeleteBucket that had failed took effect 18 s later,** when a CreateBucket completed its attempt. Fixed in `b7b6cc5` ([details](late-bucket-writes.md#the-first-fix-was-incomplete)). It needs a kill at one moment of a
+    deletion, which the last run may not have hit; `BucketRegistryTest` forces the expired attempt.
+
+Findings 13 and 14 are documented in `docs/blob-storage.md`, and not changed; an older build refuses the blob index's version 3.
