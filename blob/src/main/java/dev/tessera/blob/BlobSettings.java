@@ -7,7 +7,7 @@ import java.time.Duration;
  * The limits and rates of a storage node's blob service.
  *
  * @param cacheBytes off-heap memory for recently written small blobs
- * @param maxDiskBytes the size of the segment files above which new blobs are refused
+ * @param maxDiskBytes the size of the segment files above which new blobs are rejected
  * @param segmentBytes the length at which a segment is sealed
  * @param repairBytesPerSecond the rate at which this node copies blobs from other replicas
  * @param scrubIntervalMillis the pause between two passes of the scrubber

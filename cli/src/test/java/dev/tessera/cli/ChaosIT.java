@@ -8,7 +8,7 @@ import dev.tessera.cli.support.Json;
 import dev.tessera.loadtest.bench.BenchReport;
 import dev.tessera.loadtest.chaos.ChaosReport;
 import dev.tessera.loadtest.chaos.FaultReport;
-import dev.tessera.loadtest.chaos.Verdict;
+import dev.tessera.loadtest.chaos.PromiseResult;
 import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.driver.PhaseReport;
 import java.io.BufferedReader;
@@ -43,8 +43,8 @@ class ChaosIT {
     ChaosReport report = Json.MAPPER.readValue(directory.resolve("report.json"), ChaosReport.class);
     assertThat(report.verdicts())
         .hasSize(5)
-        .extracting(Verdict::outcome)
-        .containsOnly(Verdict.Outcome.PASS);
+        .extracting(PromiseResult::outcome)
+        .containsOnly(PromiseResult.Outcome.PASS);
     assertThat(report.faults()).hasSize(4).extracting(FaultReport::failedRequests).containsOnly(0L);
     assertThat(report.rangeMoves()).isPositive();
     assertThat(directory.resolve("timeline.html")).content().contains("<svg", "wipe-disk");
@@ -130,7 +130,7 @@ class ChaosIT {
   }
 
   @Test
-  void refusesToDestroyDataOfExistingCluster() {
+  void rejectsToDestroyDataOfExistingCluster() {
     Launcher.Result result =
         Launcher.runTessera("chaos", "--data-dir=" + directory, "--faults=wipe-disk");
 

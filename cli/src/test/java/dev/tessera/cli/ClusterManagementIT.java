@@ -70,9 +70,9 @@ class ClusterManagementIT {
 
   @Test
   void growsDecommissionsAndReplacesDeadNode() {
-    Launcher.Result refused = cluster.runCommand("node", "decommission", "storage-1");
-    assertThat(refused.exitStatus()).isEqualTo(1);
-    assertThat(refused.errors()).contains("fewer than 3 zones");
+    Launcher.Result rejected = cluster.runCommand("node", "decommission", "storage-1");
+    assertThat(rejected.exitStatus()).isEqualTo(1);
+    assertThat(rejected.errors()).contains("fewer than 3 zones");
 
     cluster.startMissingNodes("--storage=5");
     await()

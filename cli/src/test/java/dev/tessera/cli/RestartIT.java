@@ -181,7 +181,7 @@ class RestartIT {
   }
 
   @Test
-  void refusesDataDirectoryUnderAnotherAddressOrRole() {
+  void rejectsDataDirectoryUnderAnotherAddressOrRole() {
     NodeRow storage = cluster.getNode("storage-3");
     NodeRow witness = cluster.getNode("witness-2");
     LocalCluster.stopNodes("KILL", List.of(storage, witness));

@@ -76,7 +76,7 @@ final class AccessKeyCommands {
     AccessKey key = state.accessKeys().get(keyId);
     if (key == null) {
       // The ID is not repeated, because a secret that was pasted in its place must not be logged.
-      throw Edit.createRefusal("No access key has that ID");
+      throw Edit.createRejection("No access key has that ID");
     }
     return key;
   }
@@ -111,7 +111,7 @@ final class AccessKeyCommands {
 
   private static void checkArgument(boolean condition, String message) {
     if (!condition) {
-      throw Edit.createRefusal(message);
+      throw Edit.createRejection(message);
     }
   }
 }

@@ -23,7 +23,7 @@ final class BucketCommands {
       return Edit.NONE;
     }
     if (state.buckets().size() >= MAX_BUCKET_COUNT) {
-      throw Edit.createRefusal("The cluster has its maximum bucketCount=" + MAX_BUCKET_COUNT);
+      throw Edit.createRejection("The cluster has its maximum bucketCount=" + MAX_BUCKET_COUNT);
     }
     return putBucket(new Bucket(name, id, nowMillis, 0, false, List.of(), 0));
   }
@@ -45,7 +45,7 @@ final class BucketCommands {
             - countChars(bucket.configuration())
             + countChars(configuration);
     if (totalChars > MAX_TOTAL_CONFIGURATION_CHARS) {
-      throw Edit.createRefusal(
+      throw Edit.createRejection(
           "The configuration of all buckets would have %d characters; the limit is %d"
               .formatted(totalChars, MAX_TOTAL_CONFIGURATION_CHARS));
     }

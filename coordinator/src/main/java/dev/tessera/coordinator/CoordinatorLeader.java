@@ -107,7 +107,7 @@ final class CoordinatorLeader {
     heartbeat.state().checkSameCluster(state);
     if (heartbeat.state().version() > state.version()) {
       // Planning for a node that is ahead would reuse group and volume IDs that it knows.
-      throw Edit.createRefusal(
+      throw Edit.createRejection(
           "The node has stateVersion=%d and the coordinators only version=%d: they have lost data"
               .formatted(heartbeat.state().version(), state.version()));
     }
@@ -180,16 +180,16 @@ final class CoordinatorLeader {
     ClusterView view = buildView(state);
     ObservedNode node = view.findNode(nodeId);
     if (node == null) {
-      throw Edit.createRefusal("No node has nodeId=" + nodeId);
+      throw Edit.createRejection("No node has nodeId=" + nodeId);
     }
     if (draining && !node.info().draining()) {
-      Optional<String> objection =
-          DecommissionRules.findObjection(view, node, context.getMinCoordinatorCount());
-      if (objection.isPresent() && !view.isComplete()) {
+      Optional<String> rejectionReason =
+          DecommissionRules.findRejectionReason(view, node, context.getMinCoordinatorCount());
+      if (rejectionReason.isPresent() && !view.isComplete()) {
         throw new RpcException(RpcException.Code.UNAVAILABLE, "Not every node has reported yet");
-      } else if (objection.isPresent()) {
-        throw Edit.createRefusal(
-            "Cannot decommission %s: %s".formatted(node.info().name(), objection.get()));
+      } else if (rejectionReason.isPresent()) {
+        throw Edit.createRejection(
+            "Cannot decommission %s: %s".formatted(node.info().name(), rejectionReason.get()));
       }
     }
     return Edit.of(new StateChange.PutNode(node.info().withState(node.info().live(), draining)));

@@ -46,7 +46,7 @@ final class CoordinatorMembership {
     List<NodeRef> availableVoters = available.stream().filter(voters::contains).toList();
     for (NodeRef voter : voters) {
       ObservedNode node = view.findNode(voter.id());
-      // A founder whose disk was wiped before its first heartbeat is not in the registry.
+      // A initial voter whose disk was wiped before its first heartbeat is not in the registry.
       boolean superseded =
           node == null
               ? available.stream().anyMatch(other -> other.address().equals(voter.address()))

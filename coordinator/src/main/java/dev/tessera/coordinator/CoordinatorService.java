@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class CoordinatorService {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorService.class);
   private static final String GROUP_NAME = "coordinator";
-  private static final String FOUNDERS_FILE = "coordinator-founders";
+  private static final String INITIAL_VOTERS_FILE = "coordinator-founders";
   private static final long REOPEN_DELAY_MILLIS = 1_000;
 
   private final CoordinatorContext context;
@@ -48,10 +48,10 @@ public final class CoordinatorService {
   public static CoordinatorService start(
       CoordinatorContext context, RpcServer server, Path dataDirectory, MeterRegistry meters) {
     CoordinatorService service = new CoordinatorService(context, meters);
-    FounderDiscovery discovery =
-        new FounderDiscovery(context, dataDirectory.resolve(FOUNDERS_FILE));
+    InitialVoterDiscovery discovery =
+        new InitialVoterDiscovery(context, dataDirectory.resolve(INITIAL_VOTERS_FILE));
     Scheduler scheduler = context.scheduler();
-    server.register(FounderDiscovery.DISCOVER, scheduler, discovery::handleDiscover);
+    server.register(InitialVoterDiscovery.DISCOVER, scheduler, discovery::handleDiscover);
     service.registerLeaderHandler(
         server, CoordinatorRpc.HEARTBEAT, CoordinatorLeader::handleHeartbeat);
     service.registerLeaderHandler(server, CoordinatorRpc.SYNC, CoordinatorLeader::handleSync);
@@ -63,7 +63,7 @@ public final class CoordinatorService {
     scheduler.scheduleRepeating(CoordinatorLeader.TICK_MILLIS, service::runTick);
     scheduler.execute(() ->
         Futures.onComplete(
-            discovery.findFounders(), service::openReplica, CoordinatorService::haltNode));
+            discovery.findInitialVoters(), service::openReplica, CoordinatorService::haltNode));
     return service;
   }
 
@@ -88,11 +88,11 @@ public final class CoordinatorService {
     }
   }
 
-  private void openReplica(List<NodeRef> founders) {
+  private void openReplica(List<NodeRef> initialVoters) {
     Replica replica = new Replica();
     Futures.onCompleteAsync(
         CompletableFuture.supplyAsync(
-            () -> context.raftHost().openReplica(GROUP_NAME, founders, replica.machine),
+            () -> context.raftHost().openReplica(GROUP_NAME, initialVoters, replica.machine),
             context.blockingExecutor()),
         scheduler,
         log -> {
@@ -101,19 +101,20 @@ public final class CoordinatorService {
           Futures.onCompleteAsync(
               log.getFailure(),
               scheduler,
-              _ -> reopenReplica(replica, log, founders),
-              _ -> reopenReplica(replica, log, founders));
+              _ -> reopenReplica(replica, log, initialVoters),
+              _ -> reopenReplica(replica, log, initialVoters));
         },
         CoordinatorService::haltNode);
   }
 
-  private void reopenReplica(Replica replica, RaftReplica<Boolean> log, List<NodeRef> founders) {
+  private void reopenReplica(
+      Replica replica, RaftReplica<Boolean> log, List<NodeRef> initialVoters) {
     LOG.warn("The coordinator's replica failed, and restarts");
     replica.setLeaderTerm(0);
     replica.log = null;
     Futures.onComplete(
         CompletableFuture.runAsync(log::close, context.blockingExecutor()),
-        _ -> scheduler.schedule(REOPEN_DELAY_MILLIS, () -> openReplica(founders)),
+        _ -> scheduler.schedule(REOPEN_DELAY_MILLIS, () -> openReplica(initialVoters)),
         CoordinatorService::haltNode);
   }
 

@@ -18,8 +18,8 @@ record Edit(List<StateChange> changes, @Nullable Bucket bucket) {
     return new Edit(List.of(change), null);
   }
 
-  /** Returns the exception with which the coordinator refuses a command. */
-  static RpcException createRefusal(String message) {
+  /** Returns the exception with which the coordinator rejects a command. */
+  static RpcException createRejection(String message) {
     return new RpcException(RpcException.Code.INVALID, message);
   }
 }

@@ -51,7 +51,7 @@ final class NodeTracker {
     this.lastArrivalMillis = nowMillis;
   }
 
-  /** Starts every timeout again, after a period in which this leader refused heartbeats. */
+  /** Starts every timeout again, after a period in which this leader rejected heartbeats. */
   void restartObservation(long nowMillis) {
     observationStartMillis = nowMillis;
   }

@@ -48,7 +48,7 @@ final class StateWriter {
 
   /**
    * Commits the edit that {@code decide} returns, unless {@code requestId} was committed before.
-   * {@code decide} may refuse with an {@link RpcException}.
+   * {@code decide} may reject with an {@link RpcException}.
    */
   CompletableFuture<CommandResult> submitEdit(long requestId, Function<ClusterState, Edit> decide) {
     if (queue.size() >= MAX_QUEUE_LENGTH) {
@@ -68,8 +68,8 @@ final class StateWriter {
       Pending pending = queue.remove();
       try {
         proposeEdit(pending);
-      } catch (RpcException refusal) {
-        pending.result.completeExceptionally(refusal);
+      } catch (RpcException rejection) {
+        pending.result.completeExceptionally(rejection);
       }
     }
   }

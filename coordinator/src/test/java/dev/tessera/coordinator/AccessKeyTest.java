@@ -120,7 +120,7 @@ class AccessKeyTest {
   }
 
   @Test
-  void refusesInvalidCommands() {
+  void rejectsInvalidCommands() {
     Map.of(
             new Command.CreateAccessKey(
                     new AccessKey(key.id(), "another-secret", "name", List.of())),

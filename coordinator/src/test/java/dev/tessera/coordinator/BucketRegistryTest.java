@@ -44,7 +44,7 @@ class BucketRegistryTest {
   }
 
   @Test
-  void refusesChangesAfterTheirDeadline() {
+  void rejectsChangesAfterTheirDeadline() {
     long deadlineMillis = network.await(first.fetchDeadline());
     network.runFor(3_000);
     Bucket bucket = network.await(first.createBucket("photos", deadlineMillis)).orElseThrow();

@@ -36,7 +36,7 @@ class MembershipTest {
     cluster.startNode("coordinator1");
     cluster.startNode("coordinator2");
     network.runFor(5_000);
-    assertThat(cluster.raft.getFounders()).isNull();
+    assertThat(cluster.raft.getInitialVoters()).isNull();
 
     cluster.startNode("coordinator3");
     assertThat(cluster.getStatus().coordinators()).extracting(NodeRef::id).containsExactly(1, 2, 3);
@@ -73,7 +73,7 @@ class MembershipTest {
   }
 
   @Test
-  void nodesRefuseCoordinatorsThatLostEverything() {
+  void nodesRejectCoordinatorsThatLostEverything() {
     cluster.startCluster(3);
     ClusterMap map = cluster.getClient("storage1").getMap();
     cluster.raft = new SimulatedRaftGroup(network);
@@ -188,7 +188,7 @@ class MembershipTest {
   }
 
   @Test
-  void refusesKnownNodeAtAnotherAddress() {
+  void rejectsKnownNodeAtAnotherAddress() {
     cluster.startCluster(3);
     NodeRef original = cluster.nodes.get("storage1").ref();
     cluster.killNode("storage1");

@@ -151,7 +151,7 @@ final class SimulatedNetwork {
             1,
             () ->
                 result.completeExceptionally(
-                    new RpcException(RpcException.Code.DISCONNECTED, "Refused")));
+                    new RpcException(RpcException.Code.DISCONNECTED, "Rejected")));
       } else if (isConnected(this, server)) {
         byte[] bytes = method.requestCodec().encode(request);
         server.schedule(

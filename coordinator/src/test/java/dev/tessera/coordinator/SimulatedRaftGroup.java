@@ -24,7 +24,7 @@ final class SimulatedRaftGroup {
   private final List<byte[]> entries = new ArrayList<>();
   private final List<Replica<?>> replicas = new ArrayList<>();
   private final List<NodeRef> voters = new ArrayList<>();
-  private List<NodeRef> founders;
+  private List<NodeRef> initialVoters;
   private Replica<?> leader;
   private long term;
 
@@ -33,8 +33,8 @@ final class SimulatedRaftGroup {
     network.startHost("raft").scheduleRepeating(ELECTION_MILLIS, this::runElection);
   }
 
-  List<NodeRef> getFounders() {
-    return founders;
+  List<NodeRef> getInitialVoters() {
+    return initialVoters;
   }
 
   List<NodeRef> getVoters() {
@@ -60,11 +60,11 @@ final class SimulatedRaftGroup {
       @Override
       public <R> RaftReplica<R> openReplica(
           String name, List<NodeRef> nodes, StateMachine<R> machine) {
-        if (founders == null) {
-          founders = nodes;
+        if (initialVoters == null) {
+          initialVoters = nodes;
           voters.addAll(nodes);
         }
-        assertThat(nodes).as("every replica has the same founders").isEqualTo(founders);
+        assertThat(nodes).as("every replica has the same initialVoters").isEqualTo(initialVoters);
         Replica<R> replica = new Replica<>(host, self, machine);
         replicas.add(replica);
         return replica;

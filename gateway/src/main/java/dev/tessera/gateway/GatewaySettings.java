@@ -18,7 +18,7 @@ public record GatewaySettings(
 
   /** Returns the defaults: plain HTTP, path-style addressing, and as many connections as fit. */
   public static GatewaySettings of(InetSocketAddress listenAddress, String region) {
-    // A quarter of the descriptors is for connections to other nodes, and for those being refused.
+    // A quarter of the descriptors is for connections to other nodes, and for those being rejected.
     long descriptorLimit =
         ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                 .getMaxFileDescriptorCount()

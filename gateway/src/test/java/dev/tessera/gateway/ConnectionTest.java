@@ -19,7 +19,7 @@ class ConnectionTest extends GatewayFixture {
       connection.send(
           sign("PUT", "/photos/key", "first")
               + sign("GET", "/photos/key", "")
-              + sign("PUT", "/photos/key?acl", "refused")
+              + sign("PUT", "/photos/key?acl", "rejected")
               + sign("HEAD", "/photos/missing", "")
               + sign("DELETE", "/photos/key", "")
               + sign("GET", "/photos/key", ""));
@@ -40,12 +40,12 @@ class ConnectionTest extends GatewayFixture {
         assertThat(connection.receive().status()).isEqualTo(100);
         assertThat(connection.send(body).receive().status()).isEqualTo(200);
       }
-      var refusal =
+      var rejection =
           connection
               .send(getHead(sign("PUT", "/missing/key", "content", "Expect", "100-continue")))
               .receive();
-      assertThat(refusal.getOutcome()).isEqualTo("404 NoSuchBucket");
-      assertThat(refusal.headers()).containsEntry("connection", "close");
+      assertThat(rejection.getOutcome()).isEqualTo("404 NoSuchBucket");
+      assertThat(rejection.headers()).containsEntry("connection", "close");
     }
   }
 

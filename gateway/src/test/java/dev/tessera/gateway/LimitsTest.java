@@ -22,7 +22,7 @@ class LimitsTest extends GatewayFixture {
   }
 
   @Test
-  void refusesMalformedAndOversizedHeads() throws Exception {
+  void rejectsMalformedAndOversizedHeads() throws Exception {
     assertThat(getOutcome("GET /" + "x".repeat(20_000) + " HTTP/1.1\r\n\r\n"))
         .isEqualTo("400 RequestHeaderSectionTooLarge");
     assertThat(getOutcome("GET / HTTP/1.1\r\n" + "a: b\r\n".repeat(5000) + "\r\n"))
@@ -40,7 +40,7 @@ class LimitsTest extends GatewayFixture {
   }
 
   @Test
-  void refusesOversizedBodiesBeforeReadingThem() throws Exception {
+  void rejectsOversizedBodiesBeforeReadingThem() throws Exception {
     assertThat(getOutcome(signWithoutLength("PUT", "/photos/key", "Content-Length: 5368709121")))
         .isEqualTo("400 EntityTooLarge");
     assertThat(getOutcome(signWithoutLength("POST", "/photos?delete", "Content-Length: 4194305")))
@@ -50,7 +50,7 @@ class LimitsTest extends GatewayFixture {
   }
 
   @Test
-  void decodesHttpChunksAndRefusesBrokenOnes() throws Exception {
+  void decodesHttpChunksAndRejectsBrokenOnes() throws Exception {
     String head = signWithoutLength("PUT", "/photos/key", "Transfer-Encoding: chunked");
     assertThat(getOutcome(head + "2\r\nab\r\n1\r\nc\r\n0\r\n\r\n")).isEqualTo("200");
     assertThat(getOutcome(head + "2\r\nxy\r\nzz\r\n")).isEqualTo("400 IncompleteBody");
@@ -72,7 +72,7 @@ class LimitsTest extends GatewayFixture {
   }
 
   @Test
-  void refusesConnectionsAboveTheLimit() throws Exception {
+  void rejectsConnectionsAboveTheLimit() throws Exception {
     CompletableFuture<Boolean> permit = new CompletableFuture<>();
     blobs.writePermit = permit;
     List<RawConnection> connections = new ArrayList<>();

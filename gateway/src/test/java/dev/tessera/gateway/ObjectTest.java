@@ -331,7 +331,7 @@ class ObjectTest extends GatewayFixture {
   }
 
   @Test
-  void refusesUnsupportedRequestsWithoutAChange() throws Exception {
+  void rejectsUnsupportedRequestsWithoutAChange() throws Exception {
     put("key", "content");
     for (String request :
         List.of(

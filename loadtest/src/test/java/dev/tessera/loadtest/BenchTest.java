@@ -99,7 +99,7 @@ class BenchTest {
   }
 
   @Test
-  void countsRefusedWritesAsFailed() {
+  void countsRejectedWritesAsFailed() {
     BenchReport report = runMain(createSession(), Defect.SLOW_DOWN, 3000);
 
     TrafficReport traffic = getLoad(report).traffic().getFirst();
@@ -151,7 +151,7 @@ class BenchTest {
   }
 
   @Test
-  void refusesPrefixWithForeignObjects() {
+  void rejectsPrefixWithForeignObjects() {
     runScenario(MAIN_SCENARIO);
 
     assertThat(runScenario(MAIN_SCENARIO).error()).contains("already has objects");

@@ -34,7 +34,7 @@ final class FakeS3 implements AutoCloseable {
     NONE,
     /** Linearizable: writes get 500 or no response, and take effect at once, later or never. */
     UNKNOWN_OUTCOMES,
-    /** Linearizable: writes are refused. */
+    /** Linearizable: writes are rejected. */
     SLOW_DOWN,
     STALE_GET,
     STALE_HEAD,

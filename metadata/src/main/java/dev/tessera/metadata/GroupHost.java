@@ -78,7 +78,7 @@ public final class GroupHost {
     try {
       raftReplica =
           raftHost.openReplica(
-              NAME_PREFIX + group.id(), group.founders(), replica.getStateMachine());
+              NAME_PREFIX + group.id(), group.initialVoters(), replica.getStateMachine());
     } catch (UncheckedIOException failure) {
       // A full or failing disk must not stop the node's other groups and its blob reads.
       LOGGER.error("Cannot open the replica of groupId={}", group.id(), failure);

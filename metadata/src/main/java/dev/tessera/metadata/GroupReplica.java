@@ -11,7 +11,7 @@ import dev.tessera.metadata.state.GroupStateMachine;
 import dev.tessera.metadata.state.RangeRows;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
-import dev.tessera.protocol.metadata.MetadataRpc.EpochVerdict;
+import dev.tessera.protocol.metadata.MetadataRpc.EpochStatus;
 import dev.tessera.raft.KeyValueStore;
 import dev.tessera.raft.KeyValueView;
 import dev.tessera.raft.ReplicatedLog;
@@ -99,15 +99,15 @@ public final class GroupReplica {
     fencedEpoch.accumulateAndGet(epoch, Math::max);
   }
 
-  EpochVerdict confirmEpoch(int epoch) {
+  EpochStatus confirmEpoch(int epoch) {
     // A fence is kept in memory only. After a restart, the log must first bring back its seal.
     if (!caughtUp) {
-      return EpochVerdict.UNKNOWN;
+      return EpochStatus.UNKNOWN;
     }
     EpochRecord record = getRecord();
     int sealedEpoch =
         Math.max(fencedEpoch.get(), record.sealed() ? record.epoch() : record.epoch() - 1);
-    return epoch > sealedEpoch ? EpochVerdict.OPEN : EpochVerdict.SEALED;
+    return epoch > sealedEpoch ? EpochStatus.OPEN : EpochStatus.SEALED;
   }
 
   /** Runs {@code reader} on the read executor, with a snapshot at {@code minVersion} or later. */

@@ -14,7 +14,7 @@ import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.ConfirmRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.ConfirmResponse;
-import dev.tessera.protocol.metadata.MetadataRpc.EpochVerdict;
+import dev.tessera.protocol.metadata.MetadataRpc.EpochStatus;
 import dev.tessera.protocol.metadata.MetadataRpc.FenceRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.GroupEpoch;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
@@ -158,12 +158,12 @@ public final class MetadataService {
 
   private ConfirmResponse confirmEpochs(ConfirmRequest request) {
     checkNodeId(request.nodeId());
-    List<EpochVerdict> verdicts = new ArrayList<>(request.epochs().size());
+    List<EpochStatus> results = new ArrayList<>(request.epochs().size());
     for (GroupEpoch epoch : request.epochs()) {
       GroupReplica replica = replicas.get(epoch.groupId());
-      verdicts.add(replica == null ? EpochVerdict.UNKNOWN : replica.confirmEpoch(epoch.epoch()));
+      results.add(replica == null ? EpochStatus.UNKNOWN : replica.confirmEpoch(epoch.epoch()));
     }
-    return new ConfirmResponse(verdicts);
+    return new ConfirmResponse(results);
   }
 
   /** A node that does not host the group acknowledges too, because it confirms nothing. */

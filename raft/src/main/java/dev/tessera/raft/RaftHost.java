@@ -15,12 +15,13 @@ public interface RaftHost extends AutoCloseable {
    * Starts the replica of {@code groupName}, and creates it if it is not on disk. Blocks.
    *
    * @param groupName a letter, followed by letters, digits, {@code -} and {@code _}
-   * @param founders the group's first voters, the same on every node. They become the replica's
-   *     configuration only if this node is one of them and has never created this group before. Any
-   *     other new replica is empty, and waits for the leader's {@link ReplicatedLog#addVoter}.
+   * @param initialVoters the group's first voters, the same on every node. They become the
+   *     replica's configuration only if this node is one of them and has never created this group
+   *     before. Any other new replica is empty, and waits for the leader's {@link
+   *     ReplicatedLog#addVoter}.
    */
   <R> RaftReplica<R> openReplica(
-      String groupName, List<NodeRef> founders, StateMachine<R> stateMachine);
+      String groupName, List<NodeRef> initialVoters, StateMachine<R> stateMachine);
 
   /** Closes every open replica. Blocks. */
   @Override

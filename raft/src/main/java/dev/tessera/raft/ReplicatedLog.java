@@ -37,7 +37,7 @@ public interface ReplicatedLog<R> {
 
   /**
    * On the leader: returns whether the disk of any replica is nearly full. The remaining space is
-   * for deletions, so the caller should then refuse to add data.
+   * for deletions, so the caller should then reject to add data.
    */
   default boolean isDiskFull() {
     return false;

@@ -16,14 +16,14 @@ public final class Quorums {
   public static <R> CompletableFuture<Empty> callNodes(
       List<NodeRef> nodes, int quorumSize, Function<NodeRef, CompletableFuture<R>> callNode) {
     CompletableFuture<Empty> result = new CompletableFuture<>();
-    List<NodeRef> answered = new ArrayList<>();
+    List<NodeRef> responded = new ArrayList<>();
     List<NodeRef> failed = new ArrayList<>();
     for (NodeRef node : nodes) {
       Futures.onComplete(
           callNode.apply(node),
           _ -> {
-            answered.add(node);
-            if (answered.size() >= quorumSize) {
+            responded.add(node);
+            if (responded.size() >= quorumSize) {
               result.complete(Empty.INSTANCE);
             }
           },

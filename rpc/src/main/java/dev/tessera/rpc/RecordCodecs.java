@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A component is a boolean, int, long, double (or their boxes), String, byte[], int[], long[],
  * ByteBuf, enum, List, Optional, record, or sealed interface of records with a {@link Tag}. It may
- * be {@link Nullable}. Recursive types are refused, so the declaration bounds the nesting depth.
+ * be {@link Nullable}. Recursive types are rejected, so the declaration bounds the nesting depth.
  *
  * <p>A later release may append components to a record, constants to an enum and records to a
  * sealed interface. Components that older input lacks are zero, false, empty or null; see {@link
@@ -72,7 +72,7 @@ final class RecordCodecs {
         throw exception;
       } catch (RuntimeException exception) {
         throw new MalformedMessageException(
-            "A constructor refused a component of " + type.getSimpleName() + ": " + exception);
+            "A constructor rejected a component of " + type.getSimpleName() + ": " + exception);
       }
       forEachBuffer(value, ByteBuf::retain);
       return value;

@@ -65,7 +65,7 @@ final class RecordEncoding {
     Class<?> valueType = declaration.getType();
     MethodHandle accessor = lookup.unreflect(declaration.getAccessor());
     Encoding typed = encoding.castTo(valueType);
-    // A nested record's constructor may refuse zeros, and a buffer must not be shared.
+    // A nested record's constructor may reject zeros, and a buffer must not be shared.
     boolean hasConstantDefault =
         declaration.getAnnotatedType().isAnnotationPresent(Nullable.class)
             || valueType.isEnum()

@@ -17,7 +17,7 @@ class CodecFuzzTest {
 
   @MethodSource("createInputs")
   @FuzzTest(maxDuration = "1m")
-  void refusesInputOrDecodesValueThatRoundTrips(byte[] input) {
+  void rejectsInputOrDecodesValueThatRoundTrips(byte[] input) {
     CodecTest.Everything value;
     try {
       value = CodecTest.CODEC.decode(input);

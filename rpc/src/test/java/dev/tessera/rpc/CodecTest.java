@@ -160,13 +160,13 @@ class CodecTest {
   }
 
   @Test
-  void refusesComponentsOfNewerRelease() {
+  void rejectsComponentsOfNewerRelease() {
     assertThatThrownBy(() -> Codec.of(Old.class).decode(CODEC.encode(SAMPLE)))
         .hasMessageContaining("newer release");
   }
 
   @Test
-  void refusesEveryTruncation() {
+  void rejectsEveryTruncation() {
     byte[] encoded = CODEC.encode(SAMPLE);
     for (int length = 0; length < encoded.length; length++) {
       byte[] truncated = Arrays.copyOf(encoded, length);
@@ -199,7 +199,7 @@ class CodecTest {
   }
 
   @Test
-  void refusesRecursiveTypesAndDuplicateTags() {
+  void rejectsRecursiveTypesAndDuplicateTags() {
     assertThatThrownBy(() -> Codec.of(Tree.class)).hasMessageContaining("recursive");
     assertThatThrownBy(() -> Codec.of(Ambiguous.class)).hasMessageContaining("Duplicate tag=1");
   }

@@ -17,7 +17,7 @@ public final class Router {
   private static final Map<String, List<Operation>> OPERATIONS_BY_METHOD =
       Stream.of(Operation.values()).collect(Collectors.groupingBy(operation -> operation.method));
 
-  /** Sub-resources that are refused even with a value. Other reads may carry arbitrary values. */
+  /** Sub-resources that are rejected even with a value. Other reads may carry arbitrary values. */
   private static final Set<String> UNSUPPORTED_SUBRESOURCES =
       Set.of(
           "acl",

@@ -6,9 +6,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
-/** Refuses headers that ask for a guarantee which this server does not provide. */
+/** Rejects headers that ask for a guarantee which this server does not provide. */
 public final class UnsupportedHeaders {
-  private static final List<String> REFUSED_PREFIXES =
+  private static final List<String> REJECTED_PREFIXES =
       List.of(
           "x-amz-server-side-encryption",
           "x-amz-copy-source-server-side-encryption",
@@ -48,7 +48,7 @@ public final class UnsupportedHeaders {
   }
 
   private static void checkAmzHeader(String name, String value) {
-    for (String prefix : REFUSED_PREFIXES) {
+    for (String prefix : REJECTED_PREFIXES) {
       if (name.startsWith(prefix)) {
         throw createUnsupported(name);
       }
@@ -68,17 +68,17 @@ public final class UnsupportedHeaders {
         operation == Operation.PUT_OBJECT
             || operation == Operation.COPY_OBJECT
             || operation == Operation.COMPLETE_MULTIPART_UPLOAD;
-    refuseHeader(request, HttpHeaderNames.IF_UNMODIFIED_SINCE);
-    refuseHeader(request, HttpHeaderNames.CONTENT_RANGE);
+    rejectHeader(request, HttpHeaderNames.IF_UNMODIFIED_SINCE);
+    rejectHeader(request, HttpHeaderNames.CONTENT_RANGE);
     if (!createsObject) {
-      refuseHeader(request, HttpHeaderNames.IF_NONE_MATCH);
+      rejectHeader(request, HttpHeaderNames.IF_NONE_MATCH);
       if (operation != Operation.DELETE_OBJECT) {
-        refuseHeader(request, HttpHeaderNames.IF_MATCH);
+        rejectHeader(request, HttpHeaderNames.IF_MATCH);
       }
     }
   }
 
-  private static void refuseHeader(S3Request request, CharSequence name) {
+  private static void rejectHeader(S3Request request, CharSequence name) {
     if (request.headers().contains(name)) {
       throw createUnsupported(name.toString());
     }

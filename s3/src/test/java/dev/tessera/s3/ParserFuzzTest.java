@@ -72,12 +72,13 @@ class ParserFuzzTest {
         .map(line -> line.split(":", 2))
         .filter(pair -> pair.length == 2)
         .forEach(pair -> http.headers().add(pair[0], pair[1]));
-    allowRefusal(() -> {
+    allowRejection(() -> {
       S3Request request = S3Request.parse(http, "s3.test");
-      allowRefusal(() -> UnsupportedHeaders.checkRequest(request, Router.selectOperation(request)));
-      allowRefusal(() -> DeclaredChecksum.findChecksum(request));
-      allowRefusal(() -> Preconditions.ofRead(request).checkModified("tag", 0));
-      allowRefusal(() -> {
+      allowRejection(
+          () -> UnsupportedHeaders.checkRequest(request, Router.selectOperation(request)));
+      allowRejection(() -> DeclaredChecksum.findChecksum(request));
+      allowRejection(() -> Preconditions.ofRead(request).checkModified("tag", 0));
+      allowRejection(() -> {
         LegacySignature.verifyUrl(request, UUID.randomUUID().toString(), NOW_SECONDS);
         fail("A Version 2 URL was accepted without knowledge of the secret");
       });
@@ -104,8 +105,8 @@ class ParserFuzzTest {
                             && range.length() > 0
                             && range.length() <= 100 - range.offset()))
                 .isTrue();
-    allowRefusal(() -> check.accept(ByteRange.parse(header, 100)));
-    allowRefusal(() -> check.accept(ByteRange.parseCopyRange(header, 100)));
+    allowRejection(() -> check.accept(ByteRange.parse(header, 100)));
+    allowRejection(() -> check.accept(ByteRange.parseCopyRange(header, 100)));
   }
 
   static Stream<byte[]> createChunkedBodies() {
@@ -118,7 +119,7 @@ class ParserFuzzTest {
   void decodesChunks(byte[] input) {
     AwsChunkedDecoder decoder = new AwsChunkedDecoder(new PayloadSigning(null, true, true, null));
     ByteBuf buffer = Unpooled.wrappedBuffer(input);
-    allowRefusal(() -> {
+    allowRejection(() -> {
       while (buffer.isReadable()) {
         int start = buffer.readerIndex();
         assertThat(decoder.decode(buffer, 5).readableBytes()).isLessThanOrEqualTo(5);
@@ -140,7 +141,7 @@ class ParserFuzzTest {
     CorsConfiguration configuration;
     try {
       configuration = CorsConfiguration.parse(XmlElement.parse(input, CorsConfiguration.ROOT));
-    } catch (S3Exception refusal) {
+    } catch (S3Exception rejection) {
       return;
     }
     byte[] stored = configuration.toXml().finishDocument().toString(UTF_8).getBytes(UTF_8);
@@ -156,7 +157,7 @@ class ParserFuzzTest {
   @MethodSource("createForms")
   @FuzzTest(maxDuration = "1m")
   void parsesForm(byte[] input) {
-    allowRefusal(() -> {
+    allowRejection(() -> {
       MultipartForm form =
           MultipartForm.open(
                   "multipart/form-data; boundary=b",
@@ -187,7 +188,7 @@ class ParserFuzzTest {
     }
   }
 
-  private static void allowRefusal(Runnable parser) {
+  private static void allowRejection(Runnable parser) {
     try {
       parser.run();
     } catch (CompletionException failure) {

@@ -106,7 +106,7 @@ class ParserPropertyTest {
   }
 
   @Example
-  void xmlRefusesManyNamespaceDeclarations() {
+  void xmlRejectsManyNamespaceDeclarations() {
     // A parser that accepts them compares each with all earlier ones.
     assertMalformedXml(
         IntStream.range(0, 1000)
@@ -115,12 +115,12 @@ class ParserPropertyTest {
   }
 
   @Example
-  void xmlRefusesTextThatVersionOnePointZeroCannotRepresent() {
+  void xmlRejectsTextThatVersionOnePointZeroCannotRepresent() {
     assertMalformedXml("<?xml version='1.1'?><a>&#1;</a>");
   }
 
   @Example
-  void xmlRefusesDoctypeWithControlCharacter() {
+  void xmlRejectsDoctypeWithControlCharacter() {
     assertMalformedXml("<!DOCTYPE a [\u0001]><a/>");
   }
 

@@ -65,7 +65,7 @@ final class Clients {
             mutation.key(),
             mutation,
             client -> client.writeMutation(mutation, client.createDeadline()),
-            (startTime, verdict) -> writes.checkAcknowledgement(startTime, mutation, verdict));
+            (startTime, result) -> writes.checkAcknowledgement(startTime, mutation, result));
     Futures.onComplete(status, _ -> {}, _ -> writes.recordFailure(mutation));
     return status;
   }
@@ -188,7 +188,7 @@ final class Clients {
           if (failure instanceof BucketClosedException) {
             if (!deletable || bucketOpenTime < startTime) {
               simulator.reportViolation(
-                  Invariant.BUCKET_STATE, "An open bucket refused " + description);
+                  Invariant.BUCKET_STATE, "An open bucket rejected " + description);
             }
           } else if (!(failure instanceof RpcException)) {
             simulator.reportException(failure);

@@ -63,9 +63,9 @@ final class Cluster {
             List.of());
     for (List<KeyRange> initialRanges : ranges.subList(0, simulator.drawInt(2, 3))) {
       int groupId = groups.size() + 1;
-      List<NodeRef> founders = drawReplicas();
-      groups.add(new SimulatedGroup(this, groupId, founders));
-      placements.add(new GroupPlacement(groupId, founders, initialRanges, founders, 0));
+      List<NodeRef> initialVoters = drawReplicas();
+      groups.add(new SimulatedGroup(this, groupId, initialVoters));
+      placements.add(new GroupPlacement(groupId, initialVoters, initialRanges, initialVoters, 0));
     }
   }
 
@@ -88,7 +88,8 @@ final class Cluster {
     GroupPlacement old = getPlacement(group);
     placements.set(
         group.getId() - 1,
-        new GroupPlacement(old.id(), old.founders(), old.initialRanges(), replicas, witnessId));
+        new GroupPlacement(
+            old.id(), old.initialVoters(), old.initialRanges(), replicas, witnessId));
     simulator.trace(() -> "placement " + getPlacement(group));
     publishMap();
   }
@@ -106,7 +107,7 @@ final class Cluster {
     List<NodeInfo> infos = new ArrayList<>();
     storageNodes.forEach(node -> infos.add(describeNode(node, NodeInfo.Role.STORAGE)));
     witnesses.forEach(node -> infos.add(describeNode(node, NodeInfo.Role.WITNESS)));
-    Volume volume = new Volume(VOLUME_ID, 1, placements.getFirst().founders(), true);
+    Volume volume = new Volume(VOLUME_ID, 1, placements.getFirst().initialVoters(), true);
     return new ClusterMap(++mapVersion, infos, List.copyOf(placements), List.of(volume));
   }
 

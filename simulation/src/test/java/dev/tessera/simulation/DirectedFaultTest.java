@@ -188,7 +188,7 @@ class DirectedFaultTest {
     groups.set(
         0,
         new GroupPlacement(
-            old.id(), old.founders(), old.initialRanges(), replicas, old.preferredWitness()));
+            old.id(), old.initialVoters(), old.initialRanges(), replicas, old.preferredWitness()));
     return new ClusterMap(map.version() + 1, map.nodes(), groups, map.volumes());
   }
 }

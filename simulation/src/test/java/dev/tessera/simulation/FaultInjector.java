@@ -124,7 +124,7 @@ final class FaultInjector {
         _ ->
             simulator.countPathIf(
                 simulator.getMillis() - sentMillis > WriteChecker.CLIENT_TIMEOUT_MILLIS,
-                RarePath.LATE_WRITE_REFUSED));
+                RarePath.LATE_WRITE_REJECTED));
     nodes.scheduleEnd(
         WriteChecker.CLIENT_TIMEOUT_MILLIS,
         () ->

@@ -16,15 +16,15 @@ public enum Invariant {
   EXACTLY_ONCE,
   /** A write does not commit after its client may have retried it elsewhere. */
   NO_LATE_WRITE,
-  /** Each committed verdict equals that of the sequential reference model. */
-  CORRECT_VERDICT,
+  /** Each committed result equals that of the sequential reference model. */
+  CORRECT_RESULT,
   /** A page is ordered, within its limit, and full unless it is the last. */
   WELL_FORMED_PAGE,
   /** A blob that an object or a part references is never deleted. */
   REFERENCED_BLOB_RETAINED,
   /** No two groups own the same key. */
   SINGLE_OWNER,
-  /** A closed bucket is empty and refuses every request; an open one refuses none. */
+  /** A closed bucket is empty and rejects every request; an open one rejects none. */
   BUCKET_STATE,
   /** The audit invalidates the caches after the corruption of a table, and only then. */
   ACCURATE_AUDIT,

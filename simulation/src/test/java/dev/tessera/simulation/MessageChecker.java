@@ -35,7 +35,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
   private void checkOldEpochValidation(
       Node server, WitnessRpc.ValidateRequest request, Object response) {
     if (response == null) {
-      simulator.countPath(RarePath.OLD_EPOCH_VALIDATION_REFUSED);
+      simulator.countPath(RarePath.OLD_EPOCH_VALIDATION_REJECTED);
     } else {
       simulator.reportViolation(
           Invariant.P5_FENCING,
@@ -47,7 +47,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
   private void countResponse(RpcMethod<?, ?> method, Object response) {
     switch (response) {
       case null -> {
-        simulator.countPathIf(method.id() == WitnessRpc.GRANT.id(), RarePath.GRANT_REFUSED);
+        simulator.countPathIf(method.id() == WitnessRpc.GRANT.id(), RarePath.GRANT_REJECTED);
         simulator.countPathIf(method.id() == MetadataRpc.READ.id(), RarePath.REFILL_TIMED_OUT);
       }
       case WitnessRpc.ValidateResponse _ ->
@@ -57,7 +57,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
           simulator.countPathIf(!advance.confirming(), RarePath.WITNESS_WITHOUT_CONFIRMATIONS);
       case MetadataRpc.ConfirmResponse confirmation ->
           simulator.countPathIf(
-              confirmation.verdicts().contains(MetadataRpc.EpochVerdict.UNKNOWN),
+              confirmation.results().contains(MetadataRpc.EpochStatus.UNKNOWN),
               RarePath.CONFIRMATION_WITHHELD);
       case MetadataRpc.ChangeLogPage page ->
           simulator.countPathIf(page.records().size() > 1, RarePath.CHANGE_LOG_REPLAYED);

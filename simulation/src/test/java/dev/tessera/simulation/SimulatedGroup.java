@@ -52,7 +52,7 @@ final class SimulatedGroup {
       new GroupStateMachine(new IgnoredEvents(), StorageNode.createRowCache());
 
   private final InMemoryKeyValueStore committedStore = new InMemoryKeyValueStore();
-  private final List<NodeRef> founders;
+  private final List<NodeRef> initialVoters;
   private List<NodeRef> voters;
   private SimulatedReplica leader;
   private long term;
@@ -61,12 +61,12 @@ final class SimulatedGroup {
   private int slowCommitCount;
   private long nextCommitMillis;
 
-  SimulatedGroup(Cluster cluster, int id, List<NodeRef> founders) {
+  SimulatedGroup(Cluster cluster, int id, List<NodeRef> initialVoters) {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.id = id;
-    this.founders = founders;
-    this.voters = founders;
+    this.initialVoters = initialVoters;
+    this.voters = initialVoters;
     committedMachine.restore(committedStore);
     simulator.scheduleWithin(1, 20, this::sendHeartbeats);
   }
@@ -87,8 +87,8 @@ final class SimulatedGroup {
     return committedStore;
   }
 
-  List<NodeRef> getFounders() {
-    return founders;
+  List<NodeRef> getInitialVoters() {
+    return initialVoters;
   }
 
   List<NodeRef> getVoters() {

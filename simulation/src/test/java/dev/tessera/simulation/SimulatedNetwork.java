@@ -147,7 +147,7 @@ final class SimulatedNetwork {
       if (process.isAlive()) {
         process.getServerThread().execute(() -> handleRequest(process));
       } else {
-        sendFailure(new RpcException(RpcException.Code.DISCONNECTED, "Connection refused"));
+        sendFailure(new RpcException(RpcException.Code.DISCONNECTED, "Connection rejected"));
       }
     }
 

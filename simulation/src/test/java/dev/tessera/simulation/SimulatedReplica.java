@@ -64,10 +64,11 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
     this.stateMachine = stateMachine;
     this.checkpointProbability = simulator.drawElement(List.of(0.0, 0.02, 0.2));
     simulator.countPathIf(node.getDisk().containsKey(name), RarePath.RESTART_FROM_OLDER_STATE);
-    List<NodeRef> founders = group.getCommitIndex() == 0 ? group.getVoters() : List.of();
+    List<NodeRef> initialVoters = group.getCommitIndex() == 0 ? group.getVoters() : List.of();
     restoreCheckpoint(
         node.getDisk()
-            .computeIfAbsent(name, _ -> new Checkpoint(new InMemoryKeyValueStore(), 0, founders)));
+            .computeIfAbsent(
+                name, _ -> new Checkpoint(new InMemoryKeyValueStore(), 0, initialVoters)));
   }
 
   StorageNode getNode() {
@@ -310,7 +311,7 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
     }
     ApplyResult result = null;
     if (entry.voterChange() != null) {
-      voters = entry.voterChange().apply(voters.isEmpty() ? group.getFounders() : voters);
+      voters = entry.voterChange().apply(voters.isEmpty() ? group.getInitialVoters() : voters);
     } else if (entry.command() != null) {
       result = stateMachine.apply(appliedIndex, entry.term(), entry.command());
     }
@@ -319,7 +320,7 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
       pendingProposals.removeIf(CompletableFuture::isDone);
     }
     if (appliedIndex == termStartIndex) {
-      voters = voters.isEmpty() ? group.getFounders() : voters;
+      voters = voters.isEmpty() ? group.getInitialVoters() : voters;
       stopLeading();
       startLeadingIfCaughtUp();
     }

@@ -79,7 +79,7 @@ final class StorageNode extends WitnessNode implements RaftHost {
   @Override
   @SuppressWarnings("unchecked") // Only metadata groups are simulated.
   public <R> RaftReplica<R> openReplica(
-      String groupName, List<NodeRef> founders, StateMachine<R> stateMachine) {
+      String groupName, List<NodeRef> initialVoters, StateMachine<R> stateMachine) {
     SimulatedGroup group =
         cluster.getGroup(Integer.parseInt(groupName.substring(groupName.lastIndexOf('-') + 1)));
     SimulatedReplica replica =

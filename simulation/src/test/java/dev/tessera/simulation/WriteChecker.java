@@ -138,7 +138,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
             && !(mutation instanceof Mutation.CloseBucket
                 || mutation instanceof Mutation.ReopenBucket)) {
           checkOrigin(group, mutation);
-          checkVerdict(group, diskFull, mutation, status);
+          checkResult(group, diskFull, mutation, status);
           recordCommit(mutation, status);
         }
       }
@@ -164,7 +164,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
     }
   }
 
-  private void checkVerdict(
+  private void checkResult(
       SimulatedGroup group, boolean diskFull, Mutation mutation, MutationStatus status) {
     List<BlobRef> blobs =
         switch (mutation) {
@@ -192,7 +192,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
     }
     if (status != expected) {
       simulator.reportViolation(
-          Invariant.CORRECT_VERDICT, mutation + " got status=" + status + ", expected=" + expected);
+          Invariant.CORRECT_RESULT, mutation + " got status=" + status + ", expected=" + expected);
     }
     if (mutation instanceof Mutation.CompleteUpload && status == MutationStatus.OK) {
       simulator.countPath(RarePath.UPLOAD_COMPLETED);

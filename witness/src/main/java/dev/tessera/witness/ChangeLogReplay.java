@@ -20,11 +20,12 @@ final class ChangeLogReplay {
   private static final int MAX_FAILURE_COUNT = 6;
 
   /**
-   * The writes that a table has: all after {@code floor}, up to {@code through}.
+   * The writes that a table has: all after {@code floor}, up to {@code highWatermark}.
    *
-   * @param throughIndex the log index of the record with {@code through}; it only shortens pages
+   * @param highWatermarkIndex the log index of the record with {@code highWatermark}; it only
+   *     shortens pages
    */
-  record Coverage(long floor, long through, long throughIndex) {
+  record Coverage(long floor, long highWatermark, long highWatermarkIndex) {
     static final Coverage NONE = new Coverage(0, 0, 0);
   }
 
@@ -61,7 +62,7 @@ final class ChangeLogReplay {
         rpc.call(
             address,
             MetadataRpc.READ_CHANGE_LOG,
-            new ChangeLogRequest(groupId, startVersion, previous.throughIndex(), endIndex),
+            new ChangeLogRequest(groupId, startVersion, previous.highWatermarkIndex(), endIndex),
             PAGE_TIMEOUT_MILLIS),
         this::replayPage,
         failure -> {
@@ -91,7 +92,7 @@ final class ChangeLogReplay {
         startVersionIndex = page.startIndex() + index;
       }
       table.lowerFloor(record);
-      if (table.getFloor() <= previous.through()) {
+      if (table.getFloor() <= previous.highWatermark()) {
         table.setFloor(Math.min(table.getFloor(), previous.floor()));
         finishReplay();
         return;

@@ -89,7 +89,7 @@ final class ConfirmationRounds {
     private void finishRound(long round, List<EpochConfirmation> epochs, ConfirmResponse response) {
       boolean progressed = false;
       for (int index = 0; index < epochs.size(); index++) {
-        switch (response.verdicts().get(index)) {
+        switch (response.results().get(index)) {
           case OPEN -> {
             epochs.get(index).recordConfirmation(node, round);
             progressed = true;

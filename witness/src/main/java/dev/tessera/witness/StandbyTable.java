@@ -59,7 +59,7 @@ final class StandbyTable {
       nextConnectMillis = nowMillis + CONNECT_PERIOD_MILLIS;
       connectToFenceSet(record);
     }
-    if (replay.isDone() && version > coverage.through()) {
+    if (replay.isDone() && version > coverage.highWatermark()) {
       replay = startReplay(record, version);
       Futures.onComplete(
           replay,

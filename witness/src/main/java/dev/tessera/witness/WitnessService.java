@@ -119,7 +119,7 @@ public final class WitnessService {
     int groupId = request.groupId();
     if (request.record().witness().equals(identity)
         || request.record().epoch() <= grantedEpochs.getOrDefault(groupId, 0)) {
-      return StandbyState.REFUSED;
+      return StandbyState.REJECTED;
     }
     // A later epoch has another witness. The old table is not reused, because it may be corrupt.
     WitnessShard ended = shards.remove(groupId);
@@ -132,7 +132,7 @@ public final class WitnessService {
       // Only a group without a witness process takes the memory of another group's standby.
       boolean hasStandIn = request.record().witness().node().equals(request.record().leader());
       if (nowMillis < nextStandbyMillis || !(hasFreeTable() || (hasStandIn && evictStandby()))) {
-        return StandbyState.REFUSED;
+        return StandbyState.REJECTED;
       }
       nextStandbyMillis = nowMillis + STANDBY_INTERVAL_MILLIS;
       standby = new StandbyTable(rpc, groupId, slotCount);

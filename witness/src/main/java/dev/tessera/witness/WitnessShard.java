@@ -19,7 +19,7 @@ final class WitnessShard {
   private final MarkerTable table;
   private final EpochConfirmation confirmation;
   private final CompletableFuture<Empty> warm;
-  private long through;
+  private long highWatermark;
   private long lastAdvanceMillis;
   private boolean confirming = true;
   private int validationCount;
@@ -35,7 +35,7 @@ final class WitnessShard {
     this.table = table;
     this.warm = warm;
     this.confirmation = new EpochConfirmation(groupId, record);
-    this.through = Versions.getOpenVersion(epoch);
+    this.highWatermark = Versions.getOpenVersion(epoch);
     this.lastAdvanceMillis = nowMillis;
   }
 
@@ -54,13 +54,16 @@ final class WitnessShard {
   }
 
   AdvanceResponse advanceMarkers(AdvanceRequest request, long nowMillis) {
-    if (request.previousVersion() > through) {
+    if (request.previousVersion() > highWatermark) {
       throw new RpcException(
           RpcException.Code.INVALID,
-          "Gap between through=" + through + " and previousVersion=" + request.previousVersion());
+          "Gap between highWatermark="
+              + highWatermark
+              + " and previousVersion="
+              + request.previousVersion());
     }
     table.raiseMarkers(request.hashes(), request.version());
-    through = Math.max(through, request.version());
+    highWatermark = Math.max(highWatermark, request.version());
     lastAdvanceMillis = nowMillis;
     AdvanceResponse response = new AdvanceResponse(confirming, validationCount);
     confirming = true;
@@ -78,7 +81,7 @@ final class WitnessShard {
       markers[index] = table.getMarker(hashes[offset], hashes[offset + 1], hashes[offset + 2]);
     }
     validationCount += markers.length;
-    ValidateResponse response = new ValidateResponse(through, markers);
+    ValidateResponse response = new ValidateResponse(highWatermark, markers);
     return rounds.confirmEpoch(confirmation).thenApply(_ -> response);
   }
 

@@ -77,7 +77,7 @@ class ChangeLogReplayTest implements RpcClient {
   }
 
   @Test
-  void refusesAnAdvanceAfterAGap() {
+  void rejectsAnAdvanceAfterAGap() {
     WitnessShard shard = new WitnessShard(1, RECORD, table, completedFuture(Empty.INSTANCE), 0);
 
     assertThatThrownBy(() ->

@@ -53,7 +53,7 @@ class WitnessServiceTest implements Scheduler, RpcClient, RpcServer {
   @Test
   void spacesNewStandbysOut() {
     assertThat(prepareStandby(1, OTHER_WITNESS, 0)).isEqualTo(StandbyState.LOADING);
-    assertThat(prepareStandby(2, OTHER_WITNESS, 100)).isEqualTo(StandbyState.REFUSED);
+    assertThat(prepareStandby(2, OTHER_WITNESS, 100)).isEqualTo(StandbyState.REJECTED);
     assertThat(prepareStandby(2, OTHER_WITNESS, 500)).isEqualTo(StandbyState.LOADING);
   }
 
@@ -62,7 +62,7 @@ class WitnessServiceTest implements Scheduler, RpcClient, RpcServer {
     prepareStandby(1, OTHER_WITNESS, 0);
     prepareStandby(2, OTHER_WITNESS, 500);
 
-    assertThat(prepareStandby(3, OTHER_WITNESS, 1_000)).isEqualTo(StandbyState.REFUSED);
+    assertThat(prepareStandby(3, OTHER_WITNESS, 1_000)).isEqualTo(StandbyState.REJECTED);
     assertThat(prepareStandby(3, LEADER, 1_500)).isEqualTo(StandbyState.LOADING);
     assertThat(getStandbyCount()).isEqualTo(2);
   }
@@ -85,7 +85,7 @@ class WitnessServiceTest implements Scheduler, RpcClient, RpcServer {
     }
 
     assertThat(getStandbyCount()).isZero();
-    assertThat(prepareStandby(6, LEADER, 1_000)).isEqualTo(StandbyState.REFUSED);
+    assertThat(prepareStandby(6, LEADER, 1_000)).isEqualTo(StandbyState.REJECTED);
   }
 
   @Override

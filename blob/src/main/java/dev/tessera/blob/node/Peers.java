@@ -60,7 +60,7 @@ public record Peers(
         .toList();
   }
 
-  /** Refuses a request for another node, whose address this one has taken over. */
+  /** Rejects a request for another node, whose address this one has taken over. */
   public void checkReceiver(int nodeId) {
     if (nodeId != self.id()) {
       throw new RpcException(

@@ -28,7 +28,7 @@ public final class OrphanRpc {
   /**
    * Referenced blobs.
    *
-   * @param nodeId the receiver. A node that has taken over another's address must refuse that
+   * @param nodeId the receiver. A node that has taken over another's address must reject that
    *     node's requests, or they would replace its own marks
    * @param sequence counts the requests of a round to one node; 0 starts the round
    * @param hashes {@link BlobRef#computeHash} of each blob, with {@code roundId} as the seed

@@ -39,7 +39,7 @@ final class ReferenceScanner {
 
   /**
    * Returns the next references, or null once the pages tile the whole key space. Every page comes
-   * from a snapshot that refuses new references below the minimum generation, so together they
+   * from a snapshot that rejects new references below the minimum generation, so together they
    * include every older blob that is or ever will be referenced.
    */
   @Nullable List<BlobRef> readNextPage() throws InterruptedException {

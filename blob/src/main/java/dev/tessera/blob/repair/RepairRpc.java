@@ -9,7 +9,7 @@ import java.util.List;
 /** The procedures between the replicas of a volume. */
 public final class RepairRpc {
   /**
-   * Durably refuses writes under older memberships, then returns one page of the volume's index.
+   * Durably rejects writes under older memberships, then returns one page of the volume's index.
    */
   public static final RpcMethod<ListBatches, BatchPage> LIST_BATCHES =
       RpcMethod.of(80, "listBatches", ListBatches.class, BatchPage.class).onBulkLane();

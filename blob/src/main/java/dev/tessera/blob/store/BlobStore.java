@@ -44,7 +44,7 @@ public final class BlobStore implements AutoCloseable {
    * Opens the store, and indexes what a crash left unindexed.
    *
    * @param segmentBytes the length at which a segment is sealed
-   * @param maxDiskBytes the total length of the segments above which new blobs are refused
+   * @param maxDiskBytes the total length of the segments above which new blobs are rejected
    */
   public BlobStore(
       Path indexDirectory,

@@ -536,7 +536,7 @@ class BlobStoreTest {
   }
 
   @Test
-  void refusesNewerFormat() throws IOException {
+  void rejectsNewerFormat() throws IOException {
     Path other = directory.resolve("other");
     try (BlobIndex index = new BlobIndex(other)) {
       index.setProperty(BlobIndex.Property.FORMAT_VERSION, BlobIndex.FORMAT_VERSION + 1);

@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "decommission",
     description =
-        "Move everything off a node, and show the progress. Refuses if redundancy would suffer.")
+        "Move everything off a node, and show the progress. Rejects if redundancy would suffer.")
 public final class DecommissionCommand extends AdminCommand {
   private static final long POLL_MILLIS = 1_000;
   private static final int MAX_FAILED_POLL_COUNT = 10;

@@ -39,7 +39,7 @@ public final class Converters {
     }
   }
 
-  /** A size such as {@code 512MiB}. A bare number is refused, because its unit is a guess. */
+  /** A size such as {@code 512MiB}. A bare number is rejected, because its unit is a guess. */
   public static final class Size implements ITypeConverter<Long> {
     @Override
     public Long convert(String value) {
@@ -48,7 +48,7 @@ public final class Converters {
     }
   }
 
-  /** A duration such as {@code 90s}. A bare number is refused. */
+  /** A duration such as {@code 90s}. A bare number is rejected. */
   public static final class Period implements ITypeConverter<Duration> {
     @Override
     public Duration convert(String value) {

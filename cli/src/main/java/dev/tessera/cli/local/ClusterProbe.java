@@ -69,9 +69,9 @@ public final class ClusterProbe implements AutoCloseable {
   /** Returns the reports of each group's replicas, by group ID. */
   public CompletableFuture<Map<Integer, List<GroupStatus>>> describeGroups() {
     return callAll(layout.getMembers(Role.STORAGE), MetadataRpc.DESCRIBE_GROUPS)
-        .thenApply(answers ->
-            answers.values().stream()
-                .flatMap(answer -> answer.groups().stream())
+        .thenApply(responses ->
+            responses.values().stream()
+                .flatMap(response -> response.groups().stream())
                 .collect(
                     Collectors.groupingBy(
                         GroupStatus::groupId, TreeMap::new, Collectors.toList())));
@@ -148,18 +148,18 @@ public final class ClusterProbe implements AutoCloseable {
 
   private <R> CompletableFuture<Map<Member, R>> callAll(
       List<Member> members, RpcMethod<Empty, R> method) {
-    Map<Member, R> answers = new ConcurrentHashMap<>();
+    Map<Member, R> responses = new ConcurrentHashMap<>();
     CompletableFuture<Boolean> finished = new CompletableFuture<>();
     CompletableFuture<?>[] calls =
         members.stream()
             .map(member ->
                 loop.call(member.formatRpcAddress(), method, Empty.INSTANCE, CALL_TIMEOUT_MILLIS)
-                    .thenAccept(answer -> {
-                      answers.put(member, answer);
+                    .thenAccept(response -> {
+                      responses.put(member, response);
                       finished.completeOnTimeout(true, STRAGGLER_TIMEOUT_MILLIS, MILLISECONDS);
                     }))
             .toArray(CompletableFuture<?>[]::new);
     CompletableFuture.allOf(calls).whenComplete((_, _) -> finished.complete(true));
-    return finished.thenApply(_ -> Map.copyOf(answers));
+    return finished.thenApply(_ -> Map.copyOf(responses));
   }
 }

@@ -25,7 +25,7 @@ final class NodeArguments {
   private static final long MIN_PRE_TOUCH_SHARE_MIB = 8192;
 
   /**
-   * The JVM refuses two collectors or inconsistent heap sizes, so a user's flag replaces its group.
+   * The JVM rejects two collectors or inconsistent heap sizes, so a user's flag replaces its group.
    */
   private static final List<Pattern> EXCLUSIVE_FLAG_GROUPS =
       List.of(

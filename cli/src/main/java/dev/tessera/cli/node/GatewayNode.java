@@ -127,7 +127,7 @@ public final class GatewayNode extends NodeCommand {
   }
 
   /**
-   * A refused connection goes to another gateway at once, whereas an accepted request would wait.
+   * A rejected connection goes to another gateway at once, whereas an accepted request would wait.
    * The wait is bounded, because one unavailable group must not keep the others' keys from clients.
    */
   private void listenWhenReady(Gateway gateway, BooleanSupplier canServe)

@@ -15,7 +15,7 @@ public final class DecommissionRules {
    *
    * @param minCoordinatorCount the number of coordinators that the cluster keeps
    */
-  public static Optional<String> findObjection(
+  public static Optional<String> findRejectionReason(
       ClusterView view, ObservedNode node, int minCoordinatorCount) {
     List<ObservedNode> others =
         view.getNodes(other -> other.isAvailable() && other.getId() != node.getId());
@@ -31,11 +31,11 @@ public final class DecommissionRules {
                 "only %d live coordinators would remain, and %d are required; start another first"
                     .formatted(voterCount, minCoordinatorCount));
       }
-      case STORAGE -> findStorageObjection(view, node, others);
+      case STORAGE -> findStorageRejectionReason(view, node, others);
     };
   }
 
-  private static Optional<String> findStorageObjection(
+  private static Optional<String> findStorageRejectionReason(
       ClusterView view, ObservedNode node, List<ObservedNode> others) {
     List<ObservedNode> blobHosts = others.stream().filter(ObservedNode::acceptsVolumes).toList();
     if (NodePool.countReplicaSets(blobHosts) == 0

@@ -162,7 +162,7 @@ final class GroupPlanner {
         group.id(),
         new GroupPlacement(
             group.id(),
-            group.founders(),
+            group.initialVoters(),
             group.initialRanges(),
             replicas,
             group.preferredWitness()));

@@ -117,7 +117,7 @@ final class WitnessPlanner {
     GroupPlacement assigned =
         new GroupPlacement(
             group.id(),
-            group.founders(),
+            group.initialVoters(),
             group.initialRanges(),
             group.replicas(),
             witness == null ? 0 : witness.getId());

@@ -77,7 +77,7 @@ class PlacementPlannerTest {
         });
 
     for (int nodeId = 1; nodeId <= 5; nodeId++) {
-      assertThat(cluster.findObjection(nodeId)).isEmpty();
+      assertThat(cluster.findRejectionReason(nodeId)).isEmpty();
       cluster.startDraining(nodeId);
       cluster.runUntilSteady();
     }
@@ -85,15 +85,15 @@ class PlacementPlannerTest {
     assertThat(cluster.getAvailableNodes(Role.STORAGE))
         .extracting(NodeStatus::liveBytes)
         .containsExactly(6 * GIGABYTE, 12 * GIGABYTE, 12 * GIGABYTE, 6 * GIGABYTE);
-    assertThat(cluster.findObjection(7)).get().asString().contains("fewer than 3 zones");
+    assertThat(cluster.findRejectionReason(7)).get().asString().contains("fewer than 3 zones");
   }
 
   @Test
-  void refusesDecommissionWithoutSpace() {
+  void rejectsDecommissionWithoutSpace() {
     formCluster(3, 3);
     cluster.storage.capacities.put(cluster.addNode(Role.STORAGE, "zone0"), 5 * GIGABYTE);
     cluster.runUntilSteady();
-    assertThat(cluster.findObjection(1)).get().asString().contains("has space");
+    assertThat(cluster.findRejectionReason(1)).get().asString().contains("has space");
   }
 
   @Test
@@ -142,7 +142,7 @@ class PlacementPlannerTest {
         .isEqualTo(new ClusterStatus.VolumeSummary(0, 0, 12, 0));
     assertThat(cluster.getMap().volumes().stream().filter(Volume::writable)).hasSize(12);
     assertThat(cluster.getMap().groups())
-        .allMatch(group -> group.replicas().equals(group.founders()));
+        .allMatch(group -> group.replicas().equals(group.initialVoters()));
 
     cluster.startDraining(1);
     cluster.runUntilSteady();
@@ -348,7 +348,7 @@ class PlacementPlannerTest {
       switch (random.nextInt(4)) {
         case 0 -> cluster.addStorageNodes(1, zoneCount);
         case 1 -> {
-          if (cluster.findObjection(nodeId).isEmpty()) {
+          if (cluster.findRejectionReason(nodeId).isEmpty()) {
             cluster.startDraining(nodeId);
           }
         }

@@ -96,9 +96,9 @@ final class PlannedCluster {
         .toList();
   }
 
-  Optional<String> findObjection(int nodeId) {
+  Optional<String> findRejectionReason(int nodeId) {
     ClusterView view = buildView();
-    return DecommissionRules.findObjection(view, view.findNode(nodeId), 3);
+    return DecommissionRules.findRejectionReason(view, view.findNode(nodeId), 3);
   }
 
   List<StateChange> runStep() {
@@ -150,7 +150,7 @@ final class PlannedCluster {
 
   private void checkGroup(GroupPlacement group) {
     checkZones(group.replicas());
-    List<NodeRef> voters = storage.voters.getOrDefault(group.id(), group.founders());
+    List<NodeRef> voters = storage.voters.getOrDefault(group.id(), group.initialVoters());
     assertThat(group.replicas().stream().filter(replica -> !voters.contains(replica)))
         .as("one replica change at a time")
         .hasSizeLessThanOrEqualTo(1);

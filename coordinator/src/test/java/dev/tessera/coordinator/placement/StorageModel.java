@@ -54,7 +54,7 @@ public final class StorageModel {
 
   private void followGroup(GroupPlacement group, Predicate<Integer> isLive) {
     List<NodeRef> current =
-        voters.computeIfAbsent(group.id(), _ -> new ArrayList<>(group.founders()));
+        voters.computeIfAbsent(group.id(), _ -> new ArrayList<>(group.initialVoters()));
     List<NodeRef> live = current.stream().filter(voter -> isLive.test(voter.id())).toList();
     if (2 * live.size() <= current.size()) {
       return;

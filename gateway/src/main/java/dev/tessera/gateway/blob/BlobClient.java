@@ -27,7 +27,7 @@ public interface BlobClient {
 
   /**
    * Keeps the blobs written from now on from being collected as orphans, until the returned action
-   * runs. An upload holds this from before its first write until its metadata write has a verdict.
+   * runs. An upload holds this from before its first write until its metadata write has a result.
    */
   Runnable beginUpload();
 }

@@ -178,13 +178,13 @@ final class BlobReader {
     }
 
     private void finishRound() {
-      boolean allAnswered = !unanswered && selectReplica() == null;
-      if (allAnswered && !deleted && !mapRefreshed) {
+      boolean allResponded = !unanswered && selectReplica() == null;
+      if (allResponded && !deleted && !mapRefreshed) {
         // The writer may have had a newer map, with a volume or replicas that this one lacks.
         mapRefreshed = true;
         askedNodes.clear();
         directory.refreshMap(this::tryNextReplica);
-      } else if (deleted || (allAnswered && !askedNodes.isEmpty())) {
+      } else if (deleted || (allResponded && !askedNodes.isEmpty())) {
         failRead(new BlobMissingException(range.blob()));
       } else if (scheduler.getMillis() > deadlineMillis) {
         failRead(

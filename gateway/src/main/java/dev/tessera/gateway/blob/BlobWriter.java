@@ -42,7 +42,7 @@ final class BlobWriter {
   private long nextBatchId;
   private long pendingBytes;
 
-  /** Halves when a node refuses a batch, because sending one again wastes more than waiting. */
+  /** Halves when a node rejects a batch, because sending one again wastes more than waiting. */
   private double inFlightLimit = MAX_BATCHES_IN_FLIGHT;
 
   private record PendingBlob(
@@ -127,7 +127,7 @@ final class BlobWriter {
             stored -> {
               inFlightLimit =
                   Math.clamp(
-                      attempt.wasRefused() ? inFlightLimit / 2 : inFlightLimit + 1 / inFlightLimit,
+                      attempt.wasRejected() ? inFlightLimit / 2 : inFlightLimit + 1 / inFlightLimit,
                       1,
                       MAX_BATCHES_IN_FLIGHT);
               queue.setMaxFullBatchesInFlight((int) inFlightLimit);

@@ -33,11 +33,13 @@ final class NodeHealth {
   private static final long PROBE_TIMEOUT_MILLIS = 3_000;
   private static final long FAST_PROBE_MILLIS = 200;
 
-  /** A throttled disk passes probes and then fails under load, so each relapse doubles this. */
+  /**
+   * A throttled disk passes probes and then fails under load, so each repeatedFailure doubles this.
+   */
   private static final long MIN_BACKOFF_MILLIS = 500;
 
   private static final long MAX_BACKOFF_MILLIS = 16_000;
-  private static final long RELAPSE_WINDOW_MILLIS = 10_000;
+  private static final long REPEATED_FAILURE_WINDOW_MILLIS = 10_000;
   private static final Logger LOG = LoggerFactory.getLogger(NodeHealth.class);
 
   private final Scheduler scheduler;
@@ -78,12 +80,14 @@ final class NodeHealth {
     Suspect suspect = suspects.computeIfAbsent(node.id(), Suspect::new);
     if (suspect.state == State.HEALTHY) {
       LOG.warn("Avoiding storage node={} for blob writes: state={}", node, state);
-      boolean relapse = scheduler.getMillis() < suspect.relapseDeadlineMillis;
+      boolean repeatedFailure = scheduler.getMillis() < suspect.repeatedFailureDeadlineMillis;
       suspect.backoffMillis =
           state != State.SLOW
               ? 0
               : Math.clamp(
-                  relapse ? 2 * suspect.backoffMillis : 0, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
+                  repeatedFailure ? 2 * suspect.backoffMillis : 0,
+                  MIN_BACKOFF_MILLIS,
+                  MAX_BACKOFF_MILLIS);
       suspect.backoffDeadlineMillis = scheduler.getMillis() + suspect.backoffMillis;
       suspect.scheduleProbe();
       if (state != State.FULL) {
@@ -98,7 +102,7 @@ final class NodeHealth {
     private State state = State.HEALTHY;
     private long backoffMillis;
     private long backoffDeadlineMillis;
-    private long relapseDeadlineMillis = Long.MIN_VALUE;
+    private long repeatedFailureDeadlineMillis = Long.MIN_VALUE;
 
     Suspect(int nodeId) {
       this.nodeId = nodeId;
@@ -147,7 +151,7 @@ final class NodeHealth {
       setState(newState);
       if (newState == State.HEALTHY) {
         LOG.info("Storage nodeId={} accepts blob writes again", nodeId);
-        relapseDeadlineMillis = scheduler.getMillis() + RELAPSE_WINDOW_MILLIS;
+        repeatedFailureDeadlineMillis = scheduler.getMillis() + REPEATED_FAILURE_WINDOW_MILLIS;
       } else {
         scheduleProbe();
       }

@@ -42,8 +42,8 @@ final class WriteAttempt {
   private final CompletableFuture<Boolean> stored = new CompletableFuture<>();
   private Scheduler.@Nullable Timer slowTimer;
   private long slowAfterMillis;
-  private long lastRefusalMillis;
-  private int refusalCount;
+  private long lastRejectionMillis;
+  private int rejectionCount;
 
   WriteAttempt(WriteContext context, Target target, long batchId, List<ByteBuf> contents) {
     this.context = context;
@@ -70,8 +70,8 @@ final class WriteAttempt {
   }
 
   /** Returns whether a node's queue was full. */
-  boolean wasRefused() {
-    return refusalCount > 0;
+  boolean wasRejected() {
+    return rejectionCount > 0;
   }
 
   /** Sends the batch. The result is false if another attempt is needed. */
@@ -140,8 +140,8 @@ final class WriteAttempt {
     }
     if (RpcException.hasCode(failure, RpcException.Code.OVERLOADED)) {
       // Time outside a node's queue says nothing about its disk, so it does not make the node slow.
-      long delayMillis = Math.min(++refusalCount * RECHECK_MILLIS, MIN_SLOW_MILLIS / 2);
-      lastRefusalMillis = getElapsedMillis();
+      long delayMillis = Math.min(++rejectionCount * RECHECK_MILLIS, MIN_SLOW_MILLIS / 2);
+      lastRejectionMillis = getElapsedMillis();
       if (getElapsedMillis() < RPC_TIMEOUT_MILLIS) {
         context.scheduler().schedule(delayMillis, () -> sendRequest(node, false));
       } else {
@@ -167,7 +167,7 @@ final class WriteAttempt {
   /** Gives up on the nodes that have not answered, if the batch can be stored without them. */
   private void checkSlowNodes() {
     if (getElapsedMillis()
-            >= slowAfterMillis + (wasRefused() ? lastRefusalMillis + MIN_SLOW_MILLIS : 0)
+            >= slowAfterMillis + (wasRejected() ? lastRejectionMillis + MIN_SLOW_MILLIS : 0)
         && (waitingNodes.size() == 1 || context.selector().canAvoid(waitingNodes))) {
       reportWaitingNodesSlow();
     }

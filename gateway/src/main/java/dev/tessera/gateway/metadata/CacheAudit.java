@@ -133,7 +133,7 @@ final class CacheAudit {
     }
 
     @Override
-    public void onValidated(long marker, long through) {
+    public void onValidated(long marker, long highWatermark) {
       if (marker <= cachedAsOf) {
         reportMarker(channel, query, marker);
       }

@@ -35,7 +35,7 @@ final class EpochChannel {
   private static final long MAX_READ_TIMEOUT_MILLIS = 6_400;
 
   /** How long a replica that failed a refill is avoided. */
-  private static final long DETOUR_MILLIS = 2_000;
+  private static final long FALLBACK_MILLIS = 2_000;
 
   private static final BatchQueue.Policy VALIDATION_POLICY =
       new BatchQueue.Policy(1, 1, 4_096, BatchPacer.Pacing.NONE);
@@ -50,7 +50,7 @@ final class EpochChannel {
     /** Returns the version that a refill must reach. */
     long getMinVersion();
 
-    void onValidated(long marker, long through);
+    void onValidated(long marker, long highWatermark);
 
     void onRefilled(CacheEntry entry);
 
@@ -78,8 +78,8 @@ final class EpochChannel {
 
   private long committedVersion;
 
-  private long replicaDetourEndMillis = Long.MIN_VALUE;
-  private int detourReplicaIndex;
+  private long replicaFallbackEndMillis = Long.MIN_VALUE;
+  private int fallbackReplicaIndex;
 
   EpochChannel(int groupId, EpochRecord record, GroupCalls calls, MetadataCache cache) {
     this.groupId = groupId;
@@ -147,7 +147,7 @@ final class EpochChannel {
         call,
         response -> {
           for (int index = 0; index < readers.size(); index++) {
-            readers.get(index).onValidated(response.markers()[index], response.through());
+            readers.get(index).onValidated(response.markers()[index], response.highWatermark());
           }
         },
         _ -> readers.forEach(Reader::onFailure));
@@ -172,7 +172,8 @@ final class EpochChannel {
     int replicaIndex =
         calls
             .getReachability()
-            .findReachable(replicas, getMillis() < replicaDetourEndMillis ? detourReplicaIndex : 0);
+            .findReachable(
+                replicas, getMillis() < replicaFallbackEndMillis ? fallbackReplicaIndex : 0);
     long startMillis = getMillis();
     long timeoutMillis = readTimeout.getMillis();
     CompletableFuture<ReadResponse> call =
@@ -196,8 +197,8 @@ final class EpochChannel {
         },
         failure -> {
           readTimeout.recordFailure(failure, timeoutMillis);
-          detourReplicaIndex = (replicaIndex + 1) % replicas.size();
-          replicaDetourEndMillis = getMillis() + DETOUR_MILLIS;
+          fallbackReplicaIndex = (replicaIndex + 1) % replicas.size();
+          replicaFallbackEndMillis = getMillis() + FALLBACK_MILLIS;
           readers.forEach(Reader::onFailure);
         });
     return call;

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One event loop's writes to one group. A batch is one {@link WriteRequest}, which is repeated
- * unchanged at this group, whoever leads it, until the group commits a verdict.
+ * unchanged at this group, whoever leads it, until the group commits a result.
  */
 final class GroupWriter {
   private static final BatchQueue.Policy REQUEST_POLICY =
@@ -36,7 +36,7 @@ final class GroupWriter {
   }
 
   /**
-   * A mutation that waits for its verdict.
+   * A mutation that waits for its result.
    *
    * @param groupDeadlineMillis on the group's clock; after it the write cannot commit
    * @param localDeadlineMillis on the scheduler's clock; after it the write is not sent

@@ -59,11 +59,11 @@ public final class MetadataCache {
 
   /**
    * Returns the entry of {@code query}, if it was read from {@code groupId} and has every write up
-   * to {@code minVersion}. Then nothing has changed it up to {@code through} either, and recording
-   * that keeps it valid when its witness slots are reused.
+   * to {@code minVersion}. Then nothing has changed it up to {@code highWatermark} either, and
+   * recording that keeps it valid when its witness slots are reused.
    */
   @Nullable CacheEntry findValidEntry(
-      Query query, byte[] key, int groupId, long minVersion, long through) {
+      Query query, byte[] key, int groupId, long minVersion, long highWatermark) {
     return getRing(query)
         .read(
             key,
@@ -72,11 +72,11 @@ public final class MetadataCache {
               if (value.getInt(GROUP_ID_OFFSET) != groupId || asOf < minVersion) {
                 return null;
               }
-              if (asOf < through) {
-                value.putLong(AS_OF_OFFSET, through);
+              if (asOf < highWatermark) {
+                value.putLong(AS_OF_OFFSET, highWatermark);
               }
               return new CacheEntry(
-                  Math.max(asOf, through), readResult(query, value.position(RESULT_OFFSET)));
+                  Math.max(asOf, highWatermark), readResult(query, value.position(RESULT_OFFSET)));
             });
   }
 

@@ -21,7 +21,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * The write path of one event loop. A write goes to the owner of its key. It goes to another group
- * only after the first has committed the verdict that it no longer owns the key.
+ * only after the first has committed the result that it no longer owns the key.
  */
 final class RoutedWrites {
   private static final int MAX_PENDING_WRITE_COUNT = 32_768;
@@ -93,13 +93,13 @@ final class RoutedWrites {
       ObjectKey key,
       Function<Route, Mutation> createMutation,
       WriteDeadline deadline,
-      BiConsumer<Route, MutationStatus> onVerdict,
+      BiConsumer<Route, MutationStatus> onResult,
       Consumer<Throwable> onFailure) {
     IntConsumer retry =
         groupId -> {
           if (calls.getScheduler().getMillis() < deadline.getLocalDeadlineMillis()) {
             calls.retryLater(
-                groupId, () -> routeWrite(key, createMutation, deadline, onVerdict, onFailure));
+                groupId, () -> routeWrite(key, createMutation, deadline, onResult, onFailure));
           } else {
             onFailure.accept(GroupCalls.createTimeoutException(key));
           }
@@ -119,7 +119,7 @@ final class RoutedWrites {
           if (status == MutationStatus.WRONG_RANGE) {
             retry.accept(route.groupId());
           } else {
-            onVerdict.accept(route, status);
+            onResult.accept(route, status);
           }
         },
         onFailure);

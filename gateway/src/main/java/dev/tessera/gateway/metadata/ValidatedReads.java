@@ -118,7 +118,7 @@ final class ValidatedReads {
     private final EpochChannel channel;
     private @Nullable CacheEntry entry;
     private long minVersion;
-    private long through;
+    private long highWatermark;
     private boolean validated;
     private boolean refilling;
     private boolean missed;
@@ -150,8 +150,8 @@ final class ValidatedReads {
     }
 
     @Override
-    public void onValidated(long marker, long witnessThrough) {
-      if (marker > witnessThrough) {
+    public void onValidated(long marker, long witnessHighWatermark) {
+      if (marker > witnessHighWatermark) {
         // No write has this version, so no refill could reach it.
         audit.reportMarker(channel, query, marker);
         onFailure();
@@ -159,7 +159,7 @@ final class ValidatedReads {
       }
       validated = true;
       minVersion = Math.max(marker, arrivalVersion);
-      through = witnessThrough;
+      highWatermark = witnessHighWatermark;
       checkEntry();
     }
 
@@ -197,7 +197,7 @@ final class ValidatedReads {
       CacheEntry candidate = entry;
       if (candidate == null || candidate.asOf() < minVersion) {
         candidate =
-            cache.findValidEntry(query, cacheKey, channel.getGroupId(), minVersion, through);
+            cache.findValidEntry(query, cacheKey, channel.getGroupId(), minVersion, highWatermark);
       }
       if (candidate == null) {
         startRefill();

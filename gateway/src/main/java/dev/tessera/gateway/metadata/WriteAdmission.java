@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * apply to each prefix.
  *
  * <ul>
- *   <li>Writes from admission to verdict, which covers the blob and metadata stages alike. It
+ *   <li>Writes from admission to result, which covers the blob and metadata stages alike. It
  *       applies only at a high request rate, because it cannot tell slow clients from a queue.
  *   <li>Writes that wait only for the cluster. It applies at any rate, because a flood that is
  *       spread over hundreds of event loops has a low rate on each of them.

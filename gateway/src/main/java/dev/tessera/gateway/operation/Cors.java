@@ -68,7 +68,7 @@ final class Cors {
   }
 
   /** Answers without authentication. {@link #addHeaders} then adds the rule's headers. */
-  CompletableFuture<S3Response> answerPreflight(Request request) {
+  CompletableFuture<S3Response> respondToPreflight(Request request) {
     S3Request head = request.head;
     if (!head.headers().contains(HttpHeaderNames.ORIGIN)
         || !head.headers().contains(HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD)) {

@@ -160,7 +160,7 @@ public final class Dispatcher implements RequestHandler {
       case GET_BUCKET_CORS -> cors.getConfiguration(request);
       case PUT_BUCKET_CORS -> cors.putConfiguration(request);
       case DELETE_BUCKET_CORS -> cors.deleteConfiguration(request);
-      case PREFLIGHT -> cors.answerPreflight(request);
+      case PREFLIGHT -> cors.respondToPreflight(request);
     };
   }
 

@@ -13,7 +13,7 @@ import dev.tessera.s3.S3Exception;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Maps every failure and verdict to an S3 error. An unknown outcome is 503, never 404. */
+/** Maps every failure and result to an S3 error. An unknown outcome is 503, never 404. */
 final class Failures {
   private static final Logger LOGGER = LoggerFactory.getLogger(Failures.class);
 

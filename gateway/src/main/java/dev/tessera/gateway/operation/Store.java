@@ -76,7 +76,7 @@ record Store(MetadataClient metadata, BucketResolver buckets, TransferResources 
     return metadata.writeMutation(mutation, request.getDeadline());
   }
 
-  /** Commits a mutation of the request's key, and fails unless the verdict is {@code OK}. */
+  /** Commits a mutation of the request's key, and fails unless the result is {@code OK}. */
   CompletableFuture<?> commitMutation(
       Request request, String name, Function<ObjectKey, Mutation> mutation) {
     return buckets

@@ -34,10 +34,8 @@ public final class ContentWriter {
   private static final int MAX_BLOCKS_IN_FLIGHT = 4;
   private static final int MIN_BLOCK_BYTES = TransferBudgets.MAX_MEDIUM_BYTES;
 
-  /**
-   * While memory is scarce, blocks shrink to this fraction of the source, which bounds the blobs.
-   */
-  private static final int SCARCE_BLOCK_COUNT = 16;
+  /** While memory is low, blocks shrink to this fraction of the source, which bounds the blobs. */
+  private static final int LOW_MEMORY_BLOCK_COUNT = 16;
 
   private static final byte[] NO_BYTES = new byte[0];
 
@@ -115,7 +113,7 @@ public final class ContentWriter {
         result.complete(createResult());
       }
     } else if (blocksInFlight
-        < (resources.budgets().isScarce(source.getLength()) ? 1 : MAX_BLOCKS_IN_FLIGHT)) {
+        < (resources.budgets().isUnderPressure(source.getLength()) ? 1 : MAX_BLOCKS_IN_FLIGHT)) {
       reading = true;
       Futures.onComplete(
           resources.reserveBuffer(source.getLength(), getBlockBytes()),
@@ -128,9 +126,11 @@ public final class ContentWriter {
     long length = source.getLength();
     boolean known = length != ByteSource.UNKNOWN_LENGTH;
     int blockBytes =
-        resources.budgets().isScarce(length)
+        resources.budgets().isUnderPressure(length)
             ? Math.clamp(
-                (known ? length : size) / SCARCE_BLOCK_COUNT, MIN_BLOCK_BYTES, BlobRef.MAX_LENGTH)
+                (known ? length : size) / LOW_MEMORY_BLOCK_COUNT,
+                MIN_BLOCK_BYTES,
+                BlobRef.MAX_LENGTH)
             : BlobRef.MAX_LENGTH;
     return known ? Math.clamp(length - size, 1, blockBytes) : blockBytes;
   }

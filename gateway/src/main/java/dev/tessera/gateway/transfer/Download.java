@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Streams a range of an object to a connection, reading a few slices ahead. */
 public final class Download implements ResponseStream {
   private static final int SLICE_BYTES = 1 << 20;
-  private static final int SCARCE_SLICE_BYTES = 128 << 10;
+  private static final int LOW_MEMORY_SLICE_BYTES = 128 << 10;
   private static final int MAX_PREFETCHED_SLICES = 3;
 
   private final TransferResources resources;
@@ -63,7 +63,9 @@ public final class Download implements ResponseStream {
     releaseSentBuffer();
     while (!reader.isFinished()
         && prefetched.size()
-            < (resources.budgets().isScarce(reader.getLength()) ? 1 : MAX_PREFETCHED_SLICES)) {
+            < (resources.budgets().isUnderPressure(reader.getLength())
+                ? 1
+                : MAX_PREFETCHED_SLICES)) {
       prefetchSlice(reader.takeNextSlice(getSliceBytes(resources, reader)));
     }
     return prefetched
@@ -87,7 +89,9 @@ public final class Download implements ResponseStream {
   }
 
   private static int getSliceBytes(TransferResources resources, ContentReader reader) {
-    return resources.budgets().isScarce(reader.getLength()) ? SCARCE_SLICE_BYTES : SLICE_BYTES;
+    return resources.budgets().isUnderPressure(reader.getLength())
+        ? LOW_MEMORY_SLICE_BYTES
+        : SLICE_BYTES;
   }
 
   private void prefetchSlice(Slice slice) {

@@ -40,7 +40,7 @@ public final class MemoryBudget {
   }
 
   /** Returns whether transfers should use smaller and fewer buffers, so that more of them fit. */
-  boolean isScarce() {
+  boolean isUnderPressure() {
     return reservedBytes > capacityBytes / 2;
   }
 

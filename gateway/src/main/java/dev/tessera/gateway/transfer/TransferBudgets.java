@@ -29,8 +29,8 @@ public record TransferBudgets(MemoryBudget medium, MemoryBudget large, MemoryBud
   }
 
   /** Returns whether a transfer of {@code length} bytes should use smaller and fewer buffers. */
-  boolean isScarce(long length) {
-    return !isAtMost(length, MAX_MEDIUM_BYTES) && large.isScarce();
+  boolean isUnderPressure(long length) {
+    return !isAtMost(length, MAX_MEDIUM_BYTES) && large.isUnderPressure();
   }
 
   MemoryBudget selectBudget(long length) {

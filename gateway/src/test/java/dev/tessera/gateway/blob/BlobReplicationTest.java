@@ -141,7 +141,7 @@ class BlobReplicationTest extends BlobClusterFixture {
   }
 
   @Test
-  void refusesWritesToFullDiskButDeletesAndRecovers() throws IOException {
+  void rejectsWritesToFullDiskButDeletesAndRecovers() throws IOException {
     startCluster(3);
     var contents = client.writeMix(100);
     cluster.getNode(2).diskFull = true;
@@ -182,7 +182,7 @@ class BlobReplicationTest extends BlobClusterFixture {
   }
 
   @Test
-  void refusesMalformedAndMisdirectedWrites() throws IOException {
+  void rejectsMalformedAndMisdirectedWrites() throws IOException {
     startCluster(3);
     FaultyNode node = cluster.getNode(1);
     BiConsumer<Integer, Integer> writeZeros =

@@ -57,7 +57,7 @@ class CacheAuditTest extends MockGroup {
   }
 
   @Test
-  void reportsAMarkerAboveThroughOnceForConcurrentReadsAndRetriesThem() {
+  void reportsAMarkerAboveHighWatermarkOnceForConcurrentReadsAndRetriesThem() {
     marker = VERSION + 1;
 
     List<CompletableFuture<QueryResult>> results =

@@ -56,7 +56,7 @@ class EpochChannelTest extends MockGroup {
     }
 
     @Override
-    public void onValidated(long marker, long through) {}
+    public void onValidated(long marker, long highWatermark) {}
 
     @Override
     public void onRefilled(CacheEntry entry) {

@@ -19,7 +19,7 @@ class GroupWriterTest extends MockGroup {
 
   @ParameterizedTest
   @ValueSource(ints = {1_200, 3_000})
-  void getsVerdictsFromASlowLeaderWithoutRepeatingEachRequest(int latencyMillis) {
+  void getsResultsFromASlowLeaderWithoutRepeatingEachRequest(int latencyMillis) {
     leaderLatencyMillis = latencyMillis;
     assertThat(writeAndWait()).isCompletedWithValue(MutationStatus.OK);
     requestCount = 0;

@@ -18,7 +18,7 @@ class MetadataCacheTest {
       new MetadataCache(1 << 20, Arena.ofAuto(), new SimpleMeterRegistry());
 
   @Test
-  void raisesOnlyAValidEntryToThrough() {
+  void raisesOnlyAValidEntryToHighWatermark() {
     cache.putEntry(QUERY, 1, new CacheEntry(10, new QueryResult.Absent()));
     assertThat(findValidEntry(QUERY, 1, 11, 20)).isNull();
     assertThat(findValidEntry(QUERY, 2, 10, 20)).isNull();
@@ -29,7 +29,7 @@ class MetadataCacheTest {
   }
 
   @Test
-  void storesNoRefusal() {
+  void storesNoRejection() {
     cache.putEntry(QUERY, 1, new CacheEntry(10, new QueryResult.BucketClosed()));
     cache.putEntry(QUERY, 1, new CacheEntry(10, new QueryResult.WrongRange()));
     assertThat(isProbablyPresent(QUERY)).isFalse();
@@ -68,9 +68,9 @@ class MetadataCacheTest {
     return cache.isProbablyPresent(query, MetadataCache.createKey(query));
   }
 
-  private CacheEntry findValidEntry(Query query, int groupId, long minVersion, long through) {
+  private CacheEntry findValidEntry(Query query, int groupId, long minVersion, long highWatermark) {
     return cache.findValidEntry(
-        query, MetadataCache.createKey(query), groupId, minVersion, through);
+        query, MetadataCache.createKey(query), groupId, minVersion, highWatermark);
   }
 
   private static Query createQuery(int index) {

@@ -13,7 +13,7 @@ import java.util.Optional;
 
 /** The result of a run with faults. */
 public record ChaosReport(
-    List<Verdict> verdicts, List<FaultReport> faults, int rangeMoves, BenchReport bench) {
+    List<PromiseResult> verdicts, List<FaultReport> faults, int rangeMoves, BenchReport bench) {
   private static final double MAX_FAILOVER_MILLIS = 5000;
 
   /** After a shorter pause, a gateway may still commit the writes that it had received. */
@@ -42,12 +42,12 @@ public record ChaosReport(
     return new ChaosReport(
         List.of(
             evaluateDurability(bench),
-            Verdict.of(
+            PromiseResult.of(
                 "P2 freshness",
                 requestCount > 0,
                 staleCount > 0,
                 format("%,d stale or invalid answers in %,d requests", staleCount, requestCount)),
-            Verdict.of(
+            PromiseResult.of(
                 "P3 monotonic reads",
                 requestCount > 0,
                 regressionCount > 0,
@@ -61,14 +61,14 @@ public record ChaosReport(
         bench);
   }
 
-  private static Verdict evaluateDurability(BenchReport bench) {
+  private static PromiseResult evaluateDurability(BenchReport bench) {
     List<PhaseReport> phases =
         bench.phases().stream()
             .filter(phase -> phase.name().startsWith(Session.VERIFY_PHASE_PREFIX))
             .toList();
     long wrongCount = phases.stream().mapToLong(phase -> phase.findings().countViolations()).sum();
     long lostCount = countAnomalies(bench, Anomaly.LOST_WRITE, Anomaly.CORRUPT_CONTENT);
-    return Verdict.of(
+    return PromiseResult.of(
         "P1 durability",
         !phases.isEmpty() && bench.error() == null,
         wrongCount + lostCount > 0,
@@ -77,11 +77,11 @@ public record ChaosReport(
             lostCount, wrongCount, phases.stream().mapToLong(PhaseReport::countSucceeded).sum()));
   }
 
-  private static Verdict evaluateFailover(List<FaultReport> faults) {
+  private static PromiseResult evaluateFailover(List<FaultReport> faults) {
     double outageMillis = faults.stream().mapToDouble(FaultReport::outageMillis).max().orElse(0);
     long failedCount = faults.stream().mapToLong(FaultReport::failedRequests).sum();
     long violationCount = faults.stream().mapToLong(FaultReport::violations).sum();
-    return Verdict.of(
+    return PromiseResult.of(
         "P4 failover",
         faults.stream().anyMatch(ChaosReport::requiredFailover),
         outageMillis > MAX_FAILOVER_MILLIS || failedCount + violationCount > 0,
@@ -95,7 +95,7 @@ public record ChaosReport(
     return fault.computeDurationMillis() >= Math.min(MAX_FAILOVER_MILLIS, 2 * fault.outageMillis());
   }
 
-  private static Verdict evaluateFencing(List<FaultReport> faults) {
+  private static PromiseResult evaluateFencing(List<FaultReport> faults) {
     long violationCount = faults.stream().mapToLong(FaultReport::violations).sum();
     List<FaultReport> longGatewayPauses =
         faults.stream()
@@ -104,7 +104,7 @@ public record ChaosReport(
                     && fault.healSeconds() - fault.startSeconds() >= MIN_FENCED_PAUSE_SECONDS)
             .toList();
     long lateWriteCount = longGatewayPauses.stream().mapToLong(FaultReport::lateWrites).sum();
-    return Verdict.of(
+    return PromiseResult.of(
         "P5 fencing",
         !faults.isEmpty(),
         violationCount + lateWriteCount > 0,
@@ -126,7 +126,7 @@ public record ChaosReport(
   }
 
   public boolean hasFailure() {
-    return verdicts.stream().anyMatch(verdict -> verdict.outcome() == Verdict.Outcome.FAIL);
+    return verdicts.stream().anyMatch(result -> result.outcome() == PromiseResult.Outcome.FAIL);
   }
 
   /** Prints the faults and the verdicts as text. */
@@ -162,9 +162,8 @@ public record ChaosReport(
       output.println("Range moves completed: " + rangeMoves);
     }
     output.println();
-    verdicts.forEach(verdict ->
-        output.printf(
-            "%-19s %-13s %s%n", verdict.promise(), verdict.outcome(), verdict.evidence()));
+    verdicts.forEach(result ->
+        output.printf("%-19s %-13s %s%n", result.promise(), result.outcome(), result.evidence()));
     output.flush();
   }
 

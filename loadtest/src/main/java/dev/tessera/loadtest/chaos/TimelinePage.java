@@ -40,15 +40,15 @@ public final class TimelinePage {
     if (error != null) {
       html.append("<p class='FAIL'>Incomplete: ").append(escapeHtml(error)).append("</p>");
     }
-    html.append("<table>").append(formatRow("th", "Promise", "Verdict", "Evidence"));
-    for (Verdict verdict : report.verdicts()) {
+    html.append("<table>").append(formatRow("th", "Promise", "Result", "Evidence"));
+    for (PromiseResult result : report.verdicts()) {
       html.append(
           format(
               "<tr><td>%s<td class='%s'><b>%s</b><td>%s",
-              verdict.promise(),
-              verdict.outcome(),
-              verdict.outcome().name().replace('_', ' '),
-              escapeHtml(verdict.evidence())));
+              result.promise(),
+              result.outcome(),
+              result.outcome().name().replace('_', ' '),
+              escapeHtml(result.evidence())));
     }
     html.append("</table>");
     report
@@ -127,7 +127,7 @@ public final class TimelinePage {
             .collect(Collectors.joining());
     if (!rows.isEmpty()) {
       html.append("<h2>First findings of each kind</h2><table>")
-          .append(formatRow("th", "Time", "Kind", "Key", "Answer"))
+          .append(formatRow("th", "Time", "Kind", "Key", "DiscoveryResponse"))
           .append(rows)
           .append("</table>");
     }

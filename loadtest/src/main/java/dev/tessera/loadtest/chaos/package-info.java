@@ -1,4 +1,4 @@
-/** The evaluation of a run with faults: outages, a verdict per promise, and the timeline page. */
+/** The evaluation of a run with faults: outages, a result per promise, and the timeline page. */
 @NullMarked
 package dev.tessera.loadtest.chaos;
 

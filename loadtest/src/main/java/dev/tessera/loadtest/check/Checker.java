@@ -145,7 +145,7 @@ public final class Checker {
       return method.equals("LIST") ? Anomaly.LIST_OMISSION : Anomaly.LOST_WRITE;
     }
     if (value > KeyState.getAcknowledgedVersion(startState)) {
-      return Anomaly.INVALID_RESPONSE; // The server refused this write and then exposed it.
+      return Anomaly.INVALID_RESPONSE; // The server rejected this write and then exposed it.
     }
     return KeyState.isPresent(startState) ? Anomaly.STALE_READ : Anomaly.RESURRECTION;
   }

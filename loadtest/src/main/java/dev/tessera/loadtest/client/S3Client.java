@@ -139,7 +139,7 @@ public final class S3Client {
     endpoints.get(exchange.endpointIndex).isSuspected = false;
     String result = response.describe();
     if (response.status >= 500) {
-      // SlowDown is a refusal. Any other server error leaves the outcome open.
+      // SlowDown is a rejection. Any other server error leaves the outcome open.
       if (!result.equals("503 SlowDown")) {
         exchange.call.onUnknownOutcome();
       }

@@ -1,8 +1,8 @@
 package dev.tessera.loadtest.chaos;
 
-import static dev.tessera.loadtest.chaos.Verdict.Outcome.FAIL;
-import static dev.tessera.loadtest.chaos.Verdict.Outcome.NOT_EXERCISED;
-import static dev.tessera.loadtest.chaos.Verdict.Outcome.PASS;
+import static dev.tessera.loadtest.chaos.PromiseResult.Outcome.FAIL;
+import static dev.tessera.loadtest.chaos.PromiseResult.Outcome.NOT_EXERCISED;
+import static dev.tessera.loadtest.chaos.PromiseResult.Outcome.PASS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.loadtest.bench.BenchReport;
@@ -34,7 +34,7 @@ class ChaosReportTest {
         .extracting(FaultReport::outageBeforeHealMillis)
         .containsExactly(200.0, 400.0);
     assertThat(report.verdicts())
-        .extracting(Verdict::outcome)
+        .extracting(PromiseResult::outcome)
         .containsExactly(PASS, PASS, PASS, PASS, NOT_EXERCISED);
   }
 
@@ -49,7 +49,7 @@ class ChaosReportTest {
     assertThat(report.faults().getFirst().outageMillis()).isEqualTo(8000);
     assertThat(report.faults().getFirst().outageBeforeHealMillis()).isEqualTo(4000);
     assertThat(report.verdicts())
-        .extracting(Verdict::outcome)
+        .extracting(PromiseResult::outcome)
         .containsExactly(PASS, PASS, PASS, FAIL, NOT_EXERCISED);
   }
 
@@ -59,7 +59,7 @@ class ChaosReportTest {
         createReport(Map.of(5, 3010.0), createInjection(Fault.PAUSE_WITNESS, 2, 5));
 
     assertThat(report.verdicts())
-        .extracting(Verdict::outcome)
+        .extracting(PromiseResult::outcome)
         .containsExactly(PASS, PASS, PASS, NOT_EXERCISED, PASS);
   }
 
@@ -69,7 +69,7 @@ class ChaosReportTest {
         createReport(Map.of(7, 5001.0), createInjection(Fault.PAUSE_WITNESS, 2, 5));
 
     assertThat(report.verdicts())
-        .extracting(Verdict::outcome)
+        .extracting(PromiseResult::outcome)
         .containsExactly(PASS, PASS, PASS, FAIL, PASS);
   }
 
@@ -80,7 +80,7 @@ class ChaosReportTest {
     assertThat(evaluateLateWrite(1, 32)).as("an attempt from before the pause").isEqualTo(PASS);
   }
 
-  private Verdict.Outcome evaluateLateWrite(long attemptSeconds, long healSeconds) {
+  private PromiseResult.Outcome evaluateLateWrite(long attemptSeconds, long healSeconds) {
     verificationFindings.addLateWrite("key", "answer", attemptSeconds * 1000);
     return createReport(Map.of(), createInjection(Fault.PAUSE_GATEWAY, 2, healSeconds))
         .verdicts()

@@ -16,7 +16,7 @@ final class LoadMeter {
   /**
    * The load of one window.
    *
-   * @param writeMillis the mean time from a write request's arrival to its verdict
+   * @param writeMillis the mean time from a write request's arrival to its result
    * @param writtenKeys a uniform sample in key order
    */
   record Window(

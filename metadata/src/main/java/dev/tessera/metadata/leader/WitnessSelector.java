@@ -119,7 +119,7 @@ final class WitnessSelector {
     return term.call(address, WitnessRpc.PREPARE, request, WritePipeline.WITNESS_TIMEOUT_MILLIS)
         .handle((response, failure) ->
             failure != null
-                    || response.state() == StandbyState.REFUSED
+                    || response.state() == StandbyState.REJECTED
                     || isSuspected(response.node())
                 ? standbys.remove(address)
                 : standbys.put(address, response.state()));

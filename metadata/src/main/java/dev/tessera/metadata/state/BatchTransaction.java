@@ -96,7 +96,7 @@ final class BatchTransaction {
     return garbage;
   }
 
-  /** Runs a write that refers to new blobs. If it is refused, nothing will ever refer to them. */
+  /** Runs a write that refers to new blobs. If it is rejected, nothing will ever refer to them. */
   private MutationStatus addReferences(List<BlobRef> blobs, Supplier<MutationStatus> write) {
     boolean fenced = false;
     for (BlobRef blob : blobs) {

@@ -43,7 +43,7 @@ public sealed interface GroupCommand {
   @Tag(5)
   record TrimGarbage(long endIndex) implements GroupCommand {}
 
-  /** Refuses new references to blobs below {@code minGeneration}. */
+  /** Rejects new references to blobs below {@code minGeneration}. */
   @Tag(6)
   record RaiseGeneration(int minGeneration) implements GroupCommand {}
 

@@ -46,10 +46,10 @@ public final class ObjectRowCache {
     private final long id = nextGenerationId.getAndIncrement();
 
     /** The version up to which every batch has entered. */
-    private volatile long throughVersion;
+    private volatile long highWatermark;
 
     private Generation(long version) {
-      throughVersion = version;
+      highWatermark = version;
     }
 
     /** Enters the changes of the batch with {@code version}. */
@@ -62,7 +62,7 @@ public final class ObjectRowCache {
           putEntry(delete.key(), version, ABSENT, NO_VALUE);
         }
       }
-      throughVersion = version;
+      highWatermark = version;
     }
 
     /**
@@ -70,7 +70,7 @@ public final class ObjectRowCache {
      * lookups.
      */
     KeyValueView wrapView(KeyValueView view, long version) {
-      return version > throughVersion ? view : new CachedView(view, version);
+      return version > highWatermark ? view : new CachedView(view, version);
     }
 
     private void putEntry(byte[] row, long version, byte kind, byte[] value) {

@@ -14,19 +14,19 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The verdicts on recent write requests, which make a retry harmless. Each batch stores one row,
- * and the row goes when every deadline in it has passed.
+ * The results on recent write requests, which make a retry harmless. Each batch stores one row, and
+ * the row goes when every deadline in it has passed.
  */
 final class RequestHistory {
   private static final Codec<Row> CODEC = Codec.of(Row.class);
 
-  record Verdict(WriteRequest.Id id, List<MutationStatus> statuses) {}
+  record RequestResult(WriteRequest.Id id, List<MutationStatus> statuses) {}
 
-  record Row(long version, long lastDeadlineMillis, List<Verdict> verdicts) {}
+  record Row(long version, long lastDeadlineMillis, List<RequestResult> results) {}
 
   private final Map<WriteRequest.Id, List<MutationStatus>> statusesById = new HashMap<>();
   private final Queue<Row> rows = new ArrayDeque<>();
-  private final List<Verdict> unsavedVerdicts = new ArrayList<>();
+  private final List<RequestResult> unsavedResults = new ArrayList<>();
   private long unsavedDeadlineMillis;
 
   void restore(KeyValueView view) {
@@ -38,32 +38,32 @@ final class RequestHistory {
             (_, value) -> {
               Row row = CODEC.decode(value);
               rows.add(row);
-              row.verdicts().forEach(verdict -> statusesById.put(verdict.id(), verdict.statuses()));
+              row.results().forEach(result -> statusesById.put(result.id(), result.statuses()));
             });
   }
 
-  @Nullable List<MutationStatus> findVerdict(WriteRequest.Id id) {
+  @Nullable List<MutationStatus> findResult(WriteRequest.Id id) {
     return statusesById.get(id);
   }
 
-  void addVerdict(WriteRequest request, List<MutationStatus> statuses) {
+  void addResult(WriteRequest request, List<MutationStatus> statuses) {
     statusesById.put(request.id(), statuses);
-    unsavedVerdicts.add(new Verdict(request.id(), statuses));
+    unsavedResults.add(new RequestResult(request.id(), statuses));
     unsavedDeadlineMillis = Math.max(unsavedDeadlineMillis, request.deadlineMillis());
   }
 
-  /** Stores the verdicts of the batch with {@code version}, and drops the expired ones. */
+  /** Stores the results of the batch with {@code version}, and drops the expired ones. */
   void saveBatch(long version, long clockMillis, WriteSet changes) {
     while (!rows.isEmpty() && rows.element().lastDeadlineMillis() < clockMillis) {
       Row expired = rows.remove();
-      expired.verdicts().forEach(verdict -> statusesById.remove(verdict.id()));
+      expired.results().forEach(result -> statusesById.remove(result.id()));
       changes.delete(RowKeys.getNumberedRow(RowKeys.REQUEST_HISTORY, expired.version()));
     }
-    if (!unsavedVerdicts.isEmpty()) {
-      Row row = new Row(version, unsavedDeadlineMillis, List.copyOf(unsavedVerdicts));
+    if (!unsavedResults.isEmpty()) {
+      Row row = new Row(version, unsavedDeadlineMillis, List.copyOf(unsavedResults));
       rows.add(row);
       changes.put(RowKeys.getNumberedRow(RowKeys.REQUEST_HISTORY, version), CODEC.encode(row));
-      unsavedVerdicts.clear();
+      unsavedResults.clear();
       unsavedDeadlineMillis = 0;
     }
   }

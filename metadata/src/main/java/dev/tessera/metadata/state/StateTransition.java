@@ -103,9 +103,9 @@ final class StateTransition {
    * Checks the request ID before range ownership: the range may have moved since the first attempt.
    */
   private WriteResult applyRequest(WriteRequest request, BatchTransaction transaction) {
-    List<MutationStatus> earlierVerdict = history.findVerdict(request.id());
-    if (earlierVerdict != null) {
-      return new WriteResult.Applied(0, earlierVerdict, new ArrayList<>());
+    List<MutationStatus> earlierResult = history.findResult(request.id());
+    if (earlierResult != null) {
+      return new WriteResult.Applied(0, earlierResult, new ArrayList<>());
     }
     if (request.deadlineMillis() < clockMillis) {
       return new WriteResult.Expired();
@@ -114,7 +114,7 @@ final class StateTransition {
     for (Mutation mutation : request.mutations()) {
       statuses.add(transaction.applyMutation(mutation));
     }
-    history.addVerdict(request, statuses);
+    history.addResult(request, statuses);
     return new WriteResult.Applied(version, statuses, new ArrayList<>());
   }
 

@@ -99,7 +99,7 @@ class MutationTest {
   }
 
   @Test
-  void refusesCompletionWithAReplacedMissingOrRepeatedPart() {
+  void rejectsCompletionWithAReplacedMissingOrRepeatedPart() {
     group.write(
         createUpload("key", "u"), createPart("key", "u", 1, 1), createPart("key", "u", 1, 2));
 
@@ -117,7 +117,7 @@ class MutationTest {
   }
 
   @Test
-  void abortQueuesOnlyThePartsOfItsUploadAndRefusesLaterOnes() {
+  void abortQueuesOnlyThePartsOfItsUploadAndRejectsLaterOnes() {
     group.write(
         createUpload("key", "u"),
         createPart("key", "u", 1, 1),
@@ -134,7 +134,7 @@ class MutationTest {
   }
 
   @Test
-  void refusesToCloseABucketWhoseObjectIsInTheSameBatch() {
+  void rejectsToCloseABucketWhoseObjectIsInTheSameBatch() {
     assertThat(group.write(createPut("key", "etag"), createClose(1)))
         .containsExactly(OK, BUCKET_NOT_EMPTY);
   }

@@ -108,7 +108,7 @@ class QueryEvaluatorTest {
   }
 
   @Test
-  void refusesAListingThatExtendsPastTheOwnedRange() {
+  void rejectsAListingThatExtendsPastTheOwnedRange() {
     TestGroup lowerHalf = new TestGroup(new KeyRange(ObjectKey.MIN, createKey("m")));
     Query query = new Query.ListObjects(createKey(""), KeyRange.ofBucket(BUCKET_ID), "", 10);
 

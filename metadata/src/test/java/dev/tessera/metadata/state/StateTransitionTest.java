@@ -53,7 +53,7 @@ class StateTransitionTest {
   }
 
   @Test
-  void remembersAVerdictAcrossARestartUntilItsDeadlineAndThenRejectsTheRequest() {
+  void remembersAResultAcrossARestartUntilItsDeadlineAndThenRejectsTheRequest() {
     WriteRequest request = group.createRequest(createPut("key", "first"));
     group.applyRequest(request);
     group.write(createPut("key", "second"));

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * The state of a node's blob store, for its heartbeat to the coordinator.
  *
- * @param freeBytes what new blobs may use, after the reserve; 0 when the node refuses writes
+ * @param freeBytes what new blobs may use, after the reserve; 0 when the node rejects writes
  * @param diskBytes the size of the segment files, garbage included
  * @param repairedBytes bytes copied from other replicas since the process started
  * @param corruptBlobCount blobs that failed verification and are not repaired yet

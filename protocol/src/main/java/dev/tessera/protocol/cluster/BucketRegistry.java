@@ -22,7 +22,7 @@ public interface BucketRegistry {
 
   /**
    * Returns a time on the coordinators' clock, a few seconds ahead. After it, a change with that
-   * {@code deadlineMillis} is refused, wherever it has waited.
+   * {@code deadlineMillis} is rejected, wherever it has waited.
    */
   CompletableFuture<Long> fetchDeadline();
 

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A change that a gateway or an operator requests from the coordinator. */
 public sealed interface Command {
-  /** Returns the time on the leader's wall clock after which it refuses the command. */
+  /** Returns the time on the leader's wall clock after which it rejects the command. */
   default long deadlineMillis() {
     return Long.MAX_VALUE;
   }

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /**
- * The coordinator's interface for operator tools. Methods are callable from any thread. A refused
+ * The coordinator's interface for operator tools. Methods are callable from any thread. A rejected
  * command fails with {@link RpcException.Code#INVALID} and a message for the operator.
  */
 public final class CoordinatorAdmin {

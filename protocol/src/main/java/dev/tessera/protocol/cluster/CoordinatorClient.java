@@ -66,7 +66,7 @@ public final class CoordinatorClient {
   private final long startMillis;
   private Supplier<? extends @Nullable List<GroupStatus>> groupReports = () -> null;
   private Supplier<? extends @Nullable BlobReport> blobReports = () -> null;
-  private long lastAnswerMillis;
+  private long lastResponseMillis;
   private boolean inOutage;
   private volatile long keyLeaseEndMillis = Long.MIN_VALUE;
 
@@ -82,7 +82,7 @@ public final class CoordinatorClient {
     this.local = new LocalState(scheduler);
     StorageQuorumSync storage = new StorageQuorumSync(client, random, local);
     this.startMillis = scheduler.getMillis();
-    this.lastAnswerMillis = startMillis;
+    this.lastResponseMillis = startMillis;
     this.download = new SharedRound(() -> syncState(false, DOWNLOAD_TIMEOUT_MILLIS));
     this.linearizableSync =
         new SharedRound(() -> renewKeyLease(() -> syncState(true, READ_TIMEOUT_MILLIS)));
@@ -223,7 +223,7 @@ public final class CoordinatorClient {
             LOG.info("The coordinator answers heartbeats");
           }
           inOutage = false;
-          lastAnswerMillis = scheduler.getMillis();
+          lastResponseMillis = scheduler.getMillis();
           followLeader(leaderVersion, requestMillis);
           scheduleHeartbeat(requestMillis);
         },
@@ -235,7 +235,7 @@ public final class CoordinatorClient {
 
   private void recordHeartbeatFailure(Throwable failure) {
     if (RpcException.hasCode(failure, RpcException.Code.INVALID)
-        || (!inOutage && scheduler.getMillis() - lastAnswerMillis >= OUTAGE_MILLIS)) {
+        || (!inOutage && scheduler.getMillis() - lastResponseMillis >= OUTAGE_MILLIS)) {
       LOG.warn("Heartbeat failed: {}", failure.getMessage());
       inOutage = true;
     }

@@ -33,11 +33,12 @@ public final class GroupSurvey {
                 .distinct()
                 .map(address ->
                     rpc.call(address, MetadataRpc.DESCRIBE_GROUPS, Empty.INSTANCE, timeoutMillis)
-                        .thenApply(answer -> Map.entry(address, answer.groups())))
+                        .thenApply(response -> Map.entry(address, response.groups())))
                 .toList())
-        .thenApply(answers -> {
+        .thenApply(responses -> {
           Map<String, List<GroupStatus>> statusesByAddress = new LinkedHashMap<>();
-          answers.forEach(answer -> statusesByAddress.put(answer.getKey(), answer.getValue()));
+          responses.forEach(
+              response -> statusesByAddress.put(response.getKey(), response.getValue()));
           return statusesByAddress;
         });
   }

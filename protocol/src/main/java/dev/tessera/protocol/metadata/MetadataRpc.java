@@ -37,7 +37,7 @@ public final class MetadataRpc {
   public static final RpcMethod<GroupEpoch, Empty> REPORT_CORRUPT_WITNESS =
       RpcMethod.of(47, "reportCorruptWitness", GroupEpoch.class, Empty.class);
 
-  /** To the leader: refuse references to older blobs. Completes when that has committed. */
+  /** To the leader: reject references to older blobs. Completes when that has committed. */
   public static final RpcMethod<RaiseGenerationRequest, Empty> RAISE_GENERATION =
       RpcMethod.of(48, "raiseGeneration", RaiseGenerationRequest.class, Empty.class);
 
@@ -72,11 +72,11 @@ public final class MetadataRpc {
   /** Asks the node with {@code nodeId} whether each epoch is still open. */
   public record ConfirmRequest(int nodeId, List<GroupEpoch> epochs) {}
 
-  /** One verdict for each epoch of the request. */
-  public record ConfirmResponse(List<EpochVerdict> verdicts) {}
+  /** One result for each epoch of the request. */
+  public record ConfirmResponse(List<EpochStatus> results) {}
 
   /** What a node knows about an epoch. */
-  public enum EpochVerdict {
+  public enum EpochStatus {
     OPEN,
     SEALED,
     /** The node does not host the group, or has not caught up since it started. */

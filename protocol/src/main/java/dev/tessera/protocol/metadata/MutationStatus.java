@@ -1,6 +1,6 @@
 package dev.tessera.protocol.metadata;
 
-/** The committed verdict on a mutation. Only {@link #OK} changes anything. The order is stored. */
+/** The committed result on a mutation. Only {@link #OK} changes anything. The order is stored. */
 public enum MutationStatus {
   OK,
   PRECONDITION_FAILED,

@@ -3,12 +3,12 @@ package dev.tessera.protocol.metadata;
 import dev.tessera.rpc.Tag;
 import java.util.List;
 
-/** The committed verdict on a {@link WriteRequest}. */
+/** The committed result on a {@link WriteRequest}. */
 public sealed interface WriteResult {
   /**
    * The status of each mutation.
    *
-   * @param version the batch's version, or 0 if this repeats an earlier verdict
+   * @param version the batch's version, or 0 if this repeats an earlier result
    * @param supersededIndexes the mutations whose object was written again in the same batch
    */
   @Tag(1)

@@ -39,7 +39,7 @@ public final class WitnessRpc {
   /** How soon a witness could serve a shard. */
   public enum StandbyState {
     /** The witness takes no further table at the moment. */
-    REFUSED,
+    REJECTED,
     LOADING,
     /** A grant would replay only the records since the last request. */
     READY
@@ -77,5 +77,5 @@ public final class WitnessRpc {
    * @param through the version up to which the witness has seen every write
    * @param markers for each read, an upper bound on the version of the last write that affects it
    */
-  public record ValidateResponse(long through, long[] markers) {}
+  public record ValidateResponse(long highWatermark, long[] markers) {}
 }

@@ -28,7 +28,7 @@ class ClusterStateTest {
   }
 
   @Test
-  void refusesDeltaAfterGapOrOfOlderVersionOrOtherCluster() {
+  void rejectsDeltaAfterGapOrOfOlderVersionOrOtherCluster() {
     assertThat(version1.canApply(new StateDelta(CLUSTER_ID, 2, 3, List.of(createThird)))).isFalse();
     assertThat(version1.canApply(new StateDelta(CLUSTER_ID, 0, 1, List.of(createThird)))).isFalse();
     assertThat(version1.canApply(new StateDelta(CLUSTER_ID + 1, 1, 2, List.of(createThird))))

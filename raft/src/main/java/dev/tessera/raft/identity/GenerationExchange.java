@@ -28,9 +28,9 @@ final class GenerationExchange {
   private static final RpcMethod<Report, Report> EXCHANGE =
       RpcMethod.of(10, "raft.exchangeGeneration", Report.class, Report.class);
 
-  /** What other nodes say about this node's disk. The strongest verdict comes last. */
-  enum Verdict {
-    NO_ANSWER,
+  /** What other nodes say about this node's disk. The strongest result comes last. */
+  enum ExchangeResult {
+    NO_RESPONSE,
     ACCEPTED,
     ROLLED_BACK
   }
@@ -50,43 +50,43 @@ final class GenerationExchange {
     this.ledger = ledger;
     this.scheduler = scheduler;
     this.client = client;
-    server.register(EXCHANGE, report -> completedFuture(answerReport(report)));
+    server.register(EXCHANGE, report -> completedFuture(respondToReport(report)));
   }
 
   /** Completes when each of {@code addresses} has answered, failed or timed out. */
-  CompletableFuture<Verdict> sendReports(Set<String> addresses) {
+  CompletableFuture<ExchangeResult> sendReports(Set<String> addresses) {
     Report report = ownReport.get();
-    CompletableFuture<Verdict> verdict = completedFuture(Verdict.NO_ANSWER);
+    CompletableFuture<ExchangeResult> result = completedFuture(ExchangeResult.NO_RESPONSE);
     for (String address : addresses) {
       if (!address.equals(report.sender().address())) {
-        verdict =
-            verdict.thenCombine(
+        result =
+            result.thenCombine(
                 sendReport(address, report),
                 (first, second) -> Collections.max(List.of(first, second)));
       }
     }
-    return verdict;
+    return result;
   }
 
-  private CompletableFuture<Verdict> sendReport(String address, Report report) {
+  private CompletableFuture<ExchangeResult> sendReport(String address, Report report) {
     return completedFuture(address)
         .thenComposeAsync(
             target -> client.call(target, EXCHANGE, report, TIMEOUT_MILLIS), scheduler)
         .thenApply(response -> evaluateResponse(report, response))
-        .exceptionally(_ -> Verdict.NO_ANSWER);
+        .exceptionally(_ -> ExchangeResult.NO_RESPONSE);
   }
 
-  private Verdict evaluateResponse(Report report, Report response) {
+  private ExchangeResult evaluateResponse(Report report, Report response) {
     if (response.progress().incarnation() == report.progress().incarnation()) {
-      return Verdict.NO_ANSWER; // The address is another name of this node.
+      return ExchangeResult.NO_RESPONSE; // The address is another name of this node.
     }
     ledger.recordProgress(response.sender(), PeerLedger.NODE_SCOPE, response.progress());
     return report.progress().isRolledBackFrom(response.ofReceiver())
-        ? Verdict.ROLLED_BACK
-        : Verdict.ACCEPTED;
+        ? ExchangeResult.ROLLED_BACK
+        : ExchangeResult.ACCEPTED;
   }
 
-  private Report answerReport(Report report) {
+  private Report respondToReport(Report report) {
     ledger.recordProgress(report.sender(), PeerLedger.NODE_SCOPE, report.progress());
     Report own = ownReport.get();
     return new Report(

@@ -126,14 +126,14 @@ public final class NodeIdentity implements AutoCloseable {
         .distinct()
         .limit(MAX_REMEMBERED_CONTACTS)
         .forEach(contacts::add);
-    GenerationExchange.Verdict verdict = exchange.sendReports(contacts).join();
-    if (verdict == GenerationExchange.Verdict.ROLLED_BACK) {
+    GenerationExchange.ExchangeResult result = exchange.sendReports(contacts).join();
+    if (result == GenerationExchange.ExchangeResult.ROLLED_BACK) {
       state = State.startRun(storeNewId(LATER_GENERATION_SEEN), 0);
     }
     DurableFiles.createDirectories(getDataDirectory());
     // The data includes users' objects and the secrets of access keys.
     Files.setPosixFilePermissions(getDataDirectory(), PosixFilePermissions.fromString("rwx------"));
-    confirmed = verdict != GenerationExchange.Verdict.NO_ANSWER;
+    confirmed = result != GenerationExchange.ExchangeResult.NO_RESPONSE;
     // From this report on, a copy taken while the node was stopped is recognizably old.
     advanceGeneration(exchange, contacts);
     executor.scheduleWithFixedDelay(
@@ -240,10 +240,10 @@ public final class NodeIdentity implements AutoCloseable {
     }
     exchange
         .sendReports(addresses)
-        .thenAccept(verdict -> {
-          if (verdict == GenerationExchange.Verdict.ROLLED_BACK) {
+        .thenAccept(result -> {
+          if (result == GenerationExchange.ExchangeResult.ROLLED_BACK) {
             retireId(LATER_GENERATION_SEEN);
-          } else if (verdict == GenerationExchange.Verdict.ACCEPTED) {
+          } else if (result == GenerationExchange.ExchangeResult.ACCEPTED) {
             confirmed = true;
           }
         });

@@ -116,7 +116,7 @@ final class InboundTransport implements AutoCloseable {
 
   /**
    * JRaft keeps appended entries in memory until they are applied. Its own limit also counts
-   * entries that can only commit after a further append, and then refuses that append forever.
+   * entries that can only commit after a further append, and then rejects that append forever.
    */
   private boolean mustWaitForApply(AppendEntriesRequest append) {
     if (append.getEntriesCount() == 0) {
@@ -155,7 +155,7 @@ final class InboundTransport implements AutoCloseable {
     };
   }
 
-  /** Refuses new requests and waits for the running ones. */
+  /** Rejects new requests and waits for the running ones. */
   @Override
   public void close() {
     appendExecutor.close();

@@ -115,7 +115,7 @@ public final class JraftHost implements RaftHost {
 
   @Override
   public synchronized <R> RaftReplica<R> openReplica(
-      String groupName, List<NodeRef> founders, StateMachine<R> stateMachine) {
+      String groupName, List<NodeRef> initialVoters, StateMachine<R> stateMachine) {
     Utils.verifyGroupId(groupName);
     JraftReplica<?> previous = replicas.get(groupName);
     if (closed || (previous != null && !previous.isClosed())) {
@@ -124,7 +124,8 @@ public final class JraftHost implements RaftHost {
     }
     try {
       JraftReplica<R> replica =
-          startReplica(groupName, founders.contains(self) ? founders : List.of(), stateMachine);
+          startReplica(
+              groupName, initialVoters.contains(self) ? initialVoters : List.of(), stateMachine);
       replicas.put(groupName, replica);
       CompletableFuture<String> retirement = resources.identity().getRetirement();
       if (retirement.isDone()) {
@@ -137,10 +138,11 @@ public final class JraftHost implements RaftHost {
   }
 
   private <R> JraftReplica<R> startReplica(
-      String groupName, List<NodeRef> founders, StateMachine<R> stateMachine) throws IOException {
+      String groupName, List<NodeRef> initialVoters, StateMachine<R> stateMachine)
+      throws IOException {
     ReplicaDisk disk;
     try {
-      disk = ReplicaDisk.load(directory, groupName, founders);
+      disk = ReplicaDisk.load(directory, groupName, initialVoters);
     } catch (CorruptDataException votesLost) {
       resources.identity().retireId(String.valueOf(votesLost.getMessage()));
       resources.identity().getRetirement().join();

@@ -23,7 +23,7 @@ final class Membership {
   private static final long MAX_PROMOTION_LAG_ENTRIES = 256;
 
   /**
-   * A replica refuses entries above {@link InboundTransport#MAX_UNAPPLIED_BYTES}, and each commit
+   * A replica rejects entries above {@link InboundTransport#MAX_UNAPPLIED_BYTES}, and each commit
    * needs the new voter while the one that it replaces is down.
    */
   private static final long MAX_PROMOTION_UNAPPLIED_BYTES =
@@ -122,7 +122,7 @@ final class Membership {
     return result.whenComplete((_, _) -> followers.removeFollower(replica));
   }
 
-  /** Succeeds if the leader's newest configuration is committed: JRaft refuses a change before. */
+  /** Succeeds if the leader's newest configuration is committed: JRaft rejects a change before. */
   private void confirmConfiguration(CompletableFuture<Empty> result) {
     node.removeLearners(
         List.of(PeerId.emptyPeer()), status -> Statuses.completeFuture(result, status));
@@ -146,9 +146,9 @@ final class Membership {
             if (!result.isDone()) {
               step.run();
             }
-          } catch (RuntimeException refusal) {
+          } catch (RuntimeException rejection) {
             result.completeExceptionally(
-                new RpcException(RpcException.Code.UNAVAILABLE, "Raft: " + refusal.getMessage()));
+                new RpcException(RpcException.Code.UNAVAILABLE, "Raft: " + rejection.getMessage()));
           }
         },
         delayMillis,

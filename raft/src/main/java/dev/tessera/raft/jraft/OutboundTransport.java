@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * always count as open: the RPC client connects on demand and reports a failure asynchronously.
  */
 final class OutboundTransport {
-  /** The first founder leads a new group if it starts in time, which spreads the leaders. */
-  private static final long FIRST_FOUNDER_PRIORITY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /** The first initial voter leads a new group if it starts in time, which spreads the leaders. */
+  private static final long FIRST_INITIAL_VOTER_PRIORITY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final long startNanos = System.nanoTime();
   private final ReplicaNode node;
@@ -95,11 +95,13 @@ final class OutboundTransport {
    */
   private boolean canCampaign(RequestVoteRequest request) {
     VoteRecord record = disk.getRecord();
-    boolean yieldsToFirstFounder =
+    boolean yieldsToFirstInitialVoter =
         record.term() == 0
-            && record.founders().indexOf(host.identity().getSelf()) > 0
-            && System.nanoTime() - startNanos < FIRST_FOUNDER_PRIORITY_NANOS;
-    return disk.canVote() && !yieldsToFirstFounder && !(request.getPreVote() && node.isApplying());
+            && record.initialVoters().indexOf(host.identity().getSelf()) > 0
+            && System.nanoTime() - startNanos < FIRST_INITIAL_VOTER_PRIORITY_NANOS;
+    return disk.canVote()
+        && !yieldsToFirstInitialVoter
+        && !(request.getPreVote() && node.isApplying());
   }
 
   /**

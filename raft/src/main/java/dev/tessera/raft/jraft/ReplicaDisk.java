@@ -53,17 +53,18 @@ final class ReplicaDisk {
   }
 
   /**
-   * Loads the vote file, or creates it with {@code founders}.
+   * Loads the vote file, or creates it with {@code initialVoters}.
    *
    * @throws CorruptDataException if the replica's term and vote are lost
    */
-  static ReplicaDisk load(Path root, String groupName, List<NodeRef> founders) throws IOException {
+  static ReplicaDisk load(Path root, String groupName, List<NodeRef> initialVoters)
+      throws IOException {
     Path voteFile = root.resolve(groupName + VOTE_FILE_SUFFIX);
     if (Files.notExists(voteFile)) {
       if (Files.exists(root.resolve(groupName))) {
         throw new CorruptDataException("Missing file=" + voteFile);
       }
-      VoteFile.create(voteFile, VoteRecord.create(founders));
+      VoteFile.create(voteFile, VoteRecord.create(initialVoters));
     }
     DurableFiles.syncPath(voteFile);
     return new ReplicaDisk(root, groupName, VoteFile.read(voteFile));

@@ -38,7 +38,8 @@ final class ReplicaOptions extends NodeOptions {
     this.transport = transport;
     setFsm(driver);
     setInitialConf(
-        new Configuration(disk.getRecord().founders().stream().map(PeerIds::toPeerId).toList()));
+        new Configuration(
+            disk.getRecord().initialVoters().stream().map(PeerIds::toPeerId).toList()));
     setSnapshotUri(disk.getSnapshotDirectory().toString());
     setSnapshotIntervalSecs(0);
     setElectionTimeoutMs(ELECTION_TIMEOUT_MILLIS);

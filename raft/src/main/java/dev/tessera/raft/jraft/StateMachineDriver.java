@@ -76,7 +76,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
     this.disk = disk;
     this.failure = failure;
     this.checkpointExecutor = checkpointExecutor;
-    voters = disk.getRecord().founders();
+    voters = disk.getRecord().initialVoters();
   }
 
   long getLeaderTerm() {

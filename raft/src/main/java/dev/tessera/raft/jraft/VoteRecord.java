@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param sequence the number of writes of this record
  * @param votedFor a peer ID, or empty
- * @param founders the configuration while the log is empty; none once a log has been discarded
+ * @param initialVoters the configuration while the log is empty; none once a log has been discarded
  * @param floorTerm with {@code floorIndex}: the replica takes no part in elections until its log
  *     has reached this log ID, because it has discarded entries that it acknowledged; else 0
  * @param hasPeers whether another voter exists from which the replica could be rebuilt
@@ -19,7 +19,7 @@ record VoteRecord(
     Phase phase,
     long term,
     String votedFor,
-    List<NodeRef> founders,
+    List<NodeRef> initialVoters,
     long floorTerm,
     long floorIndex,
     boolean hasPeers) {
@@ -34,8 +34,8 @@ record VoteRecord(
     DESTROYED
   }
 
-  static VoteRecord create(List<NodeRef> founders) {
-    return new VoteRecord(1, Phase.CREATING, 0, "", founders, 0, 0, founders.size() != 1);
+  static VoteRecord create(List<NodeRef> initialVoters) {
+    return new VoteRecord(1, Phase.CREATING, 0, "", initialVoters, 0, 0, initialVoters.size() != 1);
   }
 
   LogId getFloor() {
@@ -44,17 +44,17 @@ record VoteRecord(
 
   VoteRecord withNextSequence() {
     return new VoteRecord(
-        sequence + 1, phase, term, votedFor, founders, floorTerm, floorIndex, hasPeers);
+        sequence + 1, phase, term, votedFor, initialVoters, floorTerm, floorIndex, hasPeers);
   }
 
   VoteRecord withPhase(Phase next) {
     return new VoteRecord(
-        sequence, next, term, votedFor, founders, floorTerm, floorIndex, hasPeers);
+        sequence, next, term, votedFor, initialVoters, floorTerm, floorIndex, hasPeers);
   }
 
   VoteRecord withVote(long nextTerm, String candidate) {
     return new VoteRecord(
-        sequence, phase, nextTerm, candidate, founders, floorTerm, floorIndex, hasPeers);
+        sequence, phase, nextTerm, candidate, initialVoters, floorTerm, floorIndex, hasPeers);
   }
 
   VoteRecord withFloor(LogId floor) {
@@ -63,6 +63,7 @@ record VoteRecord(
   }
 
   VoteRecord withPeers(boolean exist) {
-    return new VoteRecord(sequence, phase, term, votedFor, founders, floorTerm, floorIndex, exist);
+    return new VoteRecord(
+        sequence, phase, term, votedFor, initialVoters, floorTerm, floorIndex, exist);
   }
 }

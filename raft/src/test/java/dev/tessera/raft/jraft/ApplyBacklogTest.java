@@ -46,7 +46,7 @@ class ApplyBacklogTest {
     group.getOthers(leader).getFirst().stop();
     group.writeKeys(BACKLOG_ENTRY_COUNT - 2, ENTRY_BYTES);
     TestNode learner = group.addNode();
-    learner.openReplica(group.founders);
+    learner.openReplica(group.initialVoters);
     learner.state.applyStall = new CompletableFuture<>();
 
     CompletableFuture<Empty> addition = leader.replica.addVoter(learner.self);

@@ -69,7 +69,7 @@ class LostDiskTest {
     Path oldReplica = damaged.getReplicaDirectory();
     assertNoElectionWithoutLeader();
 
-    // If the old disk did not know the peer's address, it learns the verdict only after its start.
+    // If the old disk did not know the peer's address, it learns the result only after its start.
     group.restartNode(damaged);
     assertThat(damaged.self.id()).isNotEqualTo(oldSelf.id());
     assertThat(oldReplica).isNotEmptyDirectory();
@@ -132,9 +132,9 @@ class LostDiskTest {
     assertRebuiltUnderTheSameId();
   }
 
-  /** An empty replica refuses pre-votes anyway, but not once it has copied part of the log. */
+  /** An empty replica rejects pre-votes anyway, but not once it has copied part of the log. */
   @Test
-  void replicaThatDiscardedItsLogRefusesVotesAcrossRestarts() throws IOException {
+  void replicaThatDiscardedItsLogRejectsVotesAcrossRestarts() throws IOException {
     group.close();
     FileUtils.deleteDirectory(damaged.getReplicaDirectory().toFile());
     group.restartNode(damaged);
@@ -146,7 +146,7 @@ class LostDiskTest {
     group.restartNode(lagging);
     assertThat(lagging.grantsVote(102)).isTrue();
     lagging.replica.destroy();
-    lagging.openReplica(group.founders);
+    lagging.openReplica(group.initialVoters);
     assertThat(lagging.grantsVote(103)).isFalse();
   }
 
@@ -179,7 +179,7 @@ class LostDiskTest {
     assertThat(damaged.replica.getFailure().join()).isInstanceOf(CorruptDataException.class);
 
     damaged.replica.close();
-    damaged.openReplica(group.founders);
+    damaged.openReplica(group.initialVoters);
     assertRebuiltUnderTheSameId();
   }
 
@@ -219,7 +219,7 @@ class LostDiskTest {
   }
 
   private void assertRebuiltUnderTheSameId() throws IOException {
-    assertThat(group.founders).contains(damaged.self);
+    assertThat(group.initialVoters).contains(damaged.self);
     group.assertComplete(damaged);
     waitUntil(() -> Files.notExists(damaged.getReplicaDirectory().resolveSibling("test.corrupt")));
     leader.stop();

@@ -32,7 +32,7 @@ class ReplicationTest {
   }
 
   @Test
-  void appliesProposalsInOrderAndRefusesInvalidOnes() {
+  void appliesProposalsInOrderAndRejectsInvalidOnes() {
     TestNode leader = group.awaitLeader();
     long term = leader.state.leaderTerm;
     List<CompletableFuture<Long>> results =
@@ -51,7 +51,7 @@ class ReplicationTest {
     follower.replica.awaitReadIndex().join();
     assertThat(follower.state.entryCount).isEqualTo(200);
     assertThat(follower.replica.getLeader()).isEqualTo(leader.self);
-    assertThat(follower.replica.getVoters()).isEqualTo(group.founders);
+    assertThat(follower.replica.getVoters()).isEqualTo(group.initialVoters);
   }
 
   @Test
@@ -69,7 +69,7 @@ class ReplicationTest {
     }
     group.nodes.forEach(group::assertComplete);
     assertThat(group.nodes.stream().map(node -> node.self))
-        .containsExactlyElementsOf(group.founders);
+        .containsExactlyElementsOf(group.initialVoters);
   }
 
   @Test
@@ -100,10 +100,10 @@ class ReplicationTest {
     TestNode abandoned = group.addNode();
     assertThat(hasSucceeded(group.awaitLeader().replica.addVoter(abandoned.self))).isFalse();
     TestNode added = group.addNode();
-    added.openReplica(group.founders);
+    added.openReplica(group.initialVoters);
     group.changeMembership(replica -> replica.addVoter(added.self));
 
-    abandoned.openReplica(group.founders);
+    abandoned.openReplica(group.initialVoters);
     group.writeKeys(10, 16);
     await()
         .during(TestGroup.ELECTION_OBSERVATION)
@@ -121,7 +121,7 @@ class ReplicationTest {
           .noneMatch(name -> name.startsWith("%019d".formatted(1)));
     });
     TestNode added = group.addNode();
-    added.openReplica(group.founders);
+    added.openReplica(group.initialVoters);
     group.changeMembership(replica -> replica.addVoter(added.self));
     group.changeMembership(replica -> replica.addVoter(added.self));
     group.assertComplete(added);
@@ -152,13 +152,13 @@ class ReplicationTest {
   }
 
   @Test
-  void readdsADestroyedFounderAsAnEmptyReplica() {
+  void readdsADestroyedInitialVoterAsAnEmptyReplica() {
     group.writeKeys(10, 16);
     TestNode removed = group.getOthers(group.awaitLeader()).getFirst();
     group.assertComplete(removed);
     group.changeMembership(replica -> replica.removeReplica(removed.self));
     removed.replica.destroy();
-    removed.openReplica(group.founders);
+    removed.openReplica(group.initialVoters);
     assertThat(removed.replica.getVoters()).isEmpty();
 
     group.changeMembership(replica -> replica.addVoter(removed.self));
@@ -180,7 +180,7 @@ class ReplicationTest {
     assertThat(leader.state.entryCount).isZero();
 
     leader.replica.close();
-    leader.openReplica(group.founders);
+    leader.openReplica(group.initialVoters);
     group.assertComplete(leader);
   }
 }

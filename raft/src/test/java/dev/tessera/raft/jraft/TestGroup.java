@@ -31,7 +31,7 @@ final class TestGroup implements AutoCloseable {
   static final Duration ELECTION_OBSERVATION = Duration.ofSeconds(2);
 
   final List<TestNode> nodes = new ArrayList<>();
-  final List<NodeRef> founders;
+  final List<NodeRef> initialVoters;
   private final Path directory;
   private final Consumer<TestNode> configureNode;
   private final Set<String> acknowledgedKeys = new TreeSet<>();
@@ -47,8 +47,8 @@ final class TestGroup implements AutoCloseable {
     for (int count = 0; count < 3; count++) {
       addNode();
     }
-    founders = nodes.stream().map(node -> node.self).toList();
-    nodes.forEach(node -> node.openReplica(founders));
+    initialVoters = nodes.stream().map(node -> node.self).toList();
+    nodes.forEach(node -> node.openReplica(initialVoters));
   }
 
   TestNode addNode() throws IOException {
@@ -62,7 +62,7 @@ final class TestGroup implements AutoCloseable {
   void restartNode(TestNode node) throws IOException {
     node.stop();
     node.startHost();
-    node.openReplica(founders);
+    node.openReplica(initialVoters);
   }
 
   TestNode awaitLeader() {

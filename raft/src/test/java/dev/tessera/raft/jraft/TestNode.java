@@ -87,9 +87,9 @@ final class TestNode {
     host = new JraftHost(identity, server, scheduler, client, settings, new StallingRegistry());
   }
 
-  void openReplica(List<NodeRef> founders) {
+  void openReplica(List<NodeRef> initialVoters) {
     state = new RowStateMachine();
-    replica = host.openReplica(GROUP, founders, state);
+    replica = host.openReplica(GROUP, initialVoters, state);
     failure = replica.getFailure();
   }
 

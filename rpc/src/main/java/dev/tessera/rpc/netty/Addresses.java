@@ -21,7 +21,7 @@ public final class Addresses {
     } catch (IllegalArgumentException exception) {
       throw new IllegalArgumentException("'" + address + "' is not host:port", exception);
     }
-    // URI.getHost refuses underscores, which container host names may contain.
+    // URI.getHost rejects underscores, which container host names may contain.
     int colonIndex = address.lastIndexOf(':');
     String port = address.substring(colonIndex + 1);
     if (!address.equals(uri.getRawAuthority())

@@ -127,7 +127,7 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
       hasFailed = true;
       onFailure(
           describeFailure(cause),
-          cause instanceof PeerRefusedException
+          cause instanceof PeerRejectedException
               || cause instanceof SSLException
               || cause instanceof MalformedMessageException);
       context.close();
@@ -138,7 +138,7 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
     if (cause instanceof SSLHandshakeException
         && (cause.getCause() instanceof CertificateException
             || String.valueOf(cause.getMessage()).contains("CERTIFICATE"))) {
-      return PeerRefusedException.OTHER_CLUSTER;
+      return PeerRejectedException.OTHER_CLUSTER;
     }
     // Netty's message would include the received bytes.
     return cause instanceof NotSslRecordException

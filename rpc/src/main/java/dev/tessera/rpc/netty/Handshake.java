@@ -104,7 +104,7 @@ final class Handshake extends ByteToMessageDecoder {
         context.fireUserEventTriggered(COMPLETED);
         context.pipeline().remove(this);
       } else {
-        refusePeer(context, PeerRefusedException.OTHER_CLUSTER);
+        rejectPeer(context, PeerRejectedException.OTHER_CLUSTER);
       }
     }
   }
@@ -114,11 +114,11 @@ final class Handshake extends ByteToMessageDecoder {
     int magic = fields.getInt();
     int version = fields.getInt();
     if (magic != MAGIC) {
-      refusePeer(
+      rejectPeer(
           context,
           "the peer does not speak Tessera's internal protocol, or only one side uses TLS");
     } else if (version != WIRE_VERSION) {
-      refusePeer(
+      rejectPeer(
           context,
           "the peer has wire format version " + version + ", and this node has " + WIRE_VERSION);
     } else {
@@ -132,8 +132,8 @@ final class Handshake extends ByteToMessageDecoder {
         (isClientProof ? "client" : "server").getBytes(UTF_8), senderHello, receiverHello);
   }
 
-  private void refusePeer(ChannelHandlerContext context, String reason) {
+  private void rejectPeer(ChannelHandlerContext context, String reason) {
     isFinished = true;
-    context.fireExceptionCaught(new PeerRefusedException(reason));
+    context.fireExceptionCaught(new PeerRejectedException(reason));
   }
 }

@@ -54,7 +54,7 @@ final class ServerConnection extends FrameReader {
   @Override
   void onFailure(String reason, boolean needsOperator) {
     if (needsOperator) {
-      throttledLog.warn("Refused the connection from {}: {}", channel.remoteAddress(), reason);
+      throttledLog.warn("Rejected the connection from {}: {}", channel.remoteAddress(), reason);
     }
   }
 

@@ -147,7 +147,7 @@ class FrameFuzzTest {
   }
 
   @Test
-  void refusesReflectedHandshake() {
+  void rejectsReflectedHandshake() {
     Recorder recorder = new Recorder();
     EmbeddedChannel channel = openServerChannel(recorder);
     for (int message = 0; message < 2; message++) {

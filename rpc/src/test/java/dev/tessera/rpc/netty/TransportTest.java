@@ -248,7 +248,7 @@ class TransportTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void refusesPeerOfAnotherCluster(boolean usesTls) throws IOException {
+  void rejectsPeerOfAnotherCluster(boolean usesTls) throws IOException {
     start(
         usesTls ? credentials.withLoopbackEncryption() : credentials,
         usesTls ? otherCredentials.withLoopbackEncryption() : otherCredentials,
@@ -257,13 +257,13 @@ class TransportTest {
   }
 
   @Test
-  void refusesPlaintextWhereTlsIsRequired() throws IOException {
+  void rejectsPlaintextWhereTlsIsRequired() throws IOException {
     start(credentials.withLoopbackEncryption(), credentials, "127.0.0.1:0");
     assertThat(getFailure(call(ECHO, HELLO)).getCode()).isEqualTo(Code.DISCONNECTED);
   }
 
   @Test
-  void refusesOversizedFrameAndKeepsConnection() {
+  void rejectsOversizedFrameAndKeepsConnection() {
     Chunk oversized = new Chunk(Unpooled.wrappedBuffer(new byte[FrameWriter.MAX_FRAME_BYTES]));
     assertThat(getFailure(call(COPY, oversized)).getCode()).isEqualTo(Code.INVALID);
     assertThat(call(COPY, new Chunk(Unpooled.EMPTY_BUFFER)).join().bytes().readableBytes())
@@ -304,7 +304,7 @@ class TransportTest {
   }
 
   @Test
-  void resolvesHostNamesAndRefusesMalformedAddresses() {
+  void resolvesHostNamesAndRejectsMalformedAddresses() {
     String address = "localhost:" + Addresses.parse(server.getAddress()).getPort();
     assertThat(call(address, ECHO, HELLO, LONG_TIMEOUT_MILLIS).join()).isEqualTo(HELLO);
     assertThat(getFailure(call("no port", ECHO, HELLO, LONG_TIMEOUT_MILLIS)))
@@ -374,11 +374,11 @@ class TransportTest {
   @Test
   void readsResponseBeforeExpiringCallAfterLocalPause() {
     call(ECHO, HELLO).join();
-    CountDownLatch answered = new CountDownLatch(1);
+    CountDownLatch responded = new CountDownLatch(1);
     server.register(
         CUSTOM,
         request -> {
-          serverGroup.schedule(answered::countDown, 200, MILLISECONDS);
+          serverGroup.schedule(responded::countDown, 200, MILLISECONDS);
           return completedFuture(request);
         });
     CompletableFuture<Text> result =
@@ -386,7 +386,7 @@ class TransportTest {
                 () -> {
                   CompletableFuture<Text> pending =
                       client.call(server.getAddress(), CUSTOM, HELLO, 20);
-                  scheduler.execute(() -> blockUntil(answered));
+                  scheduler.execute(() -> blockUntil(responded));
                   return pending;
                 },
                 scheduler)
@@ -395,7 +395,7 @@ class TransportTest {
   }
 
   @Test
-  void refusesCallsBeyondQueueLimit() {
+  void rejectsCallsBeyondQueueLimit() {
     CountDownLatch resumed = new CountDownLatch(1);
     serverGroup.execute(() -> blockUntil(resumed));
     Text megabyte = new Text("x".repeat(1 << 20));

@@ -297,9 +297,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void startExchange(HttpRequest request) {
-    S3Exception refusal = findRefusal(request);
+    S3Exception rejection = findRejection(request);
     wireLength =
-        refusal != null || HttpUtil.isTransferEncodingChunked(request)
+        rejection != null || HttpUtil.isTransferEncodingChunked(request)
             ? ByteSource.UNKNOWN_LENGTH
             : HttpUtil.getContentLength(request, 0L);
     Exchange started =
@@ -309,14 +309,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
             new RequestBody(this, request, wireLength, channel.alloc()),
             loop.createRequestId());
     exchange = started;
-    if (refusal == null) {
+    if (rejection == null) {
       loop.handler.handleRequest(started);
     } else {
-      started.sendResponse(S3Response.ofError(refusal, started.getRequestId()));
+      started.sendResponse(S3Response.ofError(rejection, started.getRequestId()));
     }
   }
 
-  private @Nullable S3Exception findRefusal(HttpRequest request) {
+  private @Nullable S3Exception findRejection(HttpRequest request) {
     Throwable cause = request.decoderResult().cause();
     if (cause instanceof TooLongFrameException) {
       return S3Error.REQUEST_HEADER_SECTION_TOO_LARGE.withMessage(

@@ -32,7 +32,7 @@ public final class S3Server implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4096;
 
   /** Connections above the limit get a 503; above this excess they are closed unanswered. */
-  private static final int MAX_REFUSED_CONNECTIONS = 256;
+  private static final int MAX_REJECTED_CONNECTIONS = 256;
 
   /** A busy keep-alive connection learns of a drain from its next response within this time. */
   private static final long DRAIN_IDLE_MILLIS = 1000;
@@ -185,7 +185,7 @@ public final class S3Server implements AutoCloseable {
   private void initializeConnection(Channel channel, ListenerState state) {
     connections.add(channel);
     int excess = connections.size() - settings.maxConnections();
-    if (state.revoked || excess > MAX_REFUSED_CONNECTIONS) {
+    if (state.revoked || excess > MAX_REJECTED_CONNECTIONS) {
       channel.close();
       return;
     }

@@ -25,7 +25,7 @@ class LegacySignatureTest {
     "response-content-disposition=attachment, response-content-disposition%3Dattachment",
     "response-cache-control=a&response-content-type=b, response-cache-control=a%26response-content-type%3Db"
   })
-  void refusesParametersThatWereMerged(String signedQuery, String mergedQuery) {
+  void rejectsParametersThatWereMerged(String signedQuery, String mergedQuery) {
     assertThat(verifyUrl(signedQuery, signedQuery).query()).isNotEmpty();
     assertThatThrownBy(() -> verifyUrl(signedQuery, mergedQuery))
         .hasMessageStartingWith("InvalidArgument");

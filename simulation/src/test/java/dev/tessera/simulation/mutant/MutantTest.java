@@ -2,7 +2,7 @@ package dev.tessera.simulation.mutant;
 
 import static dev.tessera.simulation.Invariant.ACCURATE_AUDIT;
 import static dev.tessera.simulation.Invariant.BUCKET_STATE;
-import static dev.tessera.simulation.Invariant.CORRECT_VERDICT;
+import static dev.tessera.simulation.Invariant.CORRECT_RESULT;
 import static dev.tessera.simulation.Invariant.EXACTLY_ONCE;
 import static dev.tessera.simulation.Invariant.LIVENESS;
 import static dev.tessera.simulation.Invariant.NO_LATE_WRITE;
@@ -93,7 +93,7 @@ class MutantTest {
           new Mutant(Rule.CACHE_ENTRY_NAMES_GROUP, MOVES, P2_FRESHNESS),
           new Mutant(Rule.SUPERSEDED_WRITE_NOT_CACHED, MOVES, P2_FRESHNESS),
           new Mutant(Rule.READ_OWNERSHIP_CHECK, MOVES, P2_FRESHNESS),
-          new Mutant(Rule.WRITE_OWNERSHIP_CHECK, MOVES, CORRECT_VERDICT),
+          new Mutant(Rule.WRITE_OWNERSHIP_CHECK, MOVES, CORRECT_RESULT),
           new Mutant(Rule.REQUEST_DEDUPLICATION, MOVES, EXACTLY_ONCE),
           new Mutant(Rule.REQUEST_ID_BEFORE_OWNERSHIP, MOVES, EXACTLY_ONCE),
           new Mutant(Rule.REQUEST_HISTORY_RESTORED, LAGGING_REPLICAS, P1_DURABILITY),
@@ -108,7 +108,7 @@ class MutantTest {
               List.of(Rule.RANGE_CLEARED_BEFORE_IMPORT, Rule.RANGE_CLEARED_AFTER_HANDOFF),
               MOVES,
               P1_DURABILITY),
-          new Mutant(Rule.GENERATION_LIMIT_MOVES, MOVES, CORRECT_VERDICT),
+          new Mutant(Rule.GENERATION_LIMIT_MOVES, MOVES, CORRECT_RESULT),
           new Mutant(Rule.BUCKET_STATE_HASH, BUCKET_DELETION, BUCKET_STATE),
           new Mutant(Rule.BUCKET_FENCE_MOVES, BUCKET_DELETION, BUCKET_STATE),
           new Mutant(Rule.BUCKET_ATTEMPT_ORDER, BUCKET_DELETION, BUCKET_STATE),
@@ -116,7 +116,7 @@ class MutantTest {
           new Mutant(Rule.REOPEN_CHECKS_WHOLE_RANGE, BUCKET_DELETION, BUCKET_STATE),
           new Mutant(Rule.EMPTY_LISTING_VALIDATED, BUCKET_DELETION, BUCKET_STATE),
           new Mutant(Rule.LISTING_SKIPS_EMITTED_PREFIX, MOVES, WELL_FORMED_PAGE),
-          new Mutant(Rule.COMPLETION_CHECKS_PART_BLOBS, MOVES, CORRECT_VERDICT),
+          new Mutant(Rule.COMPLETION_CHECKS_PART_BLOBS, MOVES, CORRECT_RESULT),
           new Mutant(Rule.COMPLETION_KEEPS_USED_PARTS, MOVES, REFERENCED_BLOB_RETAINED),
           new Mutant(Rule.REPLACED_BLOBS_QUEUED, MOVES, LIVENESS),
           new Mutant(Rule.AUDIT_REPORTS_MISMATCH, CORRUPT_WITNESS, ACCURATE_AUDIT),
@@ -132,7 +132,7 @@ class MutantTest {
           new RedundantRule(
               Rule.APPLY_TIME_EPOCH_CHECK,
               MOVES,
-              "the leader proposes no batch after its Seal, and Raft refuses other terms"),
+              "the leader proposes no batch after its Seal, and Raft rejects other terms"),
           new RedundantRule(
               Rule.NO_PROPOSAL_AFTER_SEAL, MOVES, "the state machine rejects the batch"),
           new RedundantRule(

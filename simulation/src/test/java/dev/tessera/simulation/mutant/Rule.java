@@ -60,9 +60,11 @@ enum Rule {
       replaceValue("ChangeLogReplay", "record.version() < table.getFloor()", "false")),
   STANDBY_CATCHES_UP(
       replaceValue(
-          "ChangeLogReplay", "table.getFloor() <= previous.through()", "previous.through() > 0")),
+          "ChangeLogReplay",
+          "table.getFloor() <= previous.highWatermark()",
+          "previous.highWatermark() > 0")),
   REPLAY_FROM_CURRENT_REPLICA(
-      new Patch("ChangeLogReplay", "startVersion, previous.throughIndex()", "$OFF ? 0 : $0"),
+      new Patch("ChangeLogReplay", "startVersion, previous.highWatermarkIndex()", "$OFF ? 0 : $0"),
       replaceValue(
           "StandbyTable",
           "record.getReplicasLeaderFirst()",
@@ -75,7 +77,7 @@ enum Rule {
       replaceValue(
           "WitnessService", "record.epoch() <= grantedEpochs.getOrDefault(groupId, 0)", "false")),
   NO_ADVANCE_AFTER_GAP(
-      replaceValue("WitnessShard", "request.previousVersion() > through", "false")),
+      replaceValue("WitnessShard", "request.previousVersion() > highWatermark", "false")),
 
   GATEWAY_CHECKS_REFILL_VERSION(
       new Patch(
@@ -100,14 +102,14 @@ enum Rule {
   READ_OWNERSHIP_CHECK(replaceValue("QueryEvaluator", "!record.ownsRange(query.range())", "false")),
   WRITE_OWNERSHIP_CHECK(skipStatement("BatchTransaction", "return MutationStatus.WRONG_RANGE;")),
 
-  REQUEST_DEDUPLICATION(replaceValue("StateTransition", "earlierVerdict != null", "false")),
+  REQUEST_DEDUPLICATION(replaceValue("StateTransition", "earlierResult != null", "false")),
   REQUEST_ID_BEFORE_OWNERSHIP(
       new Patch(
           "StateTransition",
-          "history.findVerdict(request.id())",
+          "history.findResult(request.id())",
           "$OFF && !record.ownsRange(dev.tessera.protocol.KeyRange.ofKey(request.mutations().getFirst().key())) ? null : $0")),
   REQUEST_HISTORY_RESTORED(
-      skipStatement("RequestHistory", "row.verdicts().forEach(verdict -> statusesById.put(")),
+      skipStatement("RequestHistory", "row.results().forEach(result -> statusesById.put(")),
   WRITE_DEADLINE(
       replaceValue("StateTransition", "request.deadlineMillis() < clockMillis", "false")),
   CLOCK_GAP_CLOSES_CONNECTIONS(
@@ -158,7 +160,8 @@ enum Rule {
       skipStatement("BatchTransaction", "garbage.addAll(previous.content().blobs());")),
 
   AUDIT_REPORTS_MISMATCH(replaceValue("CacheAudit", "marker <= cachedAsOf", "false")),
-  EXCESSIVE_MARKER_REPORTED(replaceValue("ValidatedReads", "marker > witnessThrough", "false")),
+  EXCESSIVE_MARKER_REPORTED(
+      replaceValue("ValidatedReads", "marker > witnessHighWatermark", "false")),
   CORRUPT_TABLE_DISCARDED(replaceValue("WitnessService", "!request.discardTable()", "true")),
   CORRUPTION_INVALIDATES_CACHES(
       replaceValue("StateTransition", "new OwnedRange(owned.range(), version)", "owned"));

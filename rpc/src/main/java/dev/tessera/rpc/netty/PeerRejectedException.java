@@ -3,11 +3,11 @@ package dev.tessera.rpc.netty;
 import java.io.IOException;
 
 /** A peer that failed the handshake. */
-final class PeerRefusedException extends IOException {
+final class PeerRejectedException extends IOException {
   static final String OTHER_CLUSTER =
       "the peer belongs to another cluster: its credentials file differs from this node's";
 
-  PeerRefusedException(String reason) {
+  PeerRejectedException(String reason) {
     super(reason);
   }
 }

@@ -14,15 +14,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Agrees on the node IDs of the coordinators that create the Raft group. Only the coordinator with
- * the lowest address decides, and only when <i>every</i> other one answers that it knows no
- * founders. Each saves the list before it opens its replica. A coordinator with a wiped disk has a
+ * the lowest address decides, and only when <i>every</i> other one answers that it knows no initial
+ * voters. Each saves the list before it opens its replica. A coordinator with a wiped disk has a
  * new ID and learns the old list, so it neither founds a second cluster nor counts as a voter.
  */
-final class FounderDiscovery {
-  static final RpcMethod<NodeRef, Answer> DISCOVER =
-      RpcMethod.of(105, "coordinator.discover", NodeRef.class, Answer.class);
+final class InitialVoterDiscovery {
+  static final RpcMethod<NodeRef, DiscoveryResponse> DISCOVER =
+      RpcMethod.of(105, "coordinator.discover", NodeRef.class, DiscoveryResponse.class);
 
-  private static final Logger LOG = LoggerFactory.getLogger(FounderDiscovery.class);
+  private static final Logger LOG = LoggerFactory.getLogger(InitialVoterDiscovery.class);
   private static final long TIMEOUT_MILLIS = 1_000;
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final int ROUNDS_PER_WARNING = 100;
@@ -30,92 +30,92 @@ final class FounderDiscovery {
   /**
    * What one coordinator knows.
    *
-   * @param founders empty if it knows none
+   * @param initialVoters empty if it knows none
    */
-  record Answer(NodeRef node, List<String> addresses, List<NodeRef> founders) {}
+  record DiscoveryResponse(NodeRef node, List<String> addresses, List<NodeRef> initialVoters) {}
 
-  record Founders(List<NodeRef> nodes) {}
+  record InitialVoters(List<NodeRef> nodes) {}
 
   private final CoordinatorContext context;
-  private final RecordFile<Founders> file;
+  private final RecordFile<InitialVoters> file;
   private final List<String> addresses;
   private final CompletableFuture<List<NodeRef>> result = new CompletableFuture<>();
-  private List<NodeRef> founders;
+  private List<NodeRef> initialVoters;
   private int deciderId;
   private int roundCount;
 
   /** Reads {@code path}, which blocks. */
-  FounderDiscovery(CoordinatorContext context, Path path) {
+  InitialVoterDiscovery(CoordinatorContext context, Path path) {
     this.context = context;
-    this.file = new RecordFile<>(path, Founders.class);
+    this.file = new RecordFile<>(path, InitialVoters.class);
     this.addresses = context.addresses().stream().distinct().sorted().toList();
-    this.founders = file.read().map(Founders::nodes).orElse(List.of());
+    this.initialVoters = file.read().map(InitialVoters::nodes).orElse(List.of());
   }
 
-  /** Completes on the scheduler when the founders are known and saved. */
-  CompletableFuture<List<NodeRef>> findFounders() {
-    if (founders.isEmpty()) {
+  /** Completes on the scheduler when the initial voters are known and saved. */
+  CompletableFuture<List<NodeRef>> findInitialVoters() {
+    if (initialVoters.isEmpty()) {
       queryPeers();
     } else {
-      result.complete(founders);
+      result.complete(initialVoters);
     }
     return result;
   }
 
-  CompletableFuture<Answer> handleDiscover(NodeRef caller) {
+  CompletableFuture<DiscoveryResponse> handleDiscover(NodeRef caller) {
     if (caller.address().equals(addresses.getFirst())) {
       deciderId = caller.id();
     }
-    return completedFuture(new Answer(context.getSelf(), addresses, founders));
+    return completedFuture(new DiscoveryResponse(context.getSelf(), addresses, initialVoters));
   }
 
   private void queryPeers() {
     int deciderIdAtStart = deciderId;
-    List<CompletableFuture<Answer>> calls =
+    List<CompletableFuture<DiscoveryResponse>> calls =
         addresses.stream()
             .map(address ->
                 context.client().call(address, DISCOVER, context.getSelf(), TIMEOUT_MILLIS))
             .toList();
     // If the decider was wiped during this round, an answer may come from its predecessor, and
-    // this node has since told the new one that it knows no founders.
+    // this node has since told the new one that it knows no initial voters.
     Futures.onComplete(
         Futures.collectSuccesses(calls),
-        answers -> evaluateAnswers(deciderId == deciderIdAtStart ? answers : List.of()),
+        responses -> evaluateResponses(deciderId == deciderIdAtStart ? responses : List.of()),
         result::completeExceptionally);
   }
 
-  private void evaluateAnswers(List<Answer> answers) {
-    for (Answer answer : answers) {
-      if (!answer.founders.isEmpty()) {
-        adoptFounders(answer.founders);
+  private void evaluateResponses(List<DiscoveryResponse> responses) {
+    for (DiscoveryResponse response : responses) {
+      if (!response.initialVoters.isEmpty()) {
+        adoptInitialVoters(response.initialVoters);
         return;
       }
     }
     List<NodeRef> candidates =
-        answers.stream()
-            .filter(answer -> answer.addresses.equals(addresses))
-            .map(Answer::node)
+        responses.stream()
+            .filter(response -> response.addresses.equals(addresses))
+            .map(DiscoveryResponse::node)
             .sorted(Comparator.comparing(NodeRef::address))
             .toList();
-    List<String> answered = candidates.stream().map(NodeRef::address).toList();
-    if (answered.equals(addresses) && candidates.getFirst().equals(context.getSelf())) {
-      adoptFounders(candidates);
+    List<String> responded = candidates.stream().map(NodeRef::address).toList();
+    if (responded.equals(addresses) && candidates.getFirst().equals(context.getSelf())) {
+      adoptInitialVoters(candidates);
       return;
     }
     if (++roundCount % ROUNDS_PER_WARNING == 0) {
       LOG.warn(
           "A new cluster needs all of coordinators={} to run with that same list; so far only {} do",
           addresses,
-          answered);
+          responded);
     }
     context.scheduler().schedule(RETRY_DELAY_MILLIS, this::queryPeers);
   }
 
-  private void adoptFounders(List<NodeRef> nodes) {
-    founders = nodes;
+  private void adoptInitialVoters(List<NodeRef> nodes) {
+    initialVoters = nodes;
     Futures.onCompleteAsync(
         CompletableFuture.runAsync(
-            () -> file.write(new Founders(nodes)), context.blockingExecutor()),
+            () -> file.write(new InitialVoters(nodes)), context.blockingExecutor()),
         context.scheduler(),
         _ -> result.complete(nodes),
         result::completeExceptionally);
