@@ -20,6 +20,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "More than 1% of the requests fail with status 5xx."
+      - alert: TesseraWitnessCorruption
+        expr: increase(tessera_witness_corruptions_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} discarded a witness table with a wrong checksum. Test that machine's memory."
       - alert: TesseraAuditMismatch
         expr: increase(tessera_audit_mismatches_total[1h]) > 0
         labels: {severity: critical}

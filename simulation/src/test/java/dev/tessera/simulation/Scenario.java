@@ -76,7 +76,9 @@ public enum Scenario {
   /** A witness renews stale entries, and is lost before an audit samples one. */
   LOST_CORRUPT_WITNESS,
   /** The only fault is a marker table whose slots exceed every version. */
-  EXCESSIVE_MARKERS;
+  EXCESSIVE_MARKERS,
+  /** Slots, floors and high watermarks are overwritten, and their checksums are not. */
+  FAULTY_MEMORY;
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<Fault> faults;

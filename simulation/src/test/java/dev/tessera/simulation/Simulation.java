@@ -152,6 +152,7 @@ public final class Simulation {
         simulator.runFor(NEW_GROUP_MILLIS);
         corruption.runWithLostWitness();
       }
+      case FAULTY_MEMORY -> corruption.runWithFaultyMemory();
       case EXCESSIVE_MARKERS -> corruption.runWithExcessiveMarkers();
       default -> corruption.runWithLostUpdates();
     }

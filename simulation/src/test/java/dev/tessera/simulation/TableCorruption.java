@@ -13,10 +13,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 
 /**
- * Marker tables with faulty memory. Each run corrupts the table of one group, and requires that an
- * audit invalidates the group's cache entries.
+ * Marker tables with faulty memory, in one group per run. Except in {@link #runWithFaultyMemory},
+ * the checksums match the wrong slots, so the witness cannot detect the corruption.
  */
 final class TableCorruption {
   private static final long TIMEOUT_MILLIS = 20_000;
@@ -31,7 +32,7 @@ final class TableCorruption {
   private final Clients clients;
   private final Workload workload;
 
-  private final Map<WitnessNode, long[]> corruptTables = new HashMap<>();
+  private final Map<WitnessNode, ShardMemory> corruptTables = new HashMap<>();
 
   private long slotValue;
   private ObjectKey key;
@@ -48,7 +49,7 @@ final class TableCorruption {
 
   /** Called after each response, so also after each advance. */
   void overwriteSlots() {
-    corruptTables.values().forEach(slots -> Arrays.fill(slots, slotValue));
+    corruptTables.values().forEach(slots -> slots.fillWithValidChecksums(slotValue));
   }
 
   /** The table loses every update. Reads may be stale until the audit notices. */
@@ -67,9 +68,8 @@ final class TableCorruption {
   }
 
   /**
-   * The table renews stale entries, which its successor then accepts. Only {@link #key} is read
-   * until the detection, so the other entries are corrected only if the group invalidates them. The
-   * workload must have stopped.
+   * The table renews stale entries. Every read must be fresh as soon as its witness is replaced.
+   * The workload must have stopped.
    */
   void runWithLostWitness() {
     selectGroup();
@@ -82,17 +82,47 @@ final class TableCorruption {
     reads.setFirstCheckedTime(Long.MAX_VALUE);
     corruptCurrentTable();
     awaitResults(keys.stream().map(this::overwriteKey).toList());
+    // A miss shows each event loop a version after the overwrites, at which it then renews entries.
+    readKeys(
+        IntStream.range(0, READS_PER_ROUND)
+            .mapToObj(
+                index -> new ObjectKey(Arrays.copyOf(key.bytes(), key.bytes().length + 1 + index)))
+            .toList());
     readKeys(keys);
+    // In a few runs, one of the stale reads above was audited, and no stale entry is left.
+    simulator.countPathIf(readValue().equals(oldValue), RarePath.STALE_ENTRY_RENEWED);
     simulator.runFor(SETTLE_MILLIS);
     removeWitness();
-    // In a few runs, one of the stale reads above was audited, and no stale entry is left.
-    simulator.countPathIf(readValue().equals(oldValue), RarePath.STALE_ENTRY_OUTLIVED_WITNESS);
-    awaitDetection(() -> {
-      for (int count = 0; count < READS_PER_ROUND; count++) {
-        clients.getObject(getReader(), key);
-      }
-    });
+    reads.setFirstCheckedTime(simulator.nextSequence());
     readKeys(KeySpace.KEYS);
+    simulator.runFor(SETTLE_MILLIS);
+    readKeys(KeySpace.KEYS);
+  }
+
+  /** Every read must be fresh and succeed, and each corrupt shard must be replaced. */
+  void runWithFaultyMemory() {
+    selectGroup();
+    clients.requireAvailability(Invariant.P4_FAILOVER);
+    for (ShardMemory.Region region : ShardMemory.Region.values()) {
+      readValue();
+      awaitResults(List.of(overwriteKey(key)));
+      int epoch = group.getRecord().epoch();
+      long flippedBit = 1L << simulator.splitRandom().nextInt(Long.SIZE);
+      boolean zeroes = region == ShardMemory.Region.KEY_SLOTS && simulator.drawBoolean(0.5);
+      findWitness()
+          .findMemory(group.getId(), region)
+          .orElseThrow()
+          .overwriteVersions(version -> zeroes ? 0 : version ^ flippedBit);
+      readValue();
+      simulator.runUntil(
+          Invariant.LIVENESS,
+          TIMEOUT_MILLIS,
+          () ->
+              group.getRecord().epoch() == epoch
+                  ? "corrupt region=" + region + " is in use"
+                  : null);
+      simulator.runFor(SETTLE_MILLIS);
+    }
   }
 
   private void selectGroup() {
@@ -142,7 +172,9 @@ final class TableCorruption {
 
   private void corruptCurrentTable() {
     WitnessNode witness = findWitness();
-    corruptTables.put(witness, witness.getKeySlots(group.getId()));
+    witness
+        .findMemory(group.getId(), ShardMemory.Region.KEY_SLOTS)
+        .ifPresent(slots -> corruptTables.put(witness, slots));
   }
 
   /** Crashes a witness process, or elects another leader if the leader's node hosts the table. */
@@ -161,7 +193,6 @@ final class TableCorruption {
         Invariant.LIVENESS,
         TIMEOUT_MILLIS,
         () -> findWitness().equals(witness) ? "witness=" + witness + " is not replaced" : null);
-    simulator.runFor(SETTLE_MILLIS);
   }
 
   private WitnessNode findWitness() {

@@ -4,7 +4,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.Scheduler;
 import dev.tessera.witness.WitnessService;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.util.Map;
+import java.util.Optional;
 
 /** A node that runs a {@link WitnessService}. */
 class WitnessNode extends Node {
@@ -40,22 +40,8 @@ class WitnessNode extends Node {
     return self;
   }
 
-  /**
-   * Returns the memory of the marker table of {@code groupId}, for a fault to overwrite. It is
-   * empty before the grant.
-   */
-  final long[] getKeySlots(int groupId) {
-    Object shard = ((Map<?, ?>) readField(witness, "shards")).get(groupId);
-    return shard == null ? new long[0] : (long[]) readField(readField(shard, "table"), "keySlots");
-  }
-
-  private static Object readField(Object owner, String name) {
-    try {
-      java.lang.reflect.Field field = owner.getClass().getDeclaredField(name);
-      field.setAccessible(true);
-      return field.get(owner);
-    } catch (ReflectiveOperationException exception) {
-      throw new LinkageError(owner.getClass() + " has no field name=" + name, exception);
-    }
+  /** Returns the memory of the shard of {@code groupId}, or nothing before the grant. */
+  final Optional<ShardMemory> findMemory(int groupId, ShardMemory.Region region) {
+    return ShardMemory.findMemory(witness, groupId, region);
   }
 }

@@ -4,29 +4,44 @@ import dev.tessera.protocol.metadata.ChangeRecord;
 
 /**
  * Upper bounds on the last write of each key, in fixed memory. A slot holds the highest version
- * that was hashed to it, and {@code floor} bounds the writes that the table has not seen.
+ * that was hashed to it, and {@code floor} bounds the writes that the table has not seen. A result
+ * is usable only if {@link #isCorrupt} is false afterward.
  */
 final class MarkerTable {
   /** Bucket states have slots of their own, which object writes never raise. */
   private static final int BUCKET_SLOT_COUNT = 1 << 14;
 
-  private final long[] keySlots;
-  private final long[] bucketSlots = new long[BUCKET_SLOT_COUNT];
-  private long floor;
+  private final ChecksummedVersions keySlots;
+  private final ChecksummedVersions bucketSlots = new ChecksummedVersions(BUCKET_SLOT_COUNT);
+  private final ChecksummedVersions floor = new ChecksummedVersions(1);
+  private boolean replayComplete;
 
   /** Creates an empty table. {@code slotCount} is a power of two. */
   MarkerTable(int slotCount, long floor) {
-    this.keySlots = new long[slotCount];
-    this.floor = floor;
+    this.keySlots = new ChecksummedVersions(slotCount);
+    setFloor(floor);
+  }
+
+  boolean isCorrupt() {
+    return keySlots.isCorrupt() || bucketSlots.isCorrupt() || floor.isCorrupt();
+  }
+
+  /** Returns whether the floor is as low as the change log allows. */
+  boolean isReplayComplete() {
+    return replayComplete;
+  }
+
+  void markReplayComplete() {
+    replayComplete = true;
   }
 
   long getFloor() {
-    return floor;
+    return floor.getVersion(0);
   }
 
   /** The caller guarantees that the table has every write after {@code version}, or gets it. */
   void setFloor(long version) {
-    floor = version;
+    floor.setVersion(0, version);
   }
 
   void raiseMarkers(int[] hashes, long version) {
@@ -36,9 +51,8 @@ final class MarkerTable {
   private void raiseMarkers(int[] hashes, int start, int end, long version) {
     for (int offset = start; offset < end; offset++) {
       int hash = hashes[offset];
-      long[] slots = hash < 0 ? bucketSlots : keySlots;
-      int index = hash & (slots.length - 1);
-      slots[index] = Math.max(slots[index], version);
+      ChecksummedVersions slots = hash < 0 ? bucketSlots : keySlots;
+      slots.raiseVersion(hash & (slots.getLength() - 1), version);
     }
   }
 
@@ -53,13 +67,22 @@ final class MarkerTable {
       start = batchEnds[batch];
     }
     raiseMarkers(record.hashes(), start, record.hashes().length, record.version());
-    floor = record.previousVersion();
+    setFloor(record.previousVersion());
   }
 
+  /** Returns an upper bound on the last write of a key. */
   long getMarker(int primaryHash, int secondaryHash, int bucketHash) {
+    return Math.max(getFloor(), getSlotMarker(primaryHash, secondaryHash, bucketHash));
+  }
+
+  /** Returns an upper bound on the last write of a key, if that write is above the floor. */
+  long getSlotMarker(int primaryHash, int secondaryHash, int bucketHash) {
     // Each of the two slots is an upper bound by itself, so the lower one is still safe.
-    int mask = keySlots.length - 1;
-    long keyMarker = Math.min(keySlots[primaryHash & mask], keySlots[secondaryHash & mask]);
-    return Math.max(Math.max(floor, keyMarker), bucketSlots[bucketHash & (BUCKET_SLOT_COUNT - 1)]);
+    long keyMarker = Math.min(readSlot(keySlots, primaryHash), readSlot(keySlots, secondaryHash));
+    return Math.max(keyMarker, readSlot(bucketSlots, bucketHash));
+  }
+
+  private static long readSlot(ChecksummedVersions slots, int hash) {
+    return slots.getVersion(hash & (slots.getLength() - 1));
   }
 }

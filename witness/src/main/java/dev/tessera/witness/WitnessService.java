@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * and in storage nodes for the time in which no witness process is alive.
  */
 public final class WitnessService {
-  /** 32 MiB for each shard. */
+  /** 32 MiB for each shard, and 2 MiB of checksums. */
   public static final int DEFAULT_SLOT_COUNT = 1 << 22;
 
   /** 256 KiB, for a shard beyond the memory limit. Collisions cost only refills. */
@@ -69,6 +69,7 @@ public final class WitnessService {
   private final RpcClient rpc;
   private final ConfirmationRounds rounds;
   private final Counter validations;
+  private final Counter corruptions;
   private final Map<Integer, WitnessShard> shards = new HashMap<>();
   private final Map<Integer, StandbyTable> standbys = new HashMap<>();
   private long nextStandbyMillis = Long.MIN_VALUE;
@@ -98,6 +99,7 @@ public final class WitnessService {
     this.rpc = rpc;
     this.rounds = new ConfirmationRounds(scheduler, rpc);
     this.validations = metrics.counter("tessera.witness.validations");
+    this.corruptions = metrics.counter("tessera.witness.corruptions");
     metrics.gaugeMapSize("tessera.witness.shards", List.of(), shards);
     metrics.gaugeMapSize("tessera.witness.standbys", List.of(), standbys);
   }
@@ -124,7 +126,7 @@ public final class WitnessService {
     // A later epoch has another witness. The old table is not reused, because it may be corrupt.
     WitnessShard ended = shards.remove(groupId);
     if (ended != null) {
-      ended.close();
+      closeShard(ended);
     }
     long nowMillis = scheduler.getMillis();
     StandbyTable standby = standbys.get(groupId);
@@ -159,13 +161,16 @@ public final class WitnessService {
     WitnessShard previous = shards.get(groupId);
     // Only the witness of the preceding epoch has seen every write up to this epoch's Open.
     boolean keepsTable =
-        previous != null && previous.getEpoch() == record.epoch() - 1 && !request.discardTable();
+        previous != null
+            && previous.getEpoch() == record.epoch() - 1
+            && !request.discardTable()
+            && !previous.isCorrupt();
     if (previous != null && keepsTable) {
       shards.put(groupId, previous.continueInNextEpoch(groupId, record, scheduler.getMillis()));
     } else {
       if (previous != null) {
         shards.remove(groupId);
-        previous.close();
+        closeShard(previous);
       }
       shards.put(groupId, createShard(groupId, record, request.discardTable()));
     }
@@ -191,6 +196,16 @@ public final class WitnessService {
     scheduler.schedule(MAX_REPLAY_HOLD_MILLIS, releaseValidations);
     MarkerTable table = standby.promoteTable(record, releaseValidations);
     return new WitnessShard(groupId, record, table, warm, scheduler.getMillis());
+  }
+
+  private void closeShard(WitnessShard shard) {
+    shard.close();
+    if (shard.isCorrupt()) {
+      corruptions.increment();
+      LOGGER.error(
+          "Discarded a marker table of epoch={} with a wrong checksum. Test this machine's memory.",
+          shard.getEpoch());
+    }
   }
 
   private boolean hasFreeTable() {
@@ -233,8 +248,9 @@ public final class WitnessService {
     for (Iterator<WitnessShard> iterator = shards.values().iterator(); iterator.hasNext(); ) {
       WitnessShard shard = iterator.next();
       shard.expireValidations(nowMillis);
-      if (nowMillis - shard.getLastAdvanceMillis() > SHARD_IDLE_TIMEOUT_MILLIS) {
-        shard.close();
+      if (shard.isCorrupt()
+          || nowMillis - shard.getLastAdvanceMillis() > SHARD_IDLE_TIMEOUT_MILLIS) {
+        closeShard(shard);
         iterator.remove();
       }
     }

@@ -19,7 +19,7 @@ final class WitnessShard {
   private final MarkerTable table;
   private final EpochConfirmation confirmation;
   private final CompletableFuture<Empty> warm;
-  private long highWatermark;
+  private final ChecksummedVersions highWatermark = new ChecksummedVersions(1);
   private long lastAdvanceMillis;
   private boolean confirming = true;
   private int validationCount;
@@ -35,7 +35,7 @@ final class WitnessShard {
     this.table = table;
     this.warm = warm;
     this.confirmation = new EpochConfirmation(groupId, record);
-    this.highWatermark = Versions.getOpenVersion(epoch);
+    highWatermark.setVersion(0, Versions.getOpenVersion(epoch));
     this.lastAdvanceMillis = nowMillis;
   }
 
@@ -53,17 +53,22 @@ final class WitnessShard {
     return lastAdvanceMillis;
   }
 
+  boolean isCorrupt() {
+    return table.isCorrupt() || highWatermark.isCorrupt();
+  }
+
   AdvanceResponse advanceMarkers(AdvanceRequest request, long nowMillis) {
-    if (request.previousVersion() > highWatermark) {
+    if (request.previousVersion() > getHighWatermark()) {
       throw new RpcException(
           RpcException.Code.INVALID,
           "Gap between highWatermark="
-              + highWatermark
+              + getHighWatermark()
               + " and previousVersion="
               + request.previousVersion());
     }
     table.raiseMarkers(request.hashes(), request.version());
-    highWatermark = Math.max(highWatermark, request.version());
+    highWatermark.raiseVersion(0, request.version());
+    checkIntegrity();
     lastAdvanceMillis = nowMillis;
     AdvanceResponse response = new AdvanceResponse(confirming, validationCount);
     confirming = true;
@@ -78,10 +83,15 @@ final class WitnessShard {
     long[] markers = new long[hashes.length / ValidateRequest.HASHES_PER_READ];
     for (int index = 0; index < markers.length; index++) {
       int offset = index * ValidateRequest.HASHES_PER_READ;
-      markers[index] = table.getMarker(hashes[offset], hashes[offset + 1], hashes[offset + 2]);
+      // A renewal by an earlier witness must not substitute for records that the log still has.
+      markers[index] =
+          table.isReplayComplete()
+              ? table.getSlotMarker(hashes[offset], hashes[offset + 1], hashes[offset + 2])
+              : table.getMarker(hashes[offset], hashes[offset + 1], hashes[offset + 2]);
     }
     validationCount += markers.length;
-    ValidateResponse response = new ValidateResponse(highWatermark, markers);
+    ValidateResponse response = new ValidateResponse(getHighWatermark(), markers, table.getFloor());
+    checkIntegrity();
     return rounds.confirmEpoch(confirmation).thenApply(_ -> response);
   }
 
@@ -93,5 +103,18 @@ final class WitnessShard {
 
   void close() {
     confirmation.endEpoch();
+  }
+
+  private long getHighWatermark() {
+    return highWatermark.getVersion(0);
+  }
+
+  /** The leader replaces a witness whose advance fails, and sends one with every heartbeat. */
+  private void checkIntegrity() {
+    if (isCorrupt()) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE,
+          "The marker table of " + confirmation.getGroupEpoch() + " has a wrong checksum");
+    }
   }
 }

@@ -4,6 +4,7 @@ import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
 import dev.tessera.rpc.Codec;
 import dev.tessera.rpc.Futures;
 import io.micrometer.core.instrument.Counter;
@@ -17,8 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares a small sample of cache hits with storage. If they differ, a write has committed since
- * the entry was validated, and the witness must now say so. Otherwise its table is corrupt, or that
- * of an earlier witness was when it renewed the entry.
+ * the entry was validated, and the witness must now say so. Otherwise a table is wrong in a way
+ * that its checksums do not detect.
  */
 final class CacheAudit {
   private static final Logger LOGGER = LoggerFactory.getLogger(CacheAudit.class);
@@ -133,7 +134,7 @@ final class CacheAudit {
     }
 
     @Override
-    public void onValidated(long marker, long highWatermark) {
+    public void onValidated(long marker, ValidateResponse response) {
       if (marker <= cachedAsOf) {
         reportMarker(channel, query, marker);
       }

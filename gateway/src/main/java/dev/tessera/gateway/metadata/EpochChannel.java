@@ -50,7 +50,7 @@ final class EpochChannel {
     /** Returns the version that a refill must reach. */
     long getMinVersion();
 
-    void onValidated(long marker, long highWatermark);
+    void onValidated(long marker, ValidateResponse response);
 
     void onRefilled(CacheEntry entry);
 
@@ -110,6 +110,11 @@ final class EpochChannel {
     (reader.getMinVersion() <= committedVersion ? immediateRefills : waitingRefills).add(reader);
   }
 
+  /** Returns the highest version that storage has shown to be committed. */
+  long getCommittedVersion() {
+    return committedVersion;
+  }
+
   void observeCommit(long version) {
     committedVersion = Math.max(committedVersion, version);
   }
@@ -147,7 +152,7 @@ final class EpochChannel {
         call,
         response -> {
           for (int index = 0; index < readers.size(); index++) {
-            readers.get(index).onValidated(response.markers()[index], response.highWatermark());
+            readers.get(index).onValidated(response.markers()[index], response);
           }
         },
         _ -> readers.forEach(Reader::onFailure));

@@ -20,11 +20,13 @@ public final class MetadataCache {
   private static final int OBJECT_BYTES_PER_INDEX_SLOT = 256;
   private static final int PAGE_BYTES_PER_INDEX_SLOT = 1024;
 
-  // A value is asOf, the group ID, and the result. That of an absent object is empty, and that of
+  // A value is asOf, the renewed version, the group ID, and the result. That of an absent object is
+  // empty, and that of
   // a page starts with the length of its end key. The derived codec would triple the time of
   // decoding a hit, and double its allocation (journal/gateway-cpu.md).
   private static final int AS_OF_OFFSET = 0;
-  private static final int GROUP_ID_OFFSET = Long.BYTES;
+  private static final int RENEWED_VERSION_OFFSET = Long.BYTES;
+  private static final int GROUP_ID_OFFSET = RENEWED_VERSION_OFFSET + Long.BYTES;
   private static final int RESULT_OFFSET = GROUP_ID_OFFSET + Integer.BYTES;
 
   private final RingCache objects;
@@ -58,25 +60,31 @@ public final class MetadataCache {
   }
 
   /**
-   * Returns the entry of {@code query}, if it was read from {@code groupId} and has every write up
-   * to {@code minVersion}. Then nothing has changed it up to {@code highWatermark} either, and
-   * recording that keeps it valid when its witness slots are reused.
+   * Returns the entry of {@code query}, if it was read from {@code groupId} at {@code minVersion}
+   * or later, and was read or renewed at {@code floor} or later. It is then renewed at {@code
+   * renewalVersion}.
+   *
+   * <p>A renewal rests on a witness's answer, so it never counts against {@code minVersion}: a
+   * witness that has a write rejects the older entry, whatever an earlier witness answered.
    */
   @Nullable CacheEntry findValidEntry(
-      Query query, byte[] key, int groupId, long minVersion, long highWatermark) {
+      Query query, byte[] key, int groupId, long minVersion, long floor, long renewalVersion) {
     return getRing(query)
         .read(
             key,
             value -> {
-              long asOf = value.getLong(AS_OF_OFFSET);
-              if (value.getInt(GROUP_ID_OFFSET) != groupId || asOf < minVersion) {
+              long renewedVersion = value.getLong(RENEWED_VERSION_OFFSET);
+              if (value.getInt(GROUP_ID_OFFSET) != groupId
+                  || value.getLong(AS_OF_OFFSET) < minVersion
+                  || renewedVersion < floor) {
                 return null;
               }
-              if (asOf < highWatermark) {
-                value.putLong(AS_OF_OFFSET, highWatermark);
+              if (renewedVersion < renewalVersion) {
+                value.putLong(RENEWED_VERSION_OFFSET, renewalVersion);
               }
               return new CacheEntry(
-                  Math.max(asOf, highWatermark), readResult(query, value.position(RESULT_OFFSET)));
+                  Math.max(renewedVersion, renewalVersion),
+                  readResult(query, value.position(RESULT_OFFSET)));
             });
   }
 
@@ -86,7 +94,11 @@ public final class MetadataCache {
       getRing(query)
           .put(
               createKey(query),
-              value.putLong(AS_OF_OFFSET, entry.asOf()).putInt(GROUP_ID_OFFSET, groupId).rewind());
+              value
+                  .putLong(AS_OF_OFFSET, entry.asOf())
+                  .putLong(RENEWED_VERSION_OFFSET, entry.asOf())
+                  .putInt(GROUP_ID_OFFSET, groupId)
+                  .rewind());
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.tessera.gateway.metadata.RoutingTable.Route;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
 import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
@@ -116,9 +117,13 @@ final class ValidatedReads {
     private final byte[] cacheKey;
     private final long arrivalVersion;
     private final EpochChannel channel;
+
+    /** Committed before the validation was sent, so the witness has every write up to it. */
+    private final long renewalVersion;
+
     private @Nullable CacheEntry entry;
     private long minVersion;
-    private long highWatermark;
+    private long floor;
     private boolean validated;
     private boolean refilling;
     private boolean missed;
@@ -130,6 +135,7 @@ final class ValidatedReads {
       this.cacheKey = MetadataCache.createKey(query);
       this.arrivalVersion = route.owned().arrivalVersion();
       this.channel = channel;
+      this.renewalVersion = channel.getCommittedVersion();
     }
 
     void start() {
@@ -146,12 +152,12 @@ final class ValidatedReads {
 
     @Override
     public long getMinVersion() {
-      return minVersion;
+      return Math.max(minVersion, floor);
     }
 
     @Override
-    public void onValidated(long marker, long witnessHighWatermark) {
-      if (marker > witnessHighWatermark) {
+    public void onValidated(long marker, ValidateResponse response) {
+      if (Math.max(marker, response.floor()) > response.highWatermark()) {
         // No write has this version, so no refill could reach it.
         audit.reportMarker(channel, query, marker);
         onFailure();
@@ -159,7 +165,7 @@ final class ValidatedReads {
       }
       validated = true;
       minVersion = Math.max(marker, arrivalVersion);
-      highWatermark = witnessHighWatermark;
+      floor = response.floor();
       checkEntry();
     }
 
@@ -195,9 +201,10 @@ final class ValidatedReads {
         return;
       }
       CacheEntry candidate = entry;
-      if (candidate == null || candidate.asOf() < minVersion) {
+      if (candidate == null || candidate.asOf() < getMinVersion()) {
         candidate =
-            cache.findValidEntry(query, cacheKey, channel.getGroupId(), minVersion, highWatermark);
+            cache.findValidEntry(
+                query, cacheKey, channel.getGroupId(), minVersion, floor, renewalVersion);
       }
       if (candidate == null) {
         startRefill();

@@ -3,6 +3,7 @@ package dev.tessera.gateway.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
@@ -25,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One event loop reads from a mock group whose witness returns the same marker for every key. */
 class CacheAuditTest extends MockGroup {
-  private static final long VERSION = 10;
+  private static final long VERSION = Versions.getOpenVersion(1) + 10;
   private static final int CYCLE_LENGTH = 4;
   private static final MetadataRpc.GroupEpoch EXPECTED_REPORT = new MetadataRpc.GroupEpoch(1, 1);
 
@@ -86,7 +87,7 @@ class CacheAuditTest extends MockGroup {
       case ValidateRequest validation -> {
         long[] markers = new long[validation.hashes().length / ValidateRequest.HASHES_PER_READ];
         Arrays.fill(markers, marker);
-        scheduler.schedule(1, () -> response.complete(new ValidateResponse(VERSION, markers)));
+        scheduler.schedule(1, () -> response.complete(new ValidateResponse(VERSION, markers, 0)));
       }
       default -> {
         reports.add(request);

@@ -7,6 +7,7 @@ import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.foreign.Arena;
 import java.util.List;
@@ -56,7 +57,7 @@ class EpochChannelTest extends MockGroup {
     }
 
     @Override
-    public void onValidated(long marker, long highWatermark) {}
+    public void onValidated(long marker, ValidateResponse response) {}
 
     @Override
     public void onRefilled(CacheEntry entry) {

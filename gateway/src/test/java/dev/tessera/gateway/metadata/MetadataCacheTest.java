@@ -18,13 +18,14 @@ class MetadataCacheTest {
       new MetadataCache(1 << 20, Arena.ofAuto(), new SimpleMeterRegistry());
 
   @Test
-  void raisesOnlyAValidEntryToHighWatermark() {
+  void renewsOnlyAValidEntry() {
     cache.putEntry(QUERY, 1, new CacheEntry(10, new QueryResult.Absent()));
     assertThat(findValidEntry(QUERY, 1, 11, 20)).isNull();
     assertThat(findValidEntry(QUERY, 2, 10, 20)).isNull();
     assertThat(findValidEntry(QUERY, 1, 10, 5).asOf()).isEqualTo(10);
     assertThat(findValidEntry(QUERY, 1, 10, 20).asOf()).isEqualTo(20);
-    assertThat(findValidEntry(QUERY, 1, 20, 20))
+    assertThat(findValidEntry(QUERY, 1, 11, 20)).isNull();
+    assertThat(findValidEntry(QUERY, 1, 10, 5))
         .isEqualTo(new CacheEntry(20, new QueryResult.Absent()));
   }
 
@@ -68,9 +69,10 @@ class MetadataCacheTest {
     return cache.isProbablyPresent(query, MetadataCache.createKey(query));
   }
 
-  private CacheEntry findValidEntry(Query query, int groupId, long minVersion, long highWatermark) {
+  private CacheEntry findValidEntry(
+      Query query, int groupId, long minVersion, long renewalVersion) {
     return cache.findValidEntry(
-        query, MetadataCache.createKey(query), groupId, minVersion, highWatermark);
+        query, MetadataCache.createKey(query), groupId, minVersion, 0, renewalVersion);
   }
 
   private static Query createQuery(int index) {

@@ -98,7 +98,7 @@ class ValidatedReadsTest extends MockGroup {
     } else if (witnessAvailable) {
       long[] markers =
           new long[((ValidateRequest) request).hashes().length / ValidateRequest.HASHES_PER_READ];
-      scheduler.schedule(1, () -> response.complete(new ValidateResponse(1, markers)));
+      scheduler.schedule(1, () -> response.complete(new ValidateResponse(1, markers, 0)));
     } else {
       scheduler.schedule(
           1,

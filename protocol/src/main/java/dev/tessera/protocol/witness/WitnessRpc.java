@@ -74,8 +74,10 @@ public final class WitnessRpc {
   /**
    * The answer under a confirmed epoch.
    *
-   * @param through the version up to which the witness has seen every write
-   * @param markers for each read, an upper bound on the version of the last write that affects it
+   * @param highWatermark the version up to which the witness has seen every write
+   * @param markers for each read, an upper bound on the version of the last write that affects it,
+   *     unless that write is at or below {@code floor}
+   * @param floor the version up to which writes may be missing from {@code markers}
    */
-  public record ValidateResponse(long highWatermark, long[] markers) {}
+  public record ValidateResponse(long highWatermark, long[] markers, long floor) {}
 }

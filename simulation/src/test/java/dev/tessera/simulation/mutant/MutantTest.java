@@ -18,6 +18,7 @@ import static dev.tessera.simulation.Scenario.BUCKET_DELETION;
 import static dev.tessera.simulation.Scenario.CORRUPT_WITNESS;
 import static dev.tessera.simulation.Scenario.EPOCH_CHANGES;
 import static dev.tessera.simulation.Scenario.EXCESSIVE_MARKERS;
+import static dev.tessera.simulation.Scenario.FAULTY_MEMORY;
 import static dev.tessera.simulation.Scenario.LAGGING_REPLICAS;
 import static dev.tessera.simulation.Scenario.LOST_CORRUPT_WITNESS;
 import static dev.tessera.simulation.Scenario.MOVES;
@@ -120,15 +121,18 @@ class MutantTest {
           new Mutant(Rule.COMPLETION_KEEPS_USED_PARTS, MOVES, REFERENCED_BLOB_RETAINED),
           new Mutant(Rule.REPLACED_BLOBS_QUEUED, MOVES, LIVENESS),
           new Mutant(Rule.AUDIT_REPORTS_MISMATCH, CORRUPT_WITNESS, ACCURATE_AUDIT),
-          new Mutant(Rule.AUDIT_REPORTS_MISMATCH, LOST_CORRUPT_WITNESS, ACCURATE_AUDIT),
-          new Mutant(Rule.CORRUPTION_INVALIDATES_CACHES, LOST_CORRUPT_WITNESS, P2_FRESHNESS),
+          new Mutant(Rule.MARKER_COMPARED_WITH_STORAGE_VERSION, LOST_CORRUPT_WITNESS, P2_FRESHNESS),
+          new Mutant(Rule.TABLE_CHECKSUMS, FAULTY_MEMORY, P2_FRESHNESS),
           new Mutant(Rule.EXCESSIVE_MARKER_REPORTED, EXCESSIVE_MARKERS, ACCURATE_AUDIT),
           new Mutant(Rule.CORRUPT_TABLE_DISCARDED, CORRUPT_WITNESS, P2_FRESHNESS),
-          new Mutant(Rule.CORRUPTION_INVALIDATES_CACHES, CORRUPT_WITNESS, P2_FRESHNESS),
           new Mutant(Rule.ADVANCE_BEFORE_PROPOSAL, EPOCH_CHANGES, P3_MONOTONIC_READS));
 
   static final List<RedundantRule> REDUNDANT_RULES =
       List.of(
+          new RedundantRule(
+              Rule.CORRUPTION_INVALIDATES_CACHES,
+              CORRUPT_WITNESS,
+              "the next table has every lost write, because no run fills the change log"),
           new RedundantRule(
               Rule.APPLY_TIME_EPOCH_CHECK,
               MOVES,

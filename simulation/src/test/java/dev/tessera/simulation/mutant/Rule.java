@@ -55,7 +55,9 @@ enum Rule {
           "if (!Set.copyOf(record.fenceSet())",
           "if (!($OFF && voters.size() > target.size()) && !Set.copyOf(record.fenceSet())")),
 
-  FLOOR(replaceValue("MarkerTable", "Math.max(floor, keyMarker)", "keyMarker")),
+  FLOOR(
+      replaceValue("WitnessShard", "table.isReplayComplete()", "true"),
+      replaceValue("WitnessShard", "table.getFloor()", "0")),
   REPLAY_CONTIGUITY(
       replaceValue("ChangeLogReplay", "record.version() < table.getFloor()", "false")),
   STANDBY_CATCHES_UP(
@@ -77,7 +79,7 @@ enum Rule {
       replaceValue(
           "WitnessService", "record.epoch() <= grantedEpochs.getOrDefault(groupId, 0)", "false")),
   NO_ADVANCE_AFTER_GAP(
-      replaceValue("WitnessShard", "request.previousVersion() > highWatermark", "false")),
+      replaceValue("WitnessShard", "request.previousVersion() > getHighWatermark()", "false")),
 
   GATEWAY_CHECKS_REFILL_VERSION(
       new Patch(
@@ -159,9 +161,15 @@ enum Rule {
   REPLACED_BLOBS_QUEUED(
       skipStatement("BatchTransaction", "garbage.addAll(previous.content().blobs());")),
 
+  MARKER_COMPARED_WITH_STORAGE_VERSION(
+      replaceValue("MetadataCache", "value.getLong(AS_OF_OFFSET)", "renewedVersion")),
+  TABLE_CHECKSUMS(skipStatement("ChecksummedVersions", "corrupt = true;")),
   AUDIT_REPORTS_MISMATCH(replaceValue("CacheAudit", "marker <= cachedAsOf", "false")),
   EXCESSIVE_MARKER_REPORTED(
-      replaceValue("ValidatedReads", "marker > witnessHighWatermark", "false")),
+      replaceValue(
+          "ValidatedReads",
+          "Math.max(marker, response.floor()) > response.highWatermark()",
+          "false")),
   CORRUPT_TABLE_DISCARDED(replaceValue("WitnessService", "!request.discardTable()", "true")),
   CORRUPTION_INVALIDATES_CACHES(
       replaceValue("StateTransition", "new OwnedRange(owned.range(), version)", "owned"));
