@@ -19,6 +19,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Founding, failure detection and replacement of nodes. */
 class MembershipTest {
@@ -101,6 +103,39 @@ class MembershipTest {
     assertThat(status.clusterId()).isEqualTo(clusterId);
     assertThat(status.coordinators()).isEqualTo(successors);
     assertThat(status.nodes()).hasSize(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"coordinator3", "coordinator4"})
+  void replacesACoordinatorThatIsWipedAgainAtItsPromotion(String newAddress) {
+    cluster.startCluster(3);
+    cluster.killNode("coordinator3");
+    NodeRef successor = cluster.startNode(newAddress).ref();
+    network.waitUntil(15_000, () -> cluster.raft.getVoters().contains(successor));
+
+    cluster.killNode(newAddress);
+    network.runFor(10_000);
+    assertThat(cluster.raft.getLeader()).isNotNull();
+    NodeRef last = cluster.startNode(newAddress).ref();
+    network.runFor(15_000);
+
+    assertThat(cluster.getStatus().coordinators()).hasSize(3).contains(last);
+  }
+
+  @Test
+  void replacesACoordinatorThatIsWipedAgainAtAnyTime() {
+    cluster.startCluster(3);
+    for (int delayMillis = 0; delayMillis <= 6_000; delayMillis += 250) {
+      cluster.startNode("coordinator1");
+      network.runFor(delayMillis);
+      NodeRef last = cluster.startNode("coordinator1").ref();
+      network.runFor(15_000);
+
+      assertThat(cluster.getStatus().coordinators())
+          .as("delayMillis=%d", delayMillis)
+          .hasSize(3)
+          .contains(last);
+    }
   }
 
   @Test

@@ -164,7 +164,21 @@ final class SimulatedRaftGroup {
     }
 
     @Override
-    public CompletableFuture<Empty> addVoter(NodeRef node) {
+    public CompletableFuture<Empty> addLearner(NodeRef node) {
+      return isResponsive(node)
+          ? commit(() -> Empty.INSTANCE)
+          : CompletableFuture.failedFuture(
+              new RpcException(RpcException.Code.UNAVAILABLE, "No response from node=" + node));
+    }
+
+    @Override
+    public boolean isResponsive(NodeRef node) {
+      return replicas.stream()
+          .anyMatch(other -> other.self.equals(node) && network.isConnected(host, other.host));
+    }
+
+    @Override
+    public CompletableFuture<Empty> promoteLearner(NodeRef node) {
       return commit(() -> voters.add(node)).thenApply(_ -> Empty.INSTANCE);
     }
 

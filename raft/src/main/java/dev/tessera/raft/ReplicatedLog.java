@@ -44,10 +44,21 @@ public interface ReplicatedLog<R> {
   }
 
   /**
-   * On the leader: copies the group to {@code node} as a learner, then makes it a voter.
-   * Idempotent.
+   * On the leader: copies the group to {@code node} as a learner, removes the voters that have
+   * failed, and then makes {@code node} a voter. Idempotent.
    */
-  CompletableFuture<Empty> addVoter(NodeRef node);
+  default CompletableFuture<Empty> addVoter(NodeRef node) {
+    return VoterAddition.addVoter(this, node);
+  }
+
+  /** The first step of {@link #addVoter}. Completes when {@code node} has caught up or votes. */
+  CompletableFuture<Empty> addLearner(NodeRef node);
+
+  /** The last step of {@link #addVoter}. */
+  CompletableFuture<Empty> promoteLearner(NodeRef node);
+
+  /** On the leader: returns whether {@code node} is this replica or has responded recently. */
+  boolean isResponsive(NodeRef node);
 
   /** On the leader: removes another voter or a learner. Idempotent. */
   CompletableFuture<Empty> removeReplica(NodeRef node);

@@ -185,7 +185,19 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   }
 
   @Override
-  public CompletableFuture<Empty> addVoter(NodeRef added) {
+  public CompletableFuture<Empty> addLearner(NodeRef added) {
+    return group.isReachable(added)
+        ? changeVoters(UnaryOperator.identity())
+        : failedFuture(createUnavailableException());
+  }
+
+  @Override
+  public boolean isResponsive(NodeRef replica) {
+    return replica.equals(getSelf()) || group.isReachable(replica);
+  }
+
+  @Override
+  public CompletableFuture<Empty> promoteLearner(NodeRef added) {
     return group.isReachable(added)
         ? changeVoters(
             current -> Stream.concat(current.stream(), Stream.of(added)).distinct().toList())

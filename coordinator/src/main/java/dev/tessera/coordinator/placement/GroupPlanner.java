@@ -170,7 +170,9 @@ final class GroupPlanner {
 
   private boolean isConverged(GroupPlacement group) {
     GroupStatus status = view.findLeaderReport(group.id());
-    return status != null && Set.copyOf(status.voters()).equals(Set.copyOf(group.replicas()));
+    return status != null
+        && Set.copyOf(status.voters()).equals(Set.copyOf(group.replicas()))
+        && group.replicas().containsAll(status.record().fenceSet());
   }
 
   private boolean hasChangeCapacity(List<ObservedNode> nodes) {

@@ -21,6 +21,7 @@ final class ReplicaCounts {
       GroupStatus status = view.findLeaderReport(group.id());
       if (status != null) {
         status.voters().forEach(voter -> memberIds.add(voter.id()));
+        status.record().fenceSet().forEach(member -> memberIds.add(member.id()));
         ObservedNode witness = view.findNode(status.record().witness().node().id());
         if (witness != null && witness.info().role() == NodeInfo.Role.WITNESS) {
           memberIds.add(witness.getId());

@@ -15,7 +15,9 @@ import java.util.stream.Stream;
 
 /**
  * Moves a group's replicas toward the coordinator's placement, one step at a time: add a voter,
- * open an epoch whose fence set is the target, and only then remove the old voter.
+ * open an epoch whose fence set is the target, and only then remove the old voter. The addition
+ * itself removes a voter that has failed. That replica keeps its files while it is in the fence
+ * set.
  */
 final class ReplicaReconciler {
   /**

@@ -265,8 +265,18 @@ final class JraftReplica<R> implements RaftReplica<R> {
   }
 
   @Override
-  public CompletableFuture<Empty> addVoter(NodeRef replica) {
-    return pendingResults.trackResult(() -> membership.addVoter(replica));
+  public CompletableFuture<Empty> addLearner(NodeRef replica) {
+    return pendingResults.trackResult(() -> membership.addLearner(replica));
+  }
+
+  @Override
+  public CompletableFuture<Empty> promoteLearner(NodeRef replica) {
+    return pendingResults.trackResult(() -> membership.promoteLearner(replica));
+  }
+
+  @Override
+  public boolean isResponsive(NodeRef replica) {
+    return replica.equals(self) || membership.isResponsive(replica);
   }
 
   @Override

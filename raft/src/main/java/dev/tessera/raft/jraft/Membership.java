@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 final class Membership {
   private static final long POLL_MILLIS = 20;
   private static final long LEARNER_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long VOTER_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_PROMOTION_LAG_ENTRIES = 256;
 
   /**
@@ -42,7 +43,7 @@ final class Membership {
     this.control = control;
   }
 
-  CompletableFuture<Empty> addVoter(NodeRef replica) {
+  CompletableFuture<Empty> addLearner(NodeRef replica) {
     CompletableFuture<Empty> result = new CompletableFuture<>();
     CompletableFuture<Empty> running = additions.putIfAbsent(replica, result);
     if (running != null) {
@@ -75,8 +76,7 @@ final class Membership {
       throw new IllegalStateException("The learner was removed: " + replica);
     }
     if (learner != null && hasCaughtUp(learner)) {
-      // JRaft cannot promote in one step: a learner's replicator never counts toward a commit.
-      node.removeLearners(List.of(peer), continueWith(result, () -> promoteLearner(peer, result)));
+      result.complete(Empty.INSTANCE);
     } else if (System.nanoTime() - lastResponseNanos > LEARNER_SILENCE_NANOS) {
       throw new IllegalStateException("The learner does not respond: " + replica);
     } else {
@@ -90,7 +90,30 @@ final class Membership {
         && log.countBytesAfter(learner.appliedIndex()) <= MAX_PROMOTION_UNAPPLIED_BYTES;
   }
 
-  private void promoteLearner(PeerId peer, CompletableFuture<Empty> result) {
+  CompletableFuture<Empty> promoteLearner(NodeRef replica) {
+    CompletableFuture<Empty> result = new CompletableFuture<>();
+    runStep(
+        result,
+        0,
+        () -> {
+          PeerId peer = PeerIds.toPeerId(replica);
+          if (node.listPeers().contains(peer)) {
+            confirmConfiguration(result);
+          } else {
+            // JRaft cannot promote in one step: a learner's replicator never counts toward a
+            // commit.
+            node.removeLearners(List.of(peer), continueWith(result, () -> addPeer(peer, result)));
+          }
+        });
+    return result;
+  }
+
+  boolean isResponsive(NodeRef replica) {
+    Followers.Follower follower = followers.findFollower(replica);
+    return follower != null && follower.hasRespondedWithin(VOTER_SILENCE_NANOS);
+  }
+
+  private void addPeer(PeerId peer, CompletableFuture<Empty> result) {
     node.addPeer(peer, status -> Statuses.completeFuture(result, status));
     runStep(result, POLL_MILLIS, () -> appendNoOps(result));
   }
