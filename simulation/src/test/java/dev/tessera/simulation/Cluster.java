@@ -84,7 +84,7 @@ final class Cluster {
         group, getPlacement(group).replicas(), simulator.drawElement(witnesses).getSelf().id());
   }
 
-  private void updatePlacement(SimulatedGroup group, List<NodeRef> replicas, int witnessId) {
+  void updatePlacement(SimulatedGroup group, List<NodeRef> replicas, int witnessId) {
     GroupPlacement old = getPlacement(group);
     placements.set(
         group.getId() - 1,

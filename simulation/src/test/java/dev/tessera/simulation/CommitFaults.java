@@ -88,7 +88,7 @@ final class CommitFaults implements SimulatedGroup.Observer {
     }
   }
 
-  private static RarePath findMoveStep(GroupCommand command, GroupState before) {
+  static RarePath findMoveStep(GroupCommand command, GroupState before) {
     return switch (command) {
       case GroupCommand.StartMove _ -> RarePath.CRASH_AFTER_START_MOVE;
       case GroupCommand.BeginImport _ -> RarePath.CRASH_AFTER_BEGIN_IMPORT;

@@ -73,6 +73,8 @@ public enum Scenario {
   /** The only fault is a marker table that loses every update. */
   CORRUPT_WITNESS,
   ALL_FAULTS(Fault.values()),
+  /** One machine fails during a procedure; see {@link RecoveryCase}. */
+  RECOVERY(MOVE_RANGE, DELETE_BUCKET),
   /** A witness renews stale entries, and is lost before an audit samples one. */
   LOST_CORRUPT_WITNESS,
   /** The only fault is a marker table whose slots exceed every version. */
@@ -89,9 +91,12 @@ public enum Scenario {
 
   /** Returns the scenarios that {@code seed} runs, each on a new cluster. */
   static List<Scenario> selectScenarios(long seed) {
-    // ALL_FAULTS gets three shares. The scenarios after it run with CORRUPT_WITNESS.
+    // ALL_FAULTS gets three shares. The scenarios after it run with an earlier one.
     int lastIndex = List.of(values()).indexOf(ALL_FAULTS);
     Scenario scenario = values()[Math.min(Math.floorMod(seed, lastIndex + 3), lastIndex)];
+    if (scenario == REPLICA_CHANGES) {
+      return List.of(scenario, RECOVERY);
+    }
     return scenario.corruptsTable()
         ? Stream.of(values()).filter(Scenario::corruptsTable).toList()
         : List.of(scenario);

@@ -28,6 +28,7 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
 
   private final SimulatedGroup group;
   private final StorageNode node;
+  private final NodeRef self;
   private final Simulator simulator;
   private final String name;
   private final SimulatedProcess process;
@@ -57,6 +58,7 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
       SimulatedGroup group, StorageNode node, String name, StateMachine<ApplyResult> stateMachine) {
     this.group = group;
     this.node = node;
+    this.self = node.getSelf();
     this.simulator = node.simulator;
     this.name = name;
     this.process = node.getProcess();
@@ -76,7 +78,7 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   }
 
   NodeRef getSelf() {
-    return node.getSelf();
+    return self;
   }
 
   InMemoryKeyValueStore getStore() {
@@ -188,6 +190,8 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   public CompletableFuture<Empty> addLearner(NodeRef added) {
     return group.isReachable(added)
         ? changeVoters(UnaryOperator.identity())
+            .whenComplete(
+                (_, cause) -> simulator.countPathIf(cause == null, RarePath.LEARNER_ADDED))
         : failedFuture(createUnavailableException());
   }
 

@@ -93,7 +93,7 @@ public final class Simulation {
     thread.setUncaughtExceptionHandler((_, exception) -> simulator.reportException(exception));
     InvariantViolation violation = null;
     try {
-      new Simulation(simulator, scenario).run();
+      new Simulation(simulator, scenario).run(seed);
     } catch (InvariantViolation found) {
       violation = found;
     } finally {
@@ -118,7 +118,7 @@ public final class Simulation {
         .andThen(_ -> corruption.overwriteSlots());
   }
 
-  private void run() {
+  private void run(long seed) {
     cluster.start();
     for (SimulatedGroup group : cluster.getGroups()) {
       List.of(groups, writes, commitFaults).forEach(group::addObserver);
@@ -129,6 +129,9 @@ public final class Simulation {
     simulator.runFor(FAULT_PHASE_MILLIS / 8);
     if (scenario.corruptsTable()) {
       corruptWitness();
+    } else if (scenario == Scenario.RECOVERY) {
+      new RecoveryFaults(cluster, injector, RecoveryCase.selectCase(seed))
+          .runCase(this::checkDegradedService);
     } else {
       injectFaults();
     }
@@ -222,6 +225,24 @@ public final class Simulation {
   /** Reads every key through every gateway, and writes a few. No request may fail. */
   private void checkService() {
     simulator.runFor(1_000);
+    sendRequiredRequests();
+    awaitConvergence();
+  }
+
+  /** Like {@link #checkService}, while a machine is down and the cluster cannot converge. */
+  private void checkDegradedService() {
+    sendRequiredRequests();
+    simulator.runUntil(
+        Invariant.LIVENESS,
+        RECOVERY_TIMEOUT_MILLIS,
+        () ->
+            cluster.getGateways().stream().allMatch(gateway -> gateway.getPendingCount() == 0)
+                ? null
+                : "a gateway has pending requests");
+    clients.requireAvailability(null);
+  }
+
+  private void sendRequiredRequests() {
     clients.requireAvailability(Invariant.LIVENESS);
     for (GatewayNode gateway : cluster.getGateways()) {
       for (ObjectKey key : KeySpace.KEYS) {
@@ -231,7 +252,6 @@ public final class Simulation {
         }
       }
     }
-    awaitConvergence();
   }
 
   /** Waits for garbage collection and upload expiry. That takes long, so only some runs do it. */

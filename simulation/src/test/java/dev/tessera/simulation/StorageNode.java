@@ -26,7 +26,7 @@ final class StorageNode extends WitnessNode implements RaftHost {
   /** Small enough to evict. */
   private static final int ROW_CACHE_BYTES = 8 << 10;
 
-  private final int nodeId;
+  private int nodeId;
 
   /** The durable state of each replica, by name. It is usually behind the applied state. */
   private final Map<String, SimulatedReplica.Checkpoint> disk = new TreeMap<>();
@@ -86,6 +86,13 @@ final class StorageNode extends WitnessNode implements RaftHost {
         new SimulatedReplica(group, this, groupName, (StateMachine<ApplyResult>) stateMachine);
     group.addReplica(replica);
     return (RaftReplica<R>) replica;
+  }
+
+  /** Starts the crashed node under a new identity. */
+  void startWithEmptyDisk() {
+    disk.clear();
+    nodeId = cluster.allocateNodeId();
+    start();
   }
 
   MetadataService getMetadataService() {

@@ -79,6 +79,7 @@ class MutantTest {
           new Mutant(Rule.ROUND_AFTER_ARRIVAL, EPOCH_CHANGES, P5_FENCING),
           new Mutant(Rule.CATCH_UP_BEFORE_CONFIRMING, OLD_EPOCHS, P5_FENCING),
           new Mutant(Rule.WITNESS_EPOCH_MATCH, OLD_EPOCHS, P5_FENCING),
+          new Mutant(Rule.FAILED_VOTER_REMOVED_BEFORE_PROMOTION, Scenario.RECOVERY, LIVENESS),
           new Mutant(Rule.FLOOR, EPOCH_CHANGES, P2_FRESHNESS),
           new Mutant(
               List.of(Rule.REPLAY_CONTIGUITY, Rule.REPLAY_FROM_CURRENT_REPLICA),

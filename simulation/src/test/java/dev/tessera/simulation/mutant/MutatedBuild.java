@@ -29,11 +29,12 @@ final class MutatedBuild extends ClassLoader {
   private static final List<Path> SOURCE_DIRECTORIES =
       List.of(
           Path.of("../metadata/src/main/java"),
+          Path.of("../raft/src/main/java"),
           Path.of("../witness/src/main/java"),
           Path.of("../gateway/src/main/java/dev/tessera/gateway/metadata"));
   private static final Pattern COPIED_CLASS_NAMES =
       Pattern.compile(
-          "dev\\.tessera\\.(metadata|witness|gateway\\.metadata|simulation)\\.(?!mutant\\.).*");
+          "dev\\.tessera\\.(raft|metadata|witness|gateway\\.metadata|simulation)\\.(?!mutant\\.).*");
 
   private record Edit(Rule rule, int start, int end, String replacement) {}
 

@@ -58,6 +58,9 @@ enum Rule {
   FLOOR(
       replaceValue("WitnessShard", "table.isReplayComplete()", "true"),
       replaceValue("WitnessShard", "table.getFloor()", "0")),
+  FAILED_VOTER_REMOVED_BEFORE_PROMOTION(
+      replaceValue(
+          "VoterAddition", "removeFailedVoters(log, node)", "completedFuture(Empty.INSTANCE)")),
   REPLAY_CONTIGUITY(
       replaceValue("ChangeLogReplay", "record.version() < table.getFloor()", "false")),
   STANDBY_CATCHES_UP(
