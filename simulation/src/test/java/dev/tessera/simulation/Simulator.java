@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -33,6 +34,7 @@ final class Simulator {
   private long sequence;
   private long digest;
   private InvariantViolation violation;
+  private Consumer<RarePath> pathListener = _ -> {};
 
   Simulator(long seed, boolean tracing) {
     this.random = new SplittableRandom(seed);
@@ -143,8 +145,14 @@ final class Simulator {
     countPath(path, 1);
   }
 
+  /** {@code listener} is called at each occurrence of a path. */
+  void setPathListener(Consumer<RarePath> listener) {
+    pathListener = listener;
+  }
+
   void countPath(RarePath path, long count) {
     if (count > 0) {
+      pathListener.accept(path);
       pathCounts.merge(path, count, Long::sum);
     }
   }
