@@ -35,7 +35,8 @@ class RepeatedDiskLossIT {
       await()
           .atMost(TIMEOUT)
           .pollInterval(Duration.ofMillis(10))
-          .until(() -> hasChangedReplicas(cluster, "storage-1") || hasChangedReplicas(cluster, "storage-3"));
+          .until(() ->
+              hasChangedReplicas(cluster, "storage-1") || hasChangedReplicas(cluster, "storage-3"));
       wipeNode(cluster);
       writer.awaitWrites(50);
       awaitDegradedGroupCount(cluster, "[1-9]");
