@@ -6,6 +6,7 @@ import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.auth.LegacySignature;
+import dev.tessera.s3.auth.PayloadSigning;
 import dev.tessera.s3.auth.SignatureClaim;
 import dev.tessera.s3.auth.SignatureVerifier;
 import java.util.concurrent.CompletableFuture;
@@ -34,16 +35,19 @@ final class Authenticator {
       return findKey(legacyId)
           .thenAccept(key -> {
             request.head = LegacySignature.verifyUrl(request.head, key.secret(), nowSeconds);
-            request.accessKey = key;
+            acceptSignature(request, key, PayloadSigning.ofLegacyRequest(request.head));
           });
     }
     SignatureClaim claim = verifier.parseClaim(request.head, nowSeconds);
     return findKey(claim.getAccessKeyId())
-        .thenAccept(key -> {
-          request.signing = verifier.verifyClaim(request.head, claim, key.secret());
-          request.accessKey = key;
-          request.exchange.getBody().setSigning(request.signing);
-        });
+        .thenAccept(key ->
+            acceptSignature(request, key, verifier.verifyClaim(request.head, claim, key.secret())));
+  }
+
+  private static void acceptSignature(Request request, AccessKey key, PayloadSigning signing) {
+    request.accessKey = key;
+    request.signing = signing;
+    request.exchange.getBody().setSigning(signing);
   }
 
   /** Returns a key. One that was just created, or an outdated key set, waits for a refresh. */

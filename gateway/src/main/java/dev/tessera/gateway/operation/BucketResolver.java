@@ -73,6 +73,7 @@ final class BucketResolver {
         .thenCompose(deadlineMillis ->
             metadata
                 .writeMutation(DEADLINE_CHECK, request.getDeadline())
+                .thenCompose(_ -> request.recheckAuthorization())
                 .thenApply(_ -> deadlineMillis));
   }
 

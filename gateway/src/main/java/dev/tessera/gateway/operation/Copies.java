@@ -189,8 +189,9 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
       throw S3Error.INVALID_ARGUMENT.withMessage(
           "x-amz-copy-source must have the form bucket/key.");
     }
-    Authorizer.requirePermission(
-        request.getAccessKey(), parts[0], Names.checkKeyLength(parts[1]), Permission.READ);
+    request.checkAuthorization(key ->
+        Authorizer.requirePermission(
+            key, parts[0], Names.checkKeyLength(parts[1]), Permission.READ));
     return new Source(parts[0], parts[1]);
   }
 

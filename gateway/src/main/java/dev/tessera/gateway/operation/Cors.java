@@ -10,12 +10,15 @@ import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.object.Attribute;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.netty.ThrottledLog;
 import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.S3Request;
 import dev.tessera.s3.browser.CorsConfiguration;
 import dev.tessera.s3.server.S3Response;
 import dev.tessera.s3.xml.XmlElement;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Cors {
   private static final String CONFIGURATION_NAME = "cors";
   private static final int MAX_CACHED_CONFIGURATIONS = 64;
+  private static final ThrottledLog LOG = new ThrottledLog(Cors.class);
 
   private final Store store;
   private final BucketRegistry registry;
@@ -30,9 +34,7 @@ final class Cors {
       Caffeine.newBuilder()
           .maximumSize(MAX_CACHED_CONFIGURATIONS)
           .executor(Runnable::run)
-          .build(document ->
-              CorsConfiguration.parse(
-                  XmlElement.parse(document.getBytes(UTF_8), CorsConfiguration.ROOT)));
+          .build(Cors::parseStoredDocument);
 
   Cors(Store store, BucketRegistry registry) {
     this.store = store;
@@ -48,6 +50,9 @@ final class Cors {
           if (configuration == null) {
             throw S3Error.NO_SUCH_CORS_CONFIGURATION.withMessage(
                 "The bucket has no CORS configuration.");
+          } else if (configuration.rules().isEmpty()) {
+            throw S3Error.INTERNAL_ERROR.withMessage(
+                "The stored CORS configuration is invalid. Replace or delete it.");
           }
           return S3Response.ofXml(configuration.toXml());
         });
@@ -119,6 +124,17 @@ final class Cors {
                     : failure))
         .thenApply(bucket ->
             bucket.map(_ -> new S3Response(status)).orElseThrow(Failures::createNoSuchBucket));
+  }
+
+  /** A {@code document} that does not parse has no rules, and so allows no origin. */
+  private static CorsConfiguration parseStoredDocument(String document) {
+    try {
+      return CorsConfiguration.parse(
+          XmlElement.parse(document.getBytes(UTF_8), CorsConfiguration.ROOT));
+    } catch (S3Exception e) {
+      LOG.warn("Ignoring a stored CORS configuration: {}", e.getError().getCode());
+      return new CorsConfiguration(List.of());
+    }
   }
 
   private @Nullable CorsConfiguration findConfiguration(@Nullable Bucket bucket) {

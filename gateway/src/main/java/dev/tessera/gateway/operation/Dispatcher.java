@@ -75,7 +75,8 @@ public final class Dispatcher implements RequestHandler {
     long startNanos = System.nanoTime();
     Request request;
     try {
-      request = new Request(exchange, S3Request.parse(exchange.getRequest(), domain));
+      request =
+          new Request(exchange, S3Request.parse(exchange.getRequest(), domain), authenticator);
     } catch (S3Exception e) {
       sendResponse(exchange, null, S3Response.ofError(e, exchange.getRequestId()), startNanos);
       return;
@@ -117,7 +118,8 @@ public final class Dispatcher implements RequestHandler {
         .authenticateRequest(request)
         .thenCompose(_ -> {
           Operation operation = routeRequest(request);
-          Authorizer.authorizeRequest(request.getAccessKey(), operation, request.head);
+          request.checkAuthorization(
+              key -> Authorizer.authorizeRequest(key, operation, request.head));
           return executeOperation(request, operation);
         });
   }
@@ -166,10 +168,15 @@ public final class Dispatcher implements RequestHandler {
 
   private void sendResponse(
       Exchange exchange, @Nullable Request request, S3Response response, long startNanos) {
-    if (request != null) {
-      cors.addHeaders(request.head, response);
+    try {
+      if (request != null) {
+        cors.addHeaders(request.head, response);
+      }
+      recorder.recordResponse(exchange, request, response, System.nanoTime() - startNanos);
+    } catch (RuntimeException defect) {
+      // The response still states the outcome of the operation.
+      Failures.logDefect(defect, exchange.getRequestId());
     }
-    recorder.recordResponse(exchange, request, response, System.nanoTime() - startNanos);
     exchange.sendResponse(response);
   }
 }

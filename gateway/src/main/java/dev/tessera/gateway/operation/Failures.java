@@ -7,6 +7,7 @@ import dev.tessera.gateway.metadata.ReadAbandonedException;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.netty.ThrottledLog;
 import dev.tessera.s3.Preconditions;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
@@ -16,6 +17,8 @@ import org.slf4j.LoggerFactory;
 /** Maps every failure and result to an S3 error. An unknown outcome is 503, never 404. */
 final class Failures {
   private static final Logger LOGGER = LoggerFactory.getLogger(Failures.class);
+  private static final ThrottledLog MISSING_BLOB_LOG = new ThrottledLog(Failures.class);
+  private static final ThrottledLog DEFECT_LOG = new ThrottledLog(Failures.class);
 
   private Failures() {}
 
@@ -33,17 +36,20 @@ final class Failures {
           S3Error.REQUEST_TIMEOUT.withMessage("The connection closed during the read.");
       case BucketClosedException _ -> createUnavailable("The bucket is being deleted.");
       case BlobMissingException exception -> {
-        LOGGER.warn("requestId={} failed: {}", requestId, exception.getMessage());
+        MISSING_BLOB_LOG.warn("requestId={} failed: {}", requestId, exception.toString());
         yield createUnavailable("No replica of the object's bytes is readable.");
       }
       case StorageFullException _ ->
           S3Error.INSUFFICIENT_STORAGE.withMessage("No volume has free space.");
       case Throwable defect -> {
-        LOGGER.error("requestId={} failed unexpectedly", requestId, defect);
-        yield S3Error.INTERNAL_ERROR.withMessage(
-            "See the gateway's log for requestId=" + requestId + ".");
+        logDefect(defect, requestId);
+        yield S3Error.INTERNAL_ERROR.withMessage("See the gateway's log.");
       }
     };
+  }
+
+  static void logDefect(Throwable defect, String requestId) {
+    DEFECT_LOG.error("requestId={} failed unexpectedly", requestId, defect);
   }
 
   /** Throws unless {@code status} is {@code OK}. */

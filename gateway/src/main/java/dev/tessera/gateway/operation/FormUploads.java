@@ -54,7 +54,8 @@ record FormUploads(Store store, Authenticator authenticator, ObjectWrites object
     PostPolicy policy = PostPolicy.verifyForm(fields, key.secret(), Instant.now());
     request.accessKey = key;
     S3Request put = toPutRequest(request.head, name, fields);
-    Authorizer.authorizeRequest(key, Operation.POST_OBJECT, put);
+    request.checkAuthorization(
+        current -> Authorizer.authorizeRequest(current, Operation.POST_OBJECT, put));
     UnsupportedHeaders.checkRequest(put, Operation.POST_OBJECT);
     String tagging = fields.get("tagging");
     List<Attribute> tags =

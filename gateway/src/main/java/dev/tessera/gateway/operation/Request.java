@@ -6,9 +6,14 @@ import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteDeadline;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.s3.Operation;
+import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
 import dev.tessera.s3.auth.PayloadSigning;
 import dev.tessera.s3.server.Exchange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one request, filled in as it is parsed and authenticated. */
@@ -22,7 +27,11 @@ final class Request implements Requester {
   /** Set when the last byte of a request that may write has been read. */
   @Nullable WriteDeadline deadline;
 
-  Request(Exchange exchange, S3Request head) {
+  private final Authenticator authenticator;
+  private final List<Consumer<AccessKey>> authorizationChecks = new ArrayList<>(2);
+
+  Request(Exchange exchange, S3Request head, Authenticator authenticator) {
+    this.authenticator = authenticator;
     this.exchange = exchange;
     this.head = head;
   }
@@ -34,6 +43,26 @@ final class Request implements Requester {
 
   WriteDeadline getDeadline() {
     return requireNonNull(deadline);
+  }
+
+  /** Runs {@code check}, which throws to deny, now and in each {@link #recheckAuthorization}. */
+  void checkAuthorization(Consumer<AccessKey> check) {
+    check.accept(getAccessKey());
+    authorizationChecks.add(check);
+  }
+
+  /** Fails unless the access key, in its current state, still allows this request. */
+  CompletableFuture<?> recheckAuthorization() {
+    AccessKey previous = getAccessKey();
+    return authenticator
+        .findKey(previous.id())
+        .thenAccept(current -> {
+          if (!current.secret().equals(previous.secret())) {
+            throw S3Error.ACCESS_DENIED.withMessage("The secret key changed during the request.");
+          }
+          authorizationChecks.forEach(check -> check.accept(current));
+          accessKey = current;
+        });
   }
 
   AccessKey getAccessKey() {

@@ -8,6 +8,7 @@ import dev.tessera.gateway.transfer.ContentWriter;
 import dev.tessera.gateway.transfer.StoredContent;
 import dev.tessera.gateway.transfer.TransferResources;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.object.ObjectRecord;
@@ -82,7 +83,15 @@ record Store(MetadataClient metadata, BucketResolver buckets, TransferResources 
     return buckets
         .withBucket(
             request.head.bucket(),
-            bucket -> writeMutation(request, mutation.apply(ObjectKey.of(bucket.id(), name))))
+            bucket ->
+                request
+                    .recheckAuthorization()
+                    .thenCompose(_ -> {
+                      Authorizer.requirePermission(
+                          request.getAccessKey(), bucket.name(), name, Permission.WRITE);
+                      return writeMutation(
+                          request, mutation.apply(ObjectKey.of(bucket.id(), name)));
+                    }))
         .thenAccept(Failures::checkStatus);
   }
 
@@ -151,7 +160,8 @@ record Store(MetadataClient metadata, BucketResolver buckets, TransferResources 
                         return parser.apply(bytes);
                       });
                 })
-                .whenComplete((result, failure) -> reservation.release()));
+                .whenComplete((result, failure) -> reservation.release()))
+        .thenCompose(parsed -> request.recheckAuthorization().thenApply(_ -> parsed));
   }
 
   CompletableFuture<XmlElement> readXml(Request request, int maxBytes, String rootName) {

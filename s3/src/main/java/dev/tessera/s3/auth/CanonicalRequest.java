@@ -68,9 +68,13 @@ final class CanonicalRequest {
     }
   }
 
+  static boolean hasCollapsibleWhitespace(String value) {
+    return value.contains("  ") || value.indexOf('\t') >= 0;
+  }
+
   /** Collapses each run of whitespace. The HTTP decoder has already trimmed the value. */
   private static void appendValue(StringBuilder text, String value) {
-    if (!value.contains("  ") && value.indexOf('\t') < 0) {
+    if (!hasCollapsibleWhitespace(value)) {
       text.append(value);
       return;
     }

@@ -62,6 +62,9 @@ public final class LegacySignature {
             request.headers());
     verifySignature(
         createStringToSign(signed, expires), request.getParameter("Signature", ""), secret);
+    for (String name : List.copyOf(signed.headers().names())) {
+      SignedHeaders.joinValues(signed.headers(), name);
+    }
     return signed;
   }
 

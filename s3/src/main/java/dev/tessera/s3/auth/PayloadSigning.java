@@ -1,6 +1,8 @@
 package dev.tessera.s3.auth;
 
+import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Request;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,18 +27,30 @@ public record PayloadSigning(
   /** Returns the mode that a verified {@code claim} names. */
   static PayloadSigning ofClaim(SignatureClaim claim, SigningKey key) {
     String hash = claim.payloadHash;
-    if (hash.length() == SHA256_HEX_LENGTH) {
-      return new PayloadSigning(hash, false, false, null);
-    }
     return switch (hash) {
-      case UNSIGNED_PAYLOAD -> UNSIGNED;
-      case "STREAMING-UNSIGNED-PAYLOAD-TRAILER" -> new PayloadSigning(null, true, true, null);
       case "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER" ->
           new PayloadSigning(
               null,
               true,
               hash.endsWith("-TRAILER"),
               new ChunkVerifier(key, claim.timestamp, claim.signature));
+      default -> parseHash(hash);
+    };
+  }
+
+  /** Returns the mode of a {@code request} whose Version 2 signature has been verified. */
+  public static PayloadSigning ofLegacyRequest(S3Request request) {
+    return parseHash(request.headers().get(AmzHeaders.CONTENT_SHA256, UNSIGNED_PAYLOAD));
+  }
+
+  /** Parses the modes that need no signing key. */
+  private static PayloadSigning parseHash(String hash) {
+    if (hash.length() == SHA256_HEX_LENGTH) {
+      return new PayloadSigning(hash, false, false, null);
+    }
+    return switch (hash) {
+      case UNSIGNED_PAYLOAD -> UNSIGNED;
+      case "STREAMING-UNSIGNED-PAYLOAD-TRAILER" -> new PayloadSigning(null, true, true, null);
       default ->
           throw S3Error.INVALID_ARGUMENT.withMessage(
               "x-amz-content-sha256="

@@ -58,6 +58,7 @@ public final class SignatureVerifier {
           createStringToSign(request, path, claim, key), claim.signature, "request");
     }
     signer.signedHeaders.checkCoverage(request.headers());
+    signer.signedHeaders.normalizeValues(request.headers());
     if (!cached) {
       signer.key = key;
       signers.addSigner(signer);

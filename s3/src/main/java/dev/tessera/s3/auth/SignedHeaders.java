@@ -36,6 +36,31 @@ record SignedHeaders(String text, List<AsciiString> names) {
     }
   }
 
+  /** Gives each signed header the value that the signature covers, or throws. */
+  void normalizeValues(HttpHeaders headers) {
+    for (int index = 0; index < names.size(); index++) {
+      AsciiString name = names.get(index);
+      joinValues(headers, name);
+      // The signature collapses whitespace, which in these headers would select another key or tag.
+      if ((name.equals(AmzHeaders.COPY_SOURCE) || name.equals(AmzHeaders.TAGGING))
+          && CanonicalRequest.hasCollapsibleWhitespace(headers.get(name, ""))) {
+        throw S3Error.INVALID_ARGUMENT.withMessage(
+            "Tabs and repeated spaces in " + name + " must be percent-encoded.");
+      }
+    }
+  }
+
+  /** Replaces the lines of a repeated header with their comma-separated list, as it is signed. */
+  static void joinValues(HttpHeaders headers, CharSequence name) {
+    var values = headers.valueCharSequenceIterator(name);
+    if (values.hasNext()) {
+      values.next();
+      if (values.hasNext()) {
+        headers.set(name, String.join(",", headers.getAll(name)));
+      }
+    }
+  }
+
   private boolean contains(CharSequence name) {
     for (int index = 0; index < names.size(); index++) {
       if (names.get(index).contentEqualsIgnoreCase(name)) {

@@ -125,6 +125,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeOnFailure(cause);
+  }
+
+  void closeOnFailure(Throwable cause) {
     if (cause instanceof IOException || cause instanceof DecoderException) {
       LOGGER.debug("Closing the connection from {}", channel.remoteAddress(), cause);
     } else {
@@ -301,7 +305,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     wireLength =
         rejection != null || HttpUtil.isTransferEncodingChunked(request)
             ? ByteSource.UNKNOWN_LENGTH
-            : HttpUtil.getContentLength(request, 0L);
+            : Long.parseLong(request.headers().get(HttpHeaderNames.CONTENT_LENGTH, "0"));
     Exchange started =
         new Exchange(
             this,

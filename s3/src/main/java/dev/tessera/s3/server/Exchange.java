@@ -45,7 +45,12 @@ public final class Exchange {
     return connection.isConnected();
   }
 
+  /** Sends {@code response}. An exception closes the connection and does not reach the caller. */
   public void sendResponse(S3Response response) {
-    connection.sendResponse(this, response);
+    try {
+      connection.sendResponse(this, response);
+    } catch (RuntimeException defect) {
+      connection.closeOnFailure(defect);
+    }
   }
 }

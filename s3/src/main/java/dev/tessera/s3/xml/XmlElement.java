@@ -81,6 +81,14 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
     return childText;
   }
 
+  /** After a second XML declaration, the JDK reports version 1.0 but still parses version 1.1. */
+  private static String checkCharacters(String text) {
+    if (text.chars().anyMatch(value -> value < ' ' && "\t\n\r".indexOf(value) < 0)) {
+      throw S3Error.MALFORMED_XML.withMessage("XML 1.0 does not allow control characters.");
+    }
+    return text;
+  }
+
   private record OpenElement(StringBuilder text, List<XmlElement> children) {}
 
   private static XmlElement readRoot(XMLStreamReader reader) throws XMLStreamException {
@@ -106,7 +114,7 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
           stack.push(new OpenElement(new StringBuilder(), new ArrayList<>()));
         }
         case XMLStreamConstants.CHARACTERS, XMLStreamConstants.CDATA ->
-            stack.getFirst().text.append(reader.getText());
+            stack.getFirst().text.append(checkCharacters(reader.getText()));
         case XMLStreamConstants.END_ELEMENT -> {
           OpenElement element = stack.pop();
           String qualifiedName = reader.getLocalName();
