@@ -179,6 +179,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
       channel.close(); // The write below then fails, which releases the response.
     }
     RequestBody body = current.getBody();
+    if (body.isContinueExpected() && !body.isReceived() && wireLength != 0) {
+      // HAProxy hides "Connection: close" from the client, and would take the client's next request
+      // for the unsent body. So the client must send that body, which is discarded.
+      sendContinue();
+    }
     boolean bodyCanBeDiscarded =
         body.isReceived()
             || wireLength == 0
