@@ -22,3 +22,19 @@ so every later witness accepted it until an audit sampled it. An excessive `high
 A stale entry outlives its witness only if the table was wrong with matching checksums, the lost write is older than the successor's table, and no audit sampled
 a stale entry in all that time. Per-slot maxima in storage would close this. It is why an audit still invalidates the group's entries. The simulation never fills
 the change log, so removing that invalidation now violates nothing in 2,000 seeds, and the rule is listed as redundant.
+
+## Cost
+
+In a loop over a full table on a busy machine, a lookup took 332 and 370 ns instead of 25, and raising a slot 130 ns instead of 11. That is about 0.5% of the 76 µs that the servers
+spend on a request; it was not measured end to end. A sum of rotated slots with one multiplication took 260 ns, which did not justify a weaker checksum.
+
+`bin/measure-cold-witness` with 20 million keys, 30,000 requests/s and caches of 16 GiB, on 12 cores of a shared machine. None of 3.7 million requests failed, and there was no violation.
+
+| Event | Extra storage reads, worst second of each round |
+|---|---|
+| None | 0.2% |
+| One witness killed | 1.1%, 0.4% |
+| Both killed | 0.3%, 0.2% |
+| They return | 0.5%, 1.1%, 0.7%, 0.6% |
+
+The baseline was high, at 10,100 to 10,500 reads/s. With 1 million keys and caches scaled to 820 MiB, it was 10,402 against 10,212 for 4826e5d, and 3,070 with caches of 16 GiB (one run each).

@@ -58,8 +58,10 @@ class StandbyTableTest implements RpcClient {
 
     MarkerTable table = standby.promoteTable(RECORD, () -> {});
     assertThat(table.getFloor()).isEqualTo(OPEN_VERSION);
+    assertThat(table.isReplayComplete()).isFalse();
     deliverResponses();
 
+    assertThat(table.isReplayComplete()).isTrue();
     assertThat(readRecordCount).isEqualTo(2);
     assertThat(getMarkers(table, 2, 9, 10)).containsExactly(2L, 9L, 0L);
   }
@@ -108,6 +110,13 @@ class StandbyTableTest implements RpcClient {
     failsCalls = false;
 
     assertThat(getMarkers(promoteStandby(), 1, 2, 3)).containsExactly(1L, 2L, 0L);
+  }
+
+  @Test
+  void leavesTheReplayIncompleteIfItFailsAtThePromotion() {
+    failsCalls = true;
+
+    assertThat(promoteStandby().isReplayComplete()).isFalse();
   }
 
   @Test
