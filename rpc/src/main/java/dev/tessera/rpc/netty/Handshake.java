@@ -22,11 +22,14 @@ import org.jspecify.annotations.Nullable;
  * Mutual challenge-response authentication. Each side sends a hello (magic number, wire format
  * version, nonce), and then an HMAC of its role and both hellos. The role prevents reflection. On
  * success the handler fires {@link #COMPLETED} and removes itself.
+ *
+ * <p>Without TLS, the HMAC also covers both socket addresses. A relay needs two connections at the
+ * same time, and the kernel never gives them the same pair of addresses.
  */
 final class Handshake extends ByteToMessageDecoder {
   static final Object COMPLETED = new Object();
   static final int MAGIC = 0x54535241;
-  static final int WIRE_VERSION = 1;
+  static final int WIRE_VERSION = 2;
   static final int HELLO_BYTES = 24;
 
   private static final int PROOF_BYTES = 32;
@@ -35,14 +38,16 @@ final class Handshake extends ByteToMessageDecoder {
 
   private final ClusterCredentials credentials;
   private final boolean isClient;
+  private final boolean usesTls;
   private final byte[] hello = new byte[HELLO_BYTES];
   private byte @Nullable [] peerHello;
   private boolean isStarted;
   private boolean isFinished;
 
-  private Handshake(ClusterCredentials credentials, boolean isClient) {
+  private Handshake(ClusterCredentials credentials, boolean isClient, boolean usesTls) {
     this.credentials = credentials;
     this.isClient = isClient;
+    this.usesTls = usesTls;
     RANDOM.nextBytes(hello);
     ByteBuffer.wrap(hello).putInt(MAGIC).putInt(WIRE_VERSION);
   }
@@ -50,10 +55,11 @@ final class Handshake extends ByteToMessageDecoder {
   /** Adds TLS, if {@code peer} needs it, and the handshake to a channel that has read nothing. */
   static void install(
       Channel channel, InetSocketAddress peer, ClusterCredentials credentials, boolean isClient) {
-    if (credentials.requiresTls(peer)) {
+    boolean usesTls = credentials.requiresTls(peer);
+    if (usesTls) {
       channel.pipeline().addLast(credentials.createTlsHandler(isClient));
     }
-    channel.pipeline().addLast(new Handshake(credentials, isClient));
+    channel.pipeline().addLast(new Handshake(credentials, isClient, usesTls));
   }
 
   @Override
@@ -99,12 +105,18 @@ final class Handshake extends ByteToMessageDecoder {
       }
     } else if (input.readableBytes() >= PROOF_BYTES) {
       byte[] proof = ByteBufUtil.getBytes(input.readSlice(PROOF_BYTES));
-      if (MessageDigest.isEqual(proof, computeProof(!isClient, peerHello, hello))) {
+      if (MessageDigest.isEqual(
+          proof, computeProof(context.channel(), !isClient, peerHello, hello))) {
         isFinished = true;
         context.fireUserEventTriggered(COMPLETED);
         context.pipeline().remove(this);
       } else {
-        rejectPeer(context, PeerRejectedException.OTHER_CLUSTER);
+        rejectPeer(
+            context,
+            PeerRejectedException.OTHER_CLUSTER
+                + (usesTls
+                    ? ""
+                    : ", or a process relays the connection; a tunnel needs encrypt-loopback"));
       }
     }
   }
@@ -123,13 +135,21 @@ final class Handshake extends ByteToMessageDecoder {
           "the peer has wire format version " + version + ", and this node has " + WIRE_VERSION);
     } else {
       peerHello = received;
-      context.writeAndFlush(Unpooled.wrappedBuffer(computeProof(isClient, hello, received)));
+      context.writeAndFlush(
+          Unpooled.wrappedBuffer(computeProof(context.channel(), isClient, hello, received)));
     }
   }
 
-  private byte[] computeProof(boolean isClientProof, byte[] senderHello, byte[] receiverHello) {
+  private byte[] computeProof(
+      Channel channel, boolean isClientProof, byte[] senderHello, byte[] receiverHello) {
+    String local = Addresses.format((InetSocketAddress) channel.localAddress());
+    String remote = Addresses.format((InetSocketAddress) channel.remoteAddress());
+    String endpoints = isClient ? local + " " + remote : remote + " " + local;
     return credentials.computeHmac(
-        (isClientProof ? "client" : "server").getBytes(UTF_8), senderHello, receiverHello);
+        (isClientProof ? "client" : "server").getBytes(UTF_8),
+        senderHello,
+        receiverHello,
+        (usesTls ? "" : endpoints).getBytes(UTF_8));
   }
 
   private void rejectPeer(ChannelHandlerContext context, String reason) {

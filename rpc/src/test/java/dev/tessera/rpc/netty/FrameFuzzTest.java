@@ -8,10 +8,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,7 +74,7 @@ class FrameFuzzTest {
 
   static Recorder receive(byte[] input, int segmentBytes) {
     Recorder recorder = new Recorder();
-    EmbeddedChannel channel = new EmbeddedChannel(recorder);
+    EmbeddedChannel channel = new LoopbackChannel(recorder);
     for (int offset = 0; offset < input.length && channel.isOpen(); offset += segmentBytes) {
       ByteBuf segment =
           Unpooled.wrappedBuffer(input, offset, Math.min(segmentBytes, input.length - offset));
@@ -112,7 +114,7 @@ class FrameFuzzTest {
   }
 
   static EmbeddedChannel openServerChannel(Recorder recorder) {
-    return new EmbeddedChannel(
+    return new LoopbackChannel(
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel channel) {
@@ -167,5 +169,21 @@ class FrameFuzzTest {
                 .writeInt(99)
                 .writeZero(Handshake.HELLO_BYTES));
     assertThat(recorder.failure).contains("wire format version 99");
+  }
+
+  private static final class LoopbackChannel extends EmbeddedChannel {
+    LoopbackChannel(ChannelHandler... handlers) {
+      super(handlers);
+    }
+
+    @Override
+    protected SocketAddress localAddress0() {
+      return Addresses.resolve("127.0.0.1:1");
+    }
+
+    @Override
+    protected SocketAddress remoteAddress0() {
+      return localAddress0();
+    }
   }
 }

@@ -228,16 +228,35 @@ class TransportTest {
     assertThat(request.refCnt()).isEqualTo(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void hidesPayloadOnlyWithTls(boolean usesTls) throws IOException {
-    ClusterCredentials chosen = usesTls ? credentials.withLoopbackEncryption() : credentials;
-    start(chosen, chosen, "127.0.0.1:0");
-    try (TcpProxy proxy = new TcpProxy(server.getAddress())) {
+  @Test
+  void hidesPayloadFromTlsRelay() throws IOException {
+    try (TcpProxy proxy = startTlsServerBehindProxy()) {
       assertThat(call(proxy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS).join())
           .isEqualTo(HELLO);
-      assertThat(proxy.getTraffic().contains(HELLO.value())).isEqualTo(!usesTls);
+      assertThat(proxy.getTraffic()).isNotEmpty().doesNotContain(HELLO.value());
     }
+  }
+
+  @Test
+  void sendsNoPayloadToPlaintextRelay() throws IOException {
+    try (TcpProxy proxy = new TcpProxy(server.getAddress())) {
+      assertThat(getFailure(call(proxy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS)).getCode())
+          .isEqualTo(Code.DISCONNECTED);
+      assertThat(proxy.getTraffic()).contains("TSRA").doesNotContain(HELLO.value());
+    }
+  }
+
+  @Test
+  void connectsToWildcardListenerByHostName() throws IOException {
+    start(credentials, credentials, "0.0.0.0:0");
+    String address = "localhost:" + Addresses.parse(server.getAddress()).getPort();
+    assertThat(call(address, ECHO, HELLO, LONG_TIMEOUT_MILLIS).join()).isEqualTo(HELLO);
+  }
+
+  TcpProxy startTlsServerBehindProxy() throws IOException {
+    ClusterCredentials encrypting = credentials.withLoopbackEncryption();
+    start(encrypting, encrypting, "127.0.0.1:0");
+    return new TcpProxy(server.getAddress());
   }
 
   @Test
@@ -327,7 +346,7 @@ class TransportTest {
 
   @Test
   void closesConnectionWhoseProxyDiscardsItsBytes() throws IOException {
-    try (TcpProxy proxy = new TcpProxy(server.getAddress())) {
+    try (TcpProxy proxy = startTlsServerBehindProxy()) {
       call(proxy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS).join();
       proxy.discardTrafficOfOpenConnections();
 
@@ -341,7 +360,7 @@ class TransportTest {
 
   @Test
   void opensNoFurtherConnectionWhileServerIsPaused() throws IOException {
-    try (TcpProxy proxy = new TcpProxy(server.getAddress())) {
+    try (TcpProxy proxy = startTlsServerBehindProxy()) {
       call(proxy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS).join();
       CountDownLatch resumed = new CountDownLatch(1);
       serverGroup.execute(() -> blockUntil(resumed));
