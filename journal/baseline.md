@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` marks the first version that serves S3 through the witness on a multi-process cluster. Later versions
+Commit eeb7ab9 is the first version that serves S3 through the witness on a multi-process cluster. Later versions
 are measured against it with `bin/benchmark tessera`. Its Java code is that of 10e52d8; it adds only that script and documents.
 
 ## Main mix

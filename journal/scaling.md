@@ -1,8 +1,8 @@
 # Scaling out
 
 The figures are in [docs/scaling.md](../docs/scaling.md). Throughput is from d160b9a, and was not measured again. The figures for 10 and 100 million objects are from 94f9b0c with
-BoringSSL, the faults of the large cluster from fbd7b41, those of the small one from a66e3fc, and the repair table from 13ee313. The first round on separate machines took 744
-core-hours, and the second 134, of a project limit of 900. That did not cover a run on 1,000 machines.
+BoringSSL, the faults of the large cluster from fbd7b41, those of the small one from a66e3fc, and the repair table from 13ee313.
+No run used 1,000 machines.
 
 ## Goals
 
@@ -82,7 +82,7 @@ unlimited accepting [had a cost](reconnection-storms.md).
 
 ## The second large run
 
-The plan was 120 machines with 378 cores. The farm had no capacity, and the refused start cost 33 core-hours, a quarter of the allowance. The run that remained had 264 cores with its generators, and 285 s of load. What that cost:
+The plan was 120 machines with 378 cores. The run had 264 cores with its generators, and 285 s of load. What that cost:
 
 - Gateway machines had 2 cores for 8 JVMs. An unbatched request costs about 3 ms of CPU over all machines, tunnel included, so 16,000/s kept them half busy, and the two slowest were saturated. Slow blob nodes were avoided
   over 1,000 times a minute, and in the first minute overloaded gateways wrongly avoided a zone 116 times, each of which can mean writes with two copies.
@@ -91,7 +91,7 @@ The plan was 120 machines with 378 cores. The farm had no capacity, and the refu
 - Killing and restarting the zone was dropped. On the small cluster the kill cost 0.5 s, the return of storage 1.0 s, and that of its cold gateways 4.4 s (6.9 s in an earlier rehearsal, at 3,500/s with all roles restarting at once).
 
 The two 8-core generator machines then ran `chaos` and the simulation. The first `chaos` run ended after 8 minutes and 34 faults, without a violation, because a restarted gateway could not bind its port. Those machines
-take ephemeral ports from 16,384 to 32,767, where `PortAllocator` assumes 32,768 and up, and the generator had read its own requests as responses, so it had connected to itself. The allowance then covered only 21 minutes, with Linux's default range.
+take ephemeral ports from 16,384 to 32,767, where `PortAllocator` assumes 32,768 and up, and the generator had read its own requests as responses, so it had connected to itself. The run then lasted only 21 minutes, with Linux's default range.
 Seeds 7 and 8 both passed P1 to P5 at 13ee313 (166 faults, 5,765 range moves, 7.6 million requests), and so did 100,000 simulation seeds.
 
 With all coordinators down, the median machine went from 49% to 67% busy. When a third of the nodes reconnected, the leader lost its majority, and 20 s later still missed a status request.
@@ -103,3 +103,12 @@ With all coordinators down, the median machine went from 49% to 67% busy. When a
   It now closes them once (8ad0e07), which has not run at that size.
 - **Cold gateways** take a full share of traffic at once. They need a warm-up before they listen, or slow start in the balancer.
 - **One wiped disk of 12 cost 8.4 s** in those runs, against at most 1.1 s for the others. A few percent of the requests, and a range move, stalled while the node rejoined. The cause is unknown.
+
+## Builds of the published figures
+
+The runs on separate machines used builds that lack some of today's mechanisms, and were not repeated:
+
+| Figures | Their build lacks |
+|---|---|
+| Faults at 1,000 processes, and idle CPU | The limits on [control traffic](../docs/scaling.md#control-traffic); closing client connections only once after a partition; shedding a write flood that is spread over many gateways; telling a gateway's own overload from a failed zone. Its gateways polled each metadata node once a second. |
+| Throughput, CPU at 657,000/s, and 10 and 100 million objects | The same, and also standby witness tables and the avoidance of a failed zone. Its gateways polled each metadata node four times a second. |

@@ -79,7 +79,7 @@ Two code changes were made from the profile: pacing of every internal queue (b91
 
 - **That small machines would do for tuning.** On 8 vCPUs the JIT was still compiling after a minute, and wake-ups were most of the cost.
 - **That the jump from 113,000 to 200,000 was the code.** Mostly it was 2,048 connections in place of 512, which makes batches larger. With equal flags the
-  gain over `baseline` is about 6%, with half the read p99.
+  gain over eeb7ab9 is about 6%, with half the read p99.
 - **That pinning would help.** Gateway loops spent 30% of their time in run queues while vCPUs were idle. Pinning each to a vCPU of a running cluster gave +7%, +3% and -1% in three
   alternating pairs of 6 s, on a busy host.
 - **That the allocator mattered.** The run that suggested it also had one group and a quiet host.

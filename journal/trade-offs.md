@@ -51,11 +51,11 @@ in both rounds. It is unchanged, because no time remained to test new thresholds
 
 ## Main mix against the baseline
 
-1,000,000 objects, 2,048 connections, 30 s, alternating. The warm-up was 15 s for `baseline` and 25 s for 98b1217.
+1,000,000 objects, 2,048 connections, 30 s, alternating. The warm-up was 15 s for eeb7ab9 and 25 s for 98b1217.
 
 | Commit | Wait | Requests/s | Per CPU-s | Gateway + storage + witness cores | Read / LIST / write p99 | Preload PUT/s |
 |---|--:|--:|--:|---|---|--:|
-| `baseline` | 156 | *120,562* | *6,989* | *9.8 + 6.6 + 0.8* | *60 / 57 / 135* | *22,094* |
+| eeb7ab9 | 156 | *120,562* | *6,989* | *9.8 + 6.6 + 0.8* | *60 / 57 / 135* | *22,094* |
 | | 4 | 173,631 | 8,650 | 11.1 + 8.1 + 0.8 | 50 / 52 / 75 | 26,344 |
 | | 7 | 161,245 | 7,953 | 10.9 + 8.6 + 0.8 | 52 / 53 / 86 | 32,252 |
 | 98b1217 | 33 in 235 s | 177,308 | 9,086 | 11.6 + 7.4 + 0.4 | 29 / 29 / 60 | 24,195 |
