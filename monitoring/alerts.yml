@@ -14,6 +14,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} metadata groups have no leader, so their keys are unavailable. Start the storage nodes that are down."
+      - alert: TesseraGroupStalled
+        expr: max(tessera_cluster_groups_stalled) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} metadata groups have a leader but cannot serve. Run 'tessera status', and start the storage nodes that are down."
+      - alert: TesseraClockSkew
+        expr: max(tessera_cluster_clocks_skewed) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clocks of {{ $value }} nodes differ by over 2 s from the coordinator leader's. 'tessera status' names them. Check NTP."
       - alert: TesseraServerErrors
         expr: sum(rate(tessera_s3_requests_seconds_count{status=~"5.."}[5m])) / sum(rate(tessera_s3_requests_seconds_count[5m])) > 0.01
         for: 5m

@@ -17,6 +17,8 @@ final class ClusterMetrics {
   ClusterMetrics(MeterRegistry meters) {
     this.meters = meters;
     registerGauge("coordinator.leader", _ -> 1);
+    registerGauge("cluster.groups.stalled", cluster -> cluster.stalledGroupIds().size());
+    registerGauge("cluster.clocks.skewed", cluster -> cluster.clockSkews().size());
     registerGauge("cluster.groups.degraded", ClusterStatus::degradedGroupCount);
     registerGauge(
         "cluster.groups.leaderless",

@@ -111,7 +111,8 @@ final class CoordinatorLeader {
           "The node has stateVersion=%d and the coordinators only version=%d: they have lost data"
               .formatted(heartbeat.state().version(), state.version()));
     }
-    tracker.recordHeartbeat(heartbeat, state.map(), scheduler.getMillis());
+    tracker.recordHeartbeat(
+        heartbeat, state.map(), scheduler.getMillis(), context.wallClock().millis());
     return completedFuture(StateVersion.of(state));
   }
 
@@ -232,7 +233,11 @@ final class CoordinatorLeader {
 
   private ClusterStatus buildStatus(ClusterView view, ClusterState state) {
     return StatusBuilder.buildStatus(
-        view, state, context.getSelf(), tracker.isReplacementSuspended());
+        view,
+        state,
+        context.getSelf(),
+        tracker.isReplacementSuspended(),
+        tracker.findClockSkews(view));
   }
 
   private CompletableFuture<?> confirmLeadership() {

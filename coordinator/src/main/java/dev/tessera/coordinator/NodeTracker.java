@@ -3,6 +3,7 @@ package dev.tessera.coordinator;
 import dev.tessera.coordinator.placement.ClusterView;
 import dev.tessera.coordinator.placement.ObservedNode;
 import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.ClusterStatus.ClockSkew;
 import dev.tessera.protocol.cluster.CoordinatorRpc.Heartbeat;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
@@ -35,7 +36,13 @@ final class NodeTracker {
   /** The weight of one report in a group's smoothed load: a time constant of 20 heartbeats. */
   private static final double LOAD_SMOOTHING = 0.05;
 
-  private record Received(Heartbeat heartbeat, long millis) {}
+  private static final long MAX_CLOCK_OFFSET_MILLIS = 2_000;
+
+  /** A single delayed heartbeat looks like a clock that is behind. */
+  private static final int MIN_SKEWED_HEARTBEAT_COUNT = 3;
+
+  private record Received(
+      Heartbeat heartbeat, long millis, long clockOffsetMillis, long skewedCount) {}
 
   private final long replaceAfterMillis;
   private final Map<Integer, Received> heartbeats = new LinkedHashMap<>();
@@ -56,7 +63,7 @@ final class NodeTracker {
     observationStartMillis = nowMillis;
   }
 
-  void recordHeartbeat(Heartbeat heartbeat, ClusterMap map, long nowMillis) {
+  void recordHeartbeat(Heartbeat heartbeat, ClusterMap map, long nowMillis, long wallClockMillis) {
     NodeInfo node = heartbeat.node();
     Received previous = heartbeats.get(node.ref().id());
     if (previous != null) {
@@ -72,7 +79,15 @@ final class NodeTracker {
         lastArrivalMillis = nowMillis;
       }
     }
-    heartbeats.put(node.ref().id(), new Received(heartbeat, nowMillis));
+    long offsetMillis = heartbeat.wallClockMillis() - wallClockMillis;
+    long skewedCount = previous == null ? 1 : previous.skewedCount + 1;
+    heartbeats.put(
+        node.ref().id(),
+        new Received(
+            heartbeat,
+            nowMillis,
+            offsetMillis,
+            Math.abs(offsetMillis) > MAX_CLOCK_OFFSET_MILLIS ? skewedCount : 0));
     for (GroupStatus group :
         Objects.requireNonNullElse(heartbeat.report().groups(), List.<GroupStatus>of())) {
       if (group.leading()) {
@@ -96,6 +111,15 @@ final class NodeTracker {
   /** Returns whether the last view had at least half of the storage nodes down. */
   boolean isReplacementSuspended() {
     return replacementSuspended;
+  }
+
+  List<ClockSkew> findClockSkews(ClusterView view) {
+    return heartbeats.values().stream()
+        .filter(received -> received.skewedCount >= MIN_SKEWED_HEARTBEAT_COUNT)
+        .filter(received -> view.isLive(received.heartbeat.node().ref()))
+        .map(
+            received -> new ClockSkew(received.heartbeat.node().name(), received.clockOffsetMillis))
+        .toList();
   }
 
   ClusterView buildView(ClusterMap map, List<NodeRef> coordinators, long nowMillis) {

@@ -31,10 +31,11 @@ final class SimulatedCluster {
 
   final SimulatedNetwork network = new SimulatedNetwork();
   final Map<String, Node> nodes = new TreeMap<>();
+  final Map<String, Long> clockOffsetsMillis = new TreeMap<>();
   final CoordinatorAdmin admin;
   SimulatedRaftGroup raft = new SimulatedRaftGroup(network);
   int expectedStorageCount = 3;
-  private final StorageModel storage = new StorageModel();
+  final StorageModel storage = new StorageModel();
   private final Random random = new Random(1);
   private final Path directory;
   private int lastNodeId;
@@ -73,7 +74,14 @@ final class SimulatedCluster {
     String zone = "zone" + address.charAt(address.length() - 1) % 3;
     CoordinatorClient client =
         new CoordinatorClient(
-            host, host, random, ADDRESSES, new NodeInfo(ref, address, role, zone, "", true, false));
+            host,
+            host,
+            random,
+            () ->
+                Instant.ofEpochMilli(
+                    host.getMillis() + clockOffsetsMillis.getOrDefault(address, 0L)),
+            ADDRESSES,
+            new NodeInfo(ref, address, role, zone, "", true, false));
     Path dataDirectory = directory.resolve("node" + ref.id());
     dataDirectory.toFile().mkdirs();
     if (role == Role.STORAGE) {

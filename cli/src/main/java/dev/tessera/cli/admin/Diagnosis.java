@@ -48,6 +48,12 @@ public record Diagnosis(Health health, List<String> advice) {
           leaderlessCount
               + " metadata groups have reported no leader. If this lasts, start the storage nodes that are down.");
     }
+    if (!status.stalledGroupIds().isEmpty()) {
+      advice.add(
+          "The metadata groups "
+              + status.stalledGroupIds()
+              + " have a leader but cannot serve: the epoch is sealed, or no majority of the replicas confirms it. If this lasts, start the storage nodes that are down, and read the logs of the others.");
+    }
     if (countLive(status, Role.GATEWAY) == 0) {
       advice.add("No gateway is running. Start one.");
     }
@@ -81,6 +87,11 @@ public record Diagnosis(Health health, List<String> advice) {
       advice.add(
           status.volumes().blockedCount()
               + " volumes wait for two unreachable replicas, which may hold the only copies of some objects. Start one of those nodes.");
+    }
+    for (ClusterStatus.ClockSkew skew : status.clockSkews()) {
+      advice.add(
+          "The clock of %s differs by %+d ms from the coordinator leader's. Synchronize both machines with NTP."
+              .formatted(skew.nodeName(), skew.offsetMillis()));
     }
     if (countLive(status, Role.WITNESS) == 0) {
       advice.add(

@@ -28,6 +28,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -161,6 +162,7 @@ final class Node {
             loop.scheduler(),
             loop.client(),
             loop.random(),
+            InstantSource.system(),
             description.coordinatorAddresses(),
             info);
     server.register(

@@ -36,6 +36,15 @@ class DiagnosisTest {
 
   static Diagnosis diagnoseCluster(
       boolean hasLeader, int degradedVolumeCount, NodeStatus... nodes) {
+    return diagnoseCluster(hasLeader, degradedVolumeCount, List.of(), List.of(), nodes);
+  }
+
+  static Diagnosis diagnoseCluster(
+      boolean hasLeader,
+      int degradedVolumeCount,
+      List<Integer> stalledGroupIds,
+      List<ClusterStatus.ClockSkew> clockSkews,
+      NodeStatus... nodes) {
     ClusterMap map =
         new ClusterMap(
             1,
@@ -54,7 +63,33 @@ class DiagnosisTest {
             hasLeader ? List.of(group) : List.of(),
             0,
             new VolumeSummary(degradedVolumeCount, 0, 0, 0),
-            false));
+            false,
+            stalledGroupIds,
+            clockSkews));
+  }
+
+  @Test
+  void isUnavailableWithStalledGroup() {
+    Diagnosis diagnosis = diagnoseCluster(true, 0, List.of(1), List.of(), GATEWAY, WITNESS);
+    assertThat(diagnosis.health()).isEqualTo(Diagnosis.Health.UNAVAILABLE);
+    assertThat(diagnosis.advice()).singleElement().asString().contains("groups [1]");
+  }
+
+  @Test
+  void isDegradedWithSkewedClock() {
+    Diagnosis diagnosis =
+        diagnoseCluster(
+            true,
+            0,
+            List.of(),
+            List.of(new ClusterStatus.ClockSkew("gateway", -5_000)),
+            GATEWAY,
+            WITNESS);
+    assertThat(diagnosis.health()).isEqualTo(Diagnosis.Health.DEGRADED);
+    assertThat(diagnosis.advice())
+        .singleElement()
+        .asString()
+        .contains("gateway differs by -5000 ms");
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
 import dev.tessera.protocol.cluster.ClusterStatus.VolumeSummary;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
@@ -16,17 +17,27 @@ public final class StatusBuilder {
   private StatusBuilder() {}
 
   public static ClusterStatus buildStatus(
-      ClusterView view, ClusterState state, NodeRef leader, boolean replacementSuspended) {
+      ClusterView view,
+      ClusterState state,
+      NodeRef leader,
+      boolean replacementSuspended,
+      List<ClusterStatus.ClockSkew> clockSkews) {
     List<GroupStatus> groups = new ArrayList<>();
+    List<Integer> stalledGroupIds = new ArrayList<>();
     int degradedGroupCount = 0;
     long propagatedVersion = state.version();
     for (GroupPlacement group : view.getMap().groups()) {
       GroupStatus status = view.findLeaderReport(group.id());
       if (status != null) {
         groups.add(status);
+        EpochRecord record = status.record();
+        if (record.sealed()
+            || countConfirming(view, group.id(), record.fenceSet()) < record.getMajority()) {
+          stalledGroupIds.add(group.id());
+        }
       }
       if (status == null
-          || status.voters().stream().filter(view::isLive).count() < ClusterView.REPLICA_COUNT) {
+          || countConfirming(view, group.id(), status.voters()) < ClusterView.REPLICA_COUNT) {
         degradedGroupCount++;
       }
       long[] versions =
@@ -47,7 +58,20 @@ public final class StatusBuilder {
         groups,
         degradedGroupCount,
         summarizeVolumes(view.getVolumes()),
-        replacementSuspended);
+        replacementSuspended,
+        stalledGroupIds,
+        clockSkews);
+  }
+
+  private static long countConfirming(ClusterView view, int groupId, List<NodeRef> replicas) {
+    return replicas.stream()
+        .map(replica -> view.findNode(replica.id()))
+        .filter(node ->
+            node != null
+                && node.isLive()
+                && node.getGroupReports().stream()
+                    .anyMatch(report -> report.groupId() == groupId && report.confirming()))
+        .count();
   }
 
   private static NodeStatus buildNodeStatus(ObservedNode node, ReplicaCounts counts) {

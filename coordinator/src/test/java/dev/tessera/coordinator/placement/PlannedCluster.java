@@ -84,7 +84,7 @@ final class PlannedCluster {
   }
 
   ClusterStatus getStatus() {
-    return StatusBuilder.buildStatus(buildView(), state, new NodeRef(0, ""), false);
+    return StatusBuilder.buildStatus(buildView(), state, new NodeRef(0, ""), false, List.of());
   }
 
   List<ClusterStatus.NodeStatus> getAvailableNodes(NodeInfo.Role role) {

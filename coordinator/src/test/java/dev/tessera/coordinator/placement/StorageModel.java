@@ -26,6 +26,8 @@ import java.util.function.Predicate;
 public final class StorageModel {
   static final long CAPACITY_BYTES = 100_000_000_000_000L;
 
+  public final Set<Integer> sealedGroupIds = new HashSet<>();
+  public final Set<Integer> laggingNodeIds = new HashSet<>();
   final Map<Integer, Long> volumeBytes = new HashMap<>();
   final Map<Integer, Set<Integer>> holders = new HashMap<>();
   final Map<Integer, List<NodeRef>> voters = new HashMap<>();
@@ -64,17 +66,29 @@ public final class StorageModel {
     EpochRecord record =
         new EpochRecord(
             1,
-            false,
+            sealedGroupIds.contains(group.id()),
             1,
             live.getFirst(),
             group.initialRanges().stream().map(range -> new OwnedRange(range, 0)).toList(),
             witness,
-            List.of());
-    groupReports
-        .computeIfAbsent(live.getFirst().id(), _ -> new ArrayList<>())
-        .add(
-            new GroupStatus(
-                group.id(), record, 0, 0, true, true, List.copyOf(current), false, 0, 0, 0));
+            List.copyOf(current));
+    for (NodeRef replica : live) {
+      groupReports
+          .computeIfAbsent(replica.id(), _ -> new ArrayList<>())
+          .add(
+              new GroupStatus(
+                  group.id(),
+                  record,
+                  0,
+                  0,
+                  replica.equals(record.leader()),
+                  !laggingNodeIds.contains(replica.id()),
+                  List.copyOf(current),
+                  false,
+                  0,
+                  0,
+                  0));
+    }
     if (current.containsAll(group.replicas())) {
       current.retainAll(group.replicas());
     } else {

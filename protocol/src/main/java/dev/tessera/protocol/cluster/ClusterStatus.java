@@ -10,8 +10,10 @@ import java.util.List;
  * @param propagatedVersion the newest state version that a majority of every group has saved
  * @param coordinators the voters of the coordinator group
  * @param groups the report of each group's leader; a group without a live leader is absent
- * @param degradedGroupCount groups with fewer than three live voters, or without a leader
+ * @param degradedGroupCount groups with fewer than three live, confirming voters, or without a
+ *     leader
  * @param replacementSuspended whether so many storage nodes are down that none is replaced
+ * @param stalledGroupIds groups that have a leader, but a sealed epoch or no confirming majority
  */
 public record ClusterStatus(
     long clusterId,
@@ -23,7 +25,12 @@ public record ClusterStatus(
     List<GroupStatus> groups,
     int degradedGroupCount,
     VolumeSummary volumes,
-    boolean replacementSuspended) {
+    boolean replacementSuspended,
+    List<Integer> stalledGroupIds,
+    List<ClockSkew> clockSkews) {
+  /** A node whose wall clock is {@code offsetMillis} ahead of the coordinator leader's. */
+  public record ClockSkew(String nodeName, long offsetMillis) {}
+
   /**
    * One node. The byte counts come from its last blob report.
    *

@@ -14,6 +14,7 @@ import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -56,6 +57,7 @@ public final class CoordinatorClient {
   private static final long DOWNLOAD_TIMEOUT_MILLIS = 20_000;
 
   private final Scheduler scheduler;
+  private final InstantSource wallClock;
   private final NodeInfo self;
   private final CoordinatorConnection connection;
   private final LocalState local;
@@ -74,9 +76,11 @@ public final class CoordinatorClient {
       Scheduler scheduler,
       RpcClient client,
       RandomGenerator random,
+      InstantSource wallClock,
       List<String> coordinatorAddresses,
       NodeInfo self) {
     this.scheduler = scheduler;
+    this.wallClock = wallClock;
     this.self = self;
     this.connection = new CoordinatorConnection(scheduler, client, random, coordinatorAddresses);
     this.local = new LocalState(scheduler);
@@ -215,7 +219,10 @@ public final class CoordinatorClient {
     long requestMillis = scheduler.getMillis();
     Heartbeat heartbeat =
         new Heartbeat(
-            self, local.getSavedVersion(), new NodeReport(groupReports.get(), blobReports.get()));
+            self,
+            local.getSavedVersion(),
+            new NodeReport(groupReports.get(), blobReports.get()),
+            wallClock.millis());
     Futures.onComplete(
         connection.callOnce(CoordinatorRpc.HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_MILLIS),
         leaderVersion -> {

@@ -59,7 +59,8 @@ public final class CoordinatorRpc {
    *
    * @param state the newest state that the node would still have after a restart
    */
-  public record Heartbeat(NodeInfo node, StateVersion state, NodeReport report) {}
+  public record Heartbeat(
+      NodeInfo node, StateVersion state, NodeReport report, long wallClockMillis) {}
 
   /**
    * A request for the changes after {@code state}.

@@ -1,0 +1,59 @@
+package dev.tessera.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StatusTest {
+  SimulatedCluster cluster;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) {
+    cluster = new SimulatedCluster(directory);
+    cluster.startCluster(3);
+    assertThat(cluster.getStatus().degradedGroupCount()).isZero();
+    assertThat(cluster.getStatus().stalledGroupIds()).isEmpty();
+  }
+
+  @Test
+  void reportsSealedGroupAsStalled() {
+    int groupId = cluster.getStatus().groups().getFirst().groupId();
+    cluster.storage.sealedGroupIds.add(groupId);
+    cluster.network.runFor(3_000);
+    assertThat(cluster.getStatus().stalledGroupIds()).containsExactly(groupId);
+  }
+
+  @Test
+  void countsOnlyReplicasThatConfirm() {
+    cluster.storage.laggingNodeIds.add(cluster.nodes.get("storage2").ref().id());
+    cluster.network.runFor(3_000);
+    assertThat(cluster.getStatus().degradedGroupCount()).isEqualTo(3);
+    assertThat(cluster.getStatus().stalledGroupIds()).isEmpty();
+
+    cluster.storage.laggingNodeIds.add(cluster.nodes.get("storage3").ref().id());
+    cluster.network.runFor(3_000);
+    assertThat(cluster.getStatus().stalledGroupIds()).hasSize(3);
+  }
+
+  @Test
+  void reportsClockSkewWhileItPersists() {
+    cluster.clockOffsetsMillis.put("gateway1", -60_000L);
+    cluster.network.runFor(1_200);
+    assertThat(cluster.getStatus().clockSkews()).isEmpty();
+
+    cluster.network.runFor(3_000);
+    assertThat(cluster.getStatus().clockSkews())
+        .singleElement()
+        .satisfies(skew -> {
+          assertThat(skew.nodeName()).isEqualTo("gateway1");
+          assertThat(skew.offsetMillis()).isBetween(-60_100L, -60_000L);
+        });
+
+    cluster.clockOffsetsMillis.clear();
+    cluster.network.runFor(2_000);
+    assertThat(cluster.getStatus().clockSkews()).isEmpty();
+  }
+}
