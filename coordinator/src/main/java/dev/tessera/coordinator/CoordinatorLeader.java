@@ -54,6 +54,8 @@ final class CoordinatorLeader {
   private final CoordinatorStateMachine machine;
   private final ClusterMetrics metrics;
   private final StateWriter writer;
+  private final StorageCopies storage;
+  private final StateRecovery recovery;
   private final NodeTracker tracker;
   private final CoordinatorMembership membership;
   private final SharedRound leadershipCheck = new SharedRound(this::confirmLeadership);
@@ -76,6 +78,9 @@ final class CoordinatorLeader {
     this.metrics = metrics;
     long nowMillis = scheduler.getMillis();
     this.writer = new StateWriter(scheduler, context.random(), log, machine, term);
+    this.storage = new StorageCopies(context.client());
+    this.recovery =
+        new StateRecovery(storage, machine, writer, context.settings().expectedStorageCount());
     this.tracker = new NodeTracker(context.settings().replaceAfterMillis(), nowMillis);
     this.membership =
         new CoordinatorMembership(
@@ -95,7 +100,10 @@ final class CoordinatorLeader {
     if (nowMillis - confirmedMillis >= LEASE_RENEWAL_MILLIS && !leadershipCheck.isRunning()) {
       leadershipCheck.joinNextRound();
     }
-    if (!planning && nowMillis >= nextPlanMillis && hasLease()) {
+    if (!recovery.isComplete()) {
+      tracker.restartObservation(nowMillis);
+      recovery.startRound();
+    } else if (!planning && nowMillis >= nextPlanMillis && hasLease()) {
       planning = true;
       writer.submitEdit(0, this::planChanges).whenComplete((_, _) -> planning = false);
     }
@@ -105,7 +113,9 @@ final class CoordinatorLeader {
     checkLease();
     ClusterState state = machine.getState();
     heartbeat.state().checkSameCluster(state);
+    recovery.recordHeartbeat(heartbeat);
     if (heartbeat.state().version() > state.version()) {
+      recovery.checkComplete();
       // Planning for a node that is ahead would reuse group and volume IDs that it knows.
       throw Edit.createRejection(
           "The node has stateVersion=%d and the coordinators only version=%d: they have lost data"
@@ -113,10 +123,12 @@ final class CoordinatorLeader {
     }
     tracker.recordHeartbeat(
         heartbeat, state.map(), scheduler.getMillis(), context.wallClock().millis());
+    recovery.checkComplete();
     return completedFuture(StateVersion.of(state));
   }
 
   CompletableFuture<StateDelta> handleSync(SyncRequest request) {
+    checkRecovered();
     if (request.linearizable()) {
       return leadershipCheck.joinNextRound().thenApply(_ -> getDeltaAfter(request.state()));
     }
@@ -125,7 +137,10 @@ final class CoordinatorLeader {
   }
 
   CompletableFuture<CommandResult> handleCommand(CommandRequest request) {
-    return writer.submitEdit(request.requestId(), state -> decideCommand(state, request.command()));
+    checkRecovered();
+    return writer
+        .submitEdit(request.requestId(), state -> decideCommand(state, request.command()))
+        .thenCompose(result -> storage.saveOnMajority(machine.getState()).thenApply(_ -> result));
   }
 
   CompletableFuture<WallClock> handleReadClock(Empty request) {
@@ -135,6 +150,9 @@ final class CoordinatorLeader {
   CompletableFuture<ClusterStatus> handleGetStatus(Empty request) {
     checkLease();
     ClusterState state = machine.getState();
+    if (!state.map().groups().isEmpty()) {
+      recovery.checkComplete();
+    }
     return completedFuture(buildStatus(buildView(state), state));
   }
 
@@ -258,6 +276,14 @@ final class CoordinatorLeader {
   /** Returns whether this replica had every committed change a short time ago. */
   private boolean hasLease() {
     return scheduler.getMillis() - confirmedMillis < CoordinatorClient.LEADER_LEASE_MILLIS;
+  }
+
+  /** Checks the lease first, so that callers do not keep retrying at a deposed leader. */
+  private void checkRecovered() {
+    if (!recovery.isComplete()) {
+      checkLease();
+      recovery.checkComplete();
+    }
   }
 
   private void checkLease() {

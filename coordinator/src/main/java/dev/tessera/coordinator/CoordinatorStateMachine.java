@@ -137,7 +137,11 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
       addReceipt(receipt);
     }
     requireNonNull(store).write(rows, index);
-    if (delta.version() > delta.baseVersion()) {
+    if (delta.version() > delta.baseVersion() + 1) {
+      // The history has one delta per version, so a node from before skipped versions gets a
+      // snapshot.
+      applied = new Applied(applied.state.apply(delta), List.of());
+    } else if (delta.version() > delta.baseVersion()) {
       List<StateDelta> history = new ArrayList<>(applied.history);
       history.add(delta);
       if (history.size() > MAX_HISTORY_LENGTH) {

@@ -63,6 +63,22 @@ final class StateWriter {
     return pending.result;
   }
 
+  /**
+   * Commits the content of {@code newer} as {@code version}, and returns whether that applied. No
+   * edit may be pending.
+   */
+  CompletableFuture<Boolean> replaceState(ClusterState newer, long version) {
+    ClusterState state = machine.getState();
+    StateDelta delta =
+        new StateDelta(newer.clusterId(), state.version(), version, state.listChangesTo(newer));
+    return proposeEntry(new CoordinatorStateMachine.Entry(0, delta, null))
+        .whenCompleteAsync((_, _) -> {}, scheduler);
+  }
+
+  private CompletableFuture<Boolean> proposeEntry(CoordinatorStateMachine.Entry entry) {
+    return log.propose(CoordinatorStateMachine.ENTRY_CODEC.encode(entry), term);
+  }
+
   private void drainQueue() {
     while (!proposing && !queue.isEmpty()) {
       Pending pending = queue.remove();
@@ -91,12 +107,9 @@ final class StateWriter {
     }
     long clusterId = state.clusterId() == 0 ? newClusterId : state.clusterId();
     StateDelta delta = new StateDelta(clusterId, state.version(), version, edit.changes());
-    byte[] entry =
-        CoordinatorStateMachine.ENTRY_CODEC.encode(
-            new CoordinatorStateMachine.Entry(pending.requestId, delta, edit.bucket()));
     proposing = true;
     Futures.onCompleteAsync(
-        log.propose(entry, term),
+        proposeEntry(new CoordinatorStateMachine.Entry(pending.requestId, delta, edit.bucket())),
         scheduler,
         applied -> finishProposal(pending, applied ? result : null),
         _ -> finishProposal(pending, null));

@@ -75,22 +75,6 @@ class MembershipTest {
   }
 
   @Test
-  void nodesRejectCoordinatorsThatLostEverything() {
-    cluster.startCluster(3);
-    ClusterMap map = cluster.getClient("storage1").getMap();
-    cluster.raft = new SimulatedRaftGroup(network);
-    ADDRESSES.forEach(cluster::killNode);
-    ADDRESSES.forEach(cluster::startNode);
-    cluster.startNode(cluster.nodes.get("storage1").ref());
-    network.runFor(10_000);
-
-    assertThat(cluster.getStatus().map().nodes())
-        .extracting(NodeInfo::name)
-        .containsExactlyElementsOf(ADDRESSES);
-    assertThat(cluster.getClient("storage1").getMap().volumes()).isEqualTo(map.volumes());
-  }
-
-  @Test
   void replacesEachWipedCoordinator() {
     cluster.startCluster(3);
     long clusterId = cluster.getStatus().clusterId();

@@ -33,6 +33,15 @@ final class SimulatedRaftGroup {
     network.startHost("raft").scheduleRepeating(ELECTION_MILLIS, this::runElection);
   }
 
+  /** Returns a group with the current log and no running replicas, like a backup of all disks. */
+  SimulatedRaftGroup copyDisks() {
+    SimulatedRaftGroup copy = new SimulatedRaftGroup(network);
+    copy.entries.addAll(entries);
+    copy.voters.addAll(voters);
+    copy.initialVoters = initialVoters;
+    return copy;
+  }
+
   List<NodeRef> getInitialVoters() {
     return initialVoters;
   }

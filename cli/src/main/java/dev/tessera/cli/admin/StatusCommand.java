@@ -73,7 +73,8 @@ public final class StatusCommand implements Callable<Integer> {
     } catch (CompletionException exception) {
       throw new CommandException(
           Failures.describe(exception)
-              + "\nA majority of the coordinators must run. Object requests continue without them.");
+              + "\nA majority of the coordinators must run. Object requests continue without them."
+              + "\nIf a majority of their disks is lost, stop all coordinators and start them with empty data directories: see docs/recovery.md.");
     }
   }
 

@@ -93,6 +93,19 @@ public record ClusterState(
     return new StateDelta(clusterId, 0, version, changes);
   }
 
+  /**
+   * Returns changes that turn this state into {@code newer}, which has all of its groups and
+   * volumes.
+   */
+  public List<StateChange> listChangesTo(ClusterState newer) {
+    List<StateChange> changes = new ArrayList<>();
+    map.nodes().forEach(node -> changes.add(new RemoveNode(node.ref().id())));
+    accessKeys.keySet().forEach(keyId -> changes.add(new RemoveAccessKey(keyId)));
+    buckets.keySet().forEach(name -> changes.add(new RemoveBucket(name)));
+    changes.addAll(newer.toSnapshot().changes());
+    return changes;
+  }
+
   /** Returns the answer for a node that is not behind this state. */
   public StateDelta toEmptyDelta() {
     return new StateDelta(clusterId, version, version, List.of());

@@ -99,7 +99,7 @@ public final class CoordinatorClient {
     local.persistTo(store, blockingExecutor);
   }
 
-  /** Lets gateways that reach no coordinator read this storage node's copy of the state. */
+  /** Serves this storage node's copy of the state to gateways and to the coordinator leader. */
   public void serveState(RpcServer server) {
     server.register(
         CoordinatorRpc.SYNC_FROM_STORAGE,
@@ -107,11 +107,25 @@ public final class CoordinatorClient {
         caller -> {
           ClusterState state = local.getState();
           caller.checkSameCluster(state);
-          if (state.version() == 0) {
-            throw new RpcException(RpcException.Code.UNAVAILABLE, "This node has no cluster state");
-          }
           return completedFuture(
               state.version() > caller.version() ? state.toSnapshot() : state.toEmptyDelta());
+        });
+    server.register(CoordinatorRpc.SAVE_ON_STORAGE, scheduler, this::saveVersion);
+  }
+
+  private CompletableFuture<Empty> saveVersion(StateVersion required) {
+    required.checkSameCluster(local.getState());
+    if (local.getSavedVersion().version() >= required.version()) {
+      return completedFuture(Empty.INSTANCE);
+    }
+    return download
+        .joinNextRound()
+        .thenApply(_ -> {
+          if (local.getSavedVersion().version() < required.version()) {
+            throw new RpcException(
+                RpcException.Code.UNAVAILABLE, "Cannot save stateVersion=" + required.version());
+          }
+          return Empty.INSTANCE;
         });
   }
 

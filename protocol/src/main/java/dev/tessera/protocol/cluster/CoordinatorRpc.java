@@ -32,6 +32,10 @@ public final class CoordinatorRpc {
   public static final RpcMethod<Empty, WallClock> READ_CLOCK =
       RpcMethod.of(107, "coordinator.readClock", Empty.class, WallClock.class);
 
+  /** Served by storage nodes: responds once their saved copy has at least the given version. */
+  public static final RpcMethod<StateVersion, Empty> SAVE_ON_STORAGE =
+      RpcMethod.of(119, "storage.saveState", StateVersion.class, Empty.class);
+
   private CoordinatorRpc() {}
 
   /** The time with which the leader compares the deadlines of commands. */

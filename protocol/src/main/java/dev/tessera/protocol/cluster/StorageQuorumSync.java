@@ -49,7 +49,9 @@ final class StorageQuorumSync {
               CoordinatorRpc.SYNC_FROM_STORAGE,
               local.getNewestVersion(),
               TIMEOUT_MILLIS)
-          .thenCompose(local::applyDelta)
+          // A node with an empty disk does not count toward the majority.
+          .thenCompose(
+              delta -> delta.version() == 0 ? failedFuture(noMajority) : local.applyDelta(delta))
           .whenComplete((_, failure) -> {
             if (failure == null && missingCount.decrementAndGet() == 0) {
               result.complete(Empty.INSTANCE);
