@@ -9,8 +9,10 @@ import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.AccessKey.Grant;
 import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.protocol.cluster.AccessKeys;
+import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.Command;
 import dev.tessera.protocol.cluster.CoordinatorClient;
+import dev.tessera.rpc.RpcException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +84,11 @@ class AccessKeyTest {
   @Test
   void revocationIsNotPropagatedUntilStorageMajorityHasIt() {
     network.partition = (address, _) -> address.equals("storage1") || address.equals("storage2");
-    long version = cluster.execute(new Command.DeleteAccessKey(key.id()));
+    assertThatThrownBy(() -> cluster.execute(new Command.DeleteAccessKey(key.id())))
+        .matches(failure -> RpcException.hasCode(failure, RpcException.Code.UNAVAILABLE));
+    ClusterState state = network.await(cluster.admin.fetchState());
+    assertThat(state.accessKeys()).doesNotContainKey(key.id());
+    long version = state.version();
     network.runFor(REVOCATION_BOUND_MILLIS);
     assertThat(cluster.getStatus().propagatedVersion()).isLessThan(version);
   }
