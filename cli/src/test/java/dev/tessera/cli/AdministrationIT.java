@@ -79,6 +79,25 @@ class AdministrationIT {
           .containsPattern("app +write +photos +app/")
           .doesNotContain(key.get("secret").asString());
 
+      cluster
+          .runCommand(
+              "key grant app --bucket photos --prefix app/ --permission upload --actions s3:PutObjectTagging"
+                  .split(" "))
+          .requireSuccess();
+      await()
+          .atMost(REVOCATION_BOUND)
+          .untilAsserted(() -> assertForbidden(() -> putObject(client, "app/first")));
+      putObject(client, "app/second");
+      assertForbidden(
+          () -> client.deleteObject(request -> request.bucket(BUCKET).key("app/second")));
+      assertThat(cluster.runCommand("key", "list").requireSuccess())
+          .containsPattern("app +upload\\+PutObjectTagging +photos +app/");
+      assertThat(
+              cluster
+                  .runCommand("key", "grant", "app", "--bucket", BUCKET, "--actions", "Put")
+                  .errors())
+          .contains("action=Put is not one of");
+
       cluster.runCommand("key", "revoke", "app", "--bucket", BUCKET).requireSuccess();
       await()
           .atMost(REVOCATION_BOUND)

@@ -105,7 +105,8 @@ final class AccessKeyCommands {
 
   private static long countChars(List<Grant> grants) {
     return grants.stream()
-        .mapToLong(grant -> (long) grant.bucket().length() + grant.prefix().length())
+        .mapToLong(grant ->
+            (long) grant.bucket().length() + grant.prefix().length() + grant.actions().size())
         .sum();
   }
 

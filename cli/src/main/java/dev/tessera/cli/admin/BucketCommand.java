@@ -82,9 +82,8 @@ public final class BucketCommand {
       BucketScanner.Usage usage = new BucketScanner(connection).measureBucket(bucket);
       List<String> keyIds =
           state.accessKeys().values().stream()
-              .filter(key ->
-                  key.grants().stream()
-                      .anyMatch(grant -> grant.bucket().equals("*") || grant.bucket().equals(name)))
+              .filter(
+                  key -> key.grants().stream().anyMatch(grant -> grant.coversBucket(bucket.name())))
               .map(AccessKey::id)
               .sorted()
               .toList();

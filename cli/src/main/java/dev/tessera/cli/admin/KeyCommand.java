@@ -10,6 +10,7 @@ import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.AccessKey.Grant;
 import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.protocol.cluster.AccessKeys;
+import dev.tessera.protocol.cluster.Action;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.Command;
 import dev.tessera.protocol.cluster.CoordinatorAdmin;
@@ -18,7 +19,7 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ArgGroup;
@@ -47,10 +48,17 @@ public final class KeyCommand {
 
     @Option(
         names = "--permission",
-        required = true,
         paramLabel = "LEVEL",
-        description = "read, write or admin; each includes those before it.")
-    @Nullable Permission permission;
+        description =
+            "read, upload, write or admin; each includes those before it. upload cannot delete or overwrite.")
+    Permission permission = Permission.NONE;
+
+    @Option(
+        names = "--actions",
+        split = ",",
+        paramLabel = "ACTION",
+        description = "S3 actions to allow beyond the permission, such as PutObject,ListBucket.")
+    List<String> actionNames = new ArrayList<>();
 
     @Option(
         names = "--prefix",
@@ -59,7 +67,27 @@ public final class KeyCommand {
     String prefix = "";
 
     Grant toGrant() {
-      return new Grant(requireNonNull(bucket), prefix, requireNonNull(permission));
+      if (permission == Permission.NONE && actionNames.isEmpty()) {
+        throw new CommandException("A grant needs --permission, --actions or both");
+      }
+      List<Action> actions = actionNames.stream().map(this::parseAction).distinct().toList();
+      return new Grant(requireNonNull(bucket), prefix, permission, actions);
+    }
+
+    private Action parseAction(String name) {
+      Action action =
+          Action.findByName(name)
+              .orElseThrow(() ->
+                  new CommandException(
+                      "action="
+                          + name
+                          + " is not one of "
+                          + Stream.of(Action.values()).map(Action::getPolicyName).toList()));
+      if (action.getScope() == Action.Scope.BUCKET && !prefix.isEmpty()) {
+        throw new CommandException(
+            "action=" + name + " applies to a whole bucket, so it needs a grant without --prefix");
+      }
+      return action;
     }
   }
 
@@ -109,7 +137,7 @@ public final class KeyCommand {
           table.addRow(
               key.id(),
               key.name(),
-              grant.permission().name().toLowerCase(Locale.ROOT),
+              grant.describeRights(),
               grant.bucket(),
               grant.prefix().isEmpty() ? null : grant.prefix());
         }
@@ -173,9 +201,7 @@ public final class KeyCommand {
     }
   }
 
-  @CommandLine.Command(
-      name = "grant",
-      description = "Set a key's permission on a bucket or prefix.")
+  @CommandLine.Command(name = "grant", description = "Set a key's rights on a bucket or prefix.")
   static final class PutGrant extends Change {
     @CommandLine.Mixin GrantOptions grant = new GrantOptions();
 

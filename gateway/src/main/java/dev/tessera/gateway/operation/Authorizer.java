@@ -1,78 +1,182 @@
 package dev.tessera.gateway.operation;
 
-import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.AccessKey.Grant;
-import dev.tessera.protocol.cluster.AccessKey.Permission;
+import dev.tessera.protocol.cluster.Action;
+import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.Operation;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.S3Request;
+import io.netty.util.AsciiString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Decides what an access key may do. Everything that no grant allows is denied. */
+/** Maps requests to actions, and denies every action that no grant allows. */
 final class Authorizer {
+  private static final AsciiString LOCK_MODE = AsciiString.cached("x-amz-object-lock-mode");
+  private static final AsciiString RETAIN_UNTIL =
+      AsciiString.cached("x-amz-object-lock-retain-until-date");
+  private static final AsciiString LEGAL_HOLD = AsciiString.cached("x-amz-object-lock-legal-hold");
+  private static final AsciiString BYPASS_GOVERNANCE =
+      AsciiString.cached("x-amz-bypass-governance-retention");
+  private static final AsciiString LOCK_ENABLED =
+      AsciiString.cached("x-amz-bucket-object-lock-enabled");
+
   private Authorizer() {}
 
-  /** Checks the request's own path. Operations check the keys that a body or header names. */
-  static void authorizeRequest(AccessKey key, Operation operation, S3Request request) {
-    String bucket = request.bucket();
-    boolean allowed =
-        switch (operation) {
-          case LIST_BUCKETS, PREFLIGHT -> true;
-          case HEAD_BUCKET, GET_BUCKET_LOCATION, GET_BUCKET_VERSIONING ->
-              hasAnyGrant(key, bucket, Permission.READ);
-          case DELETE_OBJECTS -> hasAnyGrant(key, bucket, Permission.WRITE);
-          case CREATE_BUCKET, DELETE_BUCKET, GET_BUCKET_CORS, PUT_BUCKET_CORS, DELETE_BUCKET_CORS ->
-              isAllowed(key, bucket, "", Permission.ADMIN);
-          case LIST_OBJECTS, LIST_OBJECTS_V2, LIST_OBJECT_VERSIONS, LIST_MULTIPART_UPLOADS ->
-              isAllowed(key, bucket, request.getParameter("prefix", ""), Permission.READ);
-          case GET_OBJECT, HEAD_OBJECT, GET_OBJECT_ATTRIBUTES, GET_OBJECT_TAGGING, LIST_PARTS ->
-              isAllowed(key, bucket, request.key(), Permission.READ);
-          case PUT_OBJECT,
-              POST_OBJECT,
-              COPY_OBJECT,
-              DELETE_OBJECT,
-              PUT_OBJECT_TAGGING,
-              DELETE_OBJECT_TAGGING,
-              CREATE_MULTIPART_UPLOAD,
-              UPLOAD_PART,
-              UPLOAD_PART_COPY,
-              COMPLETE_MULTIPART_UPLOAD,
-              ABORT_MULTIPART_UPLOAD ->
-              isAllowed(key, bucket, request.key(), Permission.WRITE);
-        };
-    if (!allowed) {
-      throw createDenial(key, bucket);
+  /** Checks the path and headers of {@code head}. Operations check the other keys that it names. */
+  static void authorizeRequest(Request request, Operation operation, S3Request head) {
+    switch (operation) {
+      case HEAD_BUCKET -> requireBucketAccess(request, head.bucket());
+      case DELETE_OBJECTS -> requireAnyDeletion(request, head.bucket());
+      default -> {
+        Action action = selectAction(operation, head);
+        String name =
+            action.getScope() == Action.Scope.LISTING
+                ? head.getParameter("prefix", "")
+                : head.key();
+        requireAction(request, action, head.bucket(), name);
+        if (!operation.isReadOnly()) {
+          authorizeHeaders(request, action, head, name);
+        }
+      }
     }
   }
 
-  /** Throws unless {@code key} has {@code permission} on the object {@code name}. */
-  static void requirePermission(AccessKey key, String bucket, String name, Permission permission) {
-    if (!isAllowed(key, bucket, name, permission)) {
-      throw createDenial(key, bucket);
+  /** Checks one entry of DeleteObjects. */
+  static void authorizeDeletion(Request request, String name, @Nullable String versionId) {
+    Action action = versionId == null ? Action.DELETE_OBJECT : Action.DELETE_OBJECT_VERSION;
+    requireAction(request, action, request.head.bucket(), name);
+    authorizeHeaders(request, action, request.head, name);
+  }
+
+  /** Checks a copy that carries the tags of its source over to the request's key. */
+  static void authorizeTagCopy(Request request, String sourceBucket, String sourceName) {
+    requireAction(request, Action.GET_OBJECT_TAGGING, sourceBucket, sourceName);
+    requireAction(request, Action.PUT_OBJECT_TAGGING, request.head.bucket(), request.head.key());
+  }
+
+  /** Throws unless {@link #isAllowed}. */
+  static void requireAction(Request request, Action action, String bucket, String name) {
+    if (!isAllowed(request, action, bucket, name)) {
+      throw createDenial(request, action, bucket);
     }
   }
 
-  static boolean hasAnyGrant(AccessKey key, String bucket, Permission permission) {
-    return key.grants().stream().anyMatch(grant -> coversBucket(grant, bucket, permission));
-  }
-
-  private static boolean isAllowed(
-      AccessKey key, String bucket, String name, Permission permission) {
-    for (Grant grant : key.grants()) {
-      if (coversBucket(grant, bucket, permission) && name.startsWith(grant.prefix())) {
+  /**
+   * Returns whether the request's credentials allow {@code action}.
+   *
+   * @param name the object's key, a listing's prefix, or empty for an action on a bucket
+   */
+  static boolean isAllowed(Request request, Action action, String bucket, String name) {
+    List<Grant> grants = request.getAccessKey().grants();
+    for (int index = 0; index < grants.size(); index++) {
+      if (grants.get(index).allowsAction(action, bucket, name)) {
         return true;
       }
     }
-    return false;
+    return action.getScope() == Action.Scope.SERVICE;
   }
 
-  private static boolean coversBucket(Grant grant, String bucket, Permission permission) {
-    return (grant.bucket().equals("*") || grant.bucket().equals(bucket))
-        && grant.permission().compareTo(permission) >= 0;
+  static boolean hasAnyGrant(Request request, String bucket) {
+    return request.getAccessKey().grants().stream().anyMatch(grant -> grant.coversBucket(bucket));
   }
 
-  private static S3Exception createDenial(AccessKey key, String bucket) {
+  static S3Exception createDenial(Request request, Action action, String bucket) {
     return S3Error.ACCESS_DENIED.withMessage(
-        "accessKeyId=" + key.id() + " has no grant for this request on bucket=" + bucket + ".");
+        "accessKeyId=%s is not allowed action=%s for this request on bucket=%s."
+            .formatted(request.getAccessKey().id(), action.getPolicyName(), bucket));
+  }
+
+  private static Action selectAction(Operation operation, S3Request head) {
+    return switch (operation) {
+      case GET_OBJECT, HEAD_OBJECT ->
+          hasVersionId(head) ? Action.GET_OBJECT_VERSION : Action.GET_OBJECT;
+      case GET_OBJECT_ATTRIBUTES ->
+          hasVersionId(head) ? Action.GET_OBJECT_VERSION_ATTRIBUTES : Action.GET_OBJECT_ATTRIBUTES;
+      case GET_OBJECT_TAGGING ->
+          hasVersionId(head) ? Action.GET_OBJECT_VERSION_TAGGING : Action.GET_OBJECT_TAGGING;
+      case PUT_OBJECT_TAGGING ->
+          hasVersionId(head) ? Action.PUT_OBJECT_VERSION_TAGGING : Action.PUT_OBJECT_TAGGING;
+      case DELETE_OBJECT_TAGGING ->
+          hasVersionId(head) ? Action.DELETE_OBJECT_VERSION_TAGGING : Action.DELETE_OBJECT_TAGGING;
+      case DELETE_OBJECT ->
+          hasVersionId(head) ? Action.DELETE_OBJECT_VERSION : Action.DELETE_OBJECT;
+      case PUT_OBJECT,
+          POST_OBJECT,
+          COPY_OBJECT,
+          CREATE_MULTIPART_UPLOAD,
+          UPLOAD_PART,
+          UPLOAD_PART_COPY,
+          COMPLETE_MULTIPART_UPLOAD ->
+          Action.PUT_OBJECT;
+      case ABORT_MULTIPART_UPLOAD -> Action.ABORT_MULTIPART_UPLOAD;
+      case LIST_PARTS -> Action.LIST_MULTIPART_UPLOAD_PARTS;
+      case LIST_OBJECTS, LIST_OBJECTS_V2 -> Action.LIST_BUCKET;
+      case LIST_OBJECT_VERSIONS -> Action.LIST_BUCKET_VERSIONS;
+      case LIST_MULTIPART_UPLOADS -> Action.LIST_BUCKET_MULTIPART_UPLOADS;
+      case LIST_BUCKETS -> Action.LIST_ALL_MY_BUCKETS;
+      case CREATE_BUCKET -> Action.CREATE_BUCKET;
+      case DELETE_BUCKET -> Action.DELETE_BUCKET;
+      case GET_BUCKET_LOCATION -> Action.GET_BUCKET_LOCATION;
+      case GET_BUCKET_VERSIONING -> Action.GET_BUCKET_VERSIONING;
+      case GET_BUCKET_CORS -> Action.GET_BUCKET_CORS;
+      case PUT_BUCKET_CORS, DELETE_BUCKET_CORS -> Action.PUT_BUCKET_CORS;
+      case HEAD_BUCKET, DELETE_OBJECTS, PREFLIGHT ->
+          throw S3Error.ACCESS_DENIED.withMessage(
+              "No action allows operation=" + operation.getApiName() + " with this signature.");
+    };
+  }
+
+  private static boolean hasVersionId(S3Request head) {
+    return head.getParameter("versionId") != null;
+  }
+
+  /** Checks the actions that headers add to a write's own {@code action}. */
+  private static void authorizeHeaders(
+      Request request, Action action, S3Request head, String name) {
+    String bucket = head.bucket();
+    if (action == Action.PUT_OBJECT) {
+      if (!head.headers().get(AmzHeaders.TAGGING, "").isEmpty()) {
+        requireAction(request, Action.PUT_OBJECT_TAGGING, bucket, name);
+      }
+      if (head.headers().contains(LOCK_MODE) || head.headers().contains(RETAIN_UNTIL)) {
+        requireAction(request, Action.PUT_OBJECT_RETENTION, bucket, name);
+      }
+      if (head.headers().contains(LEGAL_HOLD)) {
+        requireAction(request, Action.PUT_OBJECT_LEGAL_HOLD, bucket, name);
+      }
+    } else if (action == Action.CREATE_BUCKET) {
+      if (isEnabled(head, LOCK_ENABLED)) {
+        requireAction(request, Action.PUT_BUCKET_VERSIONING, bucket, name);
+        requireAction(request, Action.PUT_BUCKET_OBJECT_LOCK_CONFIGURATION, bucket, name);
+      }
+    } else if (isEnabled(head, BYPASS_GOVERNANCE)) {
+      requireAction(request, Action.BYPASS_GOVERNANCE_RETENTION, bucket, name);
+    }
+  }
+
+  /** Any value but {@code false} counts, so that no operation can read more into the header. */
+  private static boolean isEnabled(S3Request head, AsciiString header) {
+    return !head.headers().get(header, "false").equalsIgnoreCase("false");
+  }
+
+  private static void requireBucketAccess(Request request, String bucket) {
+    if (!hasAnyGrant(request, bucket)) {
+      throw createDenial(request, Action.LIST_BUCKET, bucket);
+    }
+  }
+
+  /** Rejects a batch before its body is read, if no entry could be allowed. */
+  private static void requireAnyDeletion(Request request, String bucket) {
+    if (!isAllowedOnAnyKey(request, Action.DELETE_OBJECT, bucket)
+        && !isAllowedOnAnyKey(request, Action.DELETE_OBJECT_VERSION, bucket)) {
+      throw createDenial(request, Action.DELETE_OBJECT, bucket);
+    }
+  }
+
+  private static boolean isAllowedOnAnyKey(Request request, Action action, String bucket) {
+    return request.getAccessKey().grants().stream()
+        .anyMatch(grant -> grant.allowsAction(action, bucket, grant.prefix()));
   }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.metadata.MutationStatus;
@@ -49,9 +48,7 @@ record BucketOperations(Store store, BucketRegistry registry, String region) {
                       inRegion
                           && bucket.name().startsWith(prefix)
                           && bucket.name().compareTo(token) > 0)
-                  .filter(bucket ->
-                      Authorizer.hasAnyGrant(
-                          request.getAccessKey(), bucket.name(), Permission.READ))
+                  .filter(bucket -> Authorizer.hasAnyGrant(request, bucket.name()))
                   .toList();
           XmlWriter xml =
               new XmlWriter("ListAllMyBucketsResult")

@@ -7,7 +7,7 @@ import dev.tessera.gateway.operation.ObjectWrites.NewObject;
 import dev.tessera.gateway.transfer.ContentReader;
 import dev.tessera.gateway.transfer.ContentWriter.Limits;
 import dev.tessera.protocol.blob.BlobRef;
-import dev.tessera.protocol.cluster.AccessKey.Permission;
+import dev.tessera.protocol.cluster.Action;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
@@ -51,6 +51,10 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
             request,
             source,
             object -> {
+              if (!replacesTags && !object.tags().isEmpty()) {
+                request.checkAuthorization(
+                    () -> Authorizer.authorizeTagCopy(request, source.bucket, source.name));
+              }
               NewObject target =
                   new NewObject(
                       head.key(),
@@ -189,9 +193,9 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
       throw S3Error.INVALID_ARGUMENT.withMessage(
           "x-amz-copy-source must have the form bucket/key.");
     }
-    request.checkAuthorization(key ->
-        Authorizer.requirePermission(
-            key, parts[0], Names.checkKeyLength(parts[1]), Permission.READ));
+    Action action = query < 0 ? Action.GET_OBJECT : Action.GET_OBJECT_VERSION;
+    request.checkAuthorization(
+        () -> Authorizer.requireAction(request, action, parts[0], Names.checkKeyLength(parts[1])));
     return new Source(parts[0], parts[1]);
   }
 

@@ -119,7 +119,7 @@ public final class Dispatcher implements RequestHandler {
         .thenCompose(_ -> {
           Operation operation = routeRequest(request);
           request.checkAuthorization(
-              key -> Authorizer.authorizeRequest(key, operation, request.head));
+              () -> Authorizer.authorizeRequest(request, operation, request.head));
           return executeOperation(request, operation);
         });
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tessera.gateway.operation.ObjectWrites.NewObject;
 import dev.tessera.gateway.transfer.ContentWriter;
 import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.cluster.Action;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.object.Attribute;
 import dev.tessera.s3.AmzHeaders;
@@ -55,13 +56,17 @@ record FormUploads(Store store, Authenticator authenticator, ObjectWrites object
     request.accessKey = key;
     S3Request put = toPutRequest(request.head, name, fields);
     request.checkAuthorization(
-        current -> Authorizer.authorizeRequest(current, Operation.POST_OBJECT, put));
+        () -> Authorizer.authorizeRequest(request, Operation.POST_OBJECT, put));
     UnsupportedHeaders.checkRequest(put, Operation.POST_OBJECT);
     String tagging = fields.get("tagging");
     List<Attribute> tags =
         tagging == null
             ? Tagging.parseHeader(put)
             : Tagging.parseDocument(XmlElement.parse(tagging.getBytes(UTF_8), Tagging.ROOT));
+    if (!tags.isEmpty()) {
+      request.checkAuthorization(
+          () -> Authorizer.requireAction(request, Action.PUT_OBJECT_TAGGING, put.bucket(), name));
+    }
     String redirect =
         AmzHeaders.toHeaderValue(
             "success_action_redirect", fields.getOrDefault("success_action_redirect", ""));

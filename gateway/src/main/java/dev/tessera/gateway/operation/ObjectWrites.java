@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.transfer.ContentWriter.Limits;
 import dev.tessera.gateway.transfer.StoredContent;
-import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.object.Attribute;
@@ -138,18 +137,20 @@ record ObjectWrites(Store store) {
       Request request, XmlElement object) {
     return completedFuture(object.getText("Key"))
         .thenCompose(name -> {
-          Authorizer.requirePermission(
-              request.getAccessKey(),
-              request.head.bucket(),
-              Names.checkKeyLength(name),
-              Permission.WRITE);
+          Names.checkKeyLength(name);
           Router.checkVersionId(object.findText("VersionId"));
           if (object.findText("Size") != null || object.findText("LastModifiedTime") != null) {
             throw S3Error.NOT_IMPLEMENTED.withMessage("The only supported condition is ETag.");
           }
           Condition condition = WriteConditions.createCondition(object.findText("ETag"), false);
           return store.commitMutation(
-              request, name, key -> new Mutation.DeleteObject(key, condition));
+              request,
+              name,
+              key -> {
+                // This runs after the access key has been read again.
+                Authorizer.authorizeDeletion(request, name, object.findText("VersionId"));
+                return new Mutation.DeleteObject(key, condition);
+              });
         })
         .handle((_, failure) ->
             failure == null

@@ -13,7 +13,6 @@ import dev.tessera.s3.server.Exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one request, filled in as it is parsed and authenticated. */
@@ -28,7 +27,7 @@ final class Request implements Requester {
   @Nullable WriteDeadline deadline;
 
   private final Authenticator authenticator;
-  private final List<Consumer<AccessKey>> authorizationChecks = new ArrayList<>(2);
+  private final List<Runnable> authorizationChecks = new ArrayList<>(2);
 
   Request(Exchange exchange, S3Request head, Authenticator authenticator) {
     this.authenticator = authenticator;
@@ -46,8 +45,8 @@ final class Request implements Requester {
   }
 
   /** Runs {@code check}, which throws to deny, now and in each {@link #recheckAuthorization}. */
-  void checkAuthorization(Consumer<AccessKey> check) {
-    check.accept(getAccessKey());
+  void checkAuthorization(Runnable check) {
+    check.run();
     authorizationChecks.add(check);
   }
 
@@ -60,8 +59,8 @@ final class Request implements Requester {
           if (!current.secret().equals(previous.secret())) {
             throw S3Error.ACCESS_DENIED.withMessage("The secret key changed during the request.");
           }
-          authorizationChecks.forEach(check -> check.accept(current));
           accessKey = current;
+          authorizationChecks.forEach(Runnable::run);
         });
   }
 

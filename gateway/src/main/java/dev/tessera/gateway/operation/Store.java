@@ -8,7 +8,6 @@ import dev.tessera.gateway.transfer.ContentWriter;
 import dev.tessera.gateway.transfer.StoredContent;
 import dev.tessera.gateway.transfer.TransferResources;
 import dev.tessera.protocol.ObjectKey;
-import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.object.ObjectRecord;
@@ -86,12 +85,13 @@ record Store(MetadataClient metadata, BucketResolver buckets, TransferResources 
             bucket ->
                 request
                     .recheckAuthorization()
-                    .thenCompose(_ -> {
-                      Authorizer.requirePermission(
-                          request.getAccessKey(), bucket.name(), name, Permission.WRITE);
-                      return writeMutation(
-                          request, mutation.apply(ObjectKey.of(bucket.id(), name)));
-                    }))
+                    .thenCompose(_ ->
+                        OverwriteGuard.writeMutation(
+                            request,
+                            bucket,
+                            name,
+                            mutation.apply(ObjectKey.of(bucket.id(), name)),
+                            guarded -> writeMutation(request, guarded))))
         .thenAccept(Failures::checkStatus);
   }
 

@@ -1,0 +1,127 @@
+package dev.tessera.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.cluster.AccessKey.Grant;
+import dev.tessera.protocol.cluster.AccessKey.Permission;
+import dev.tessera.protocol.cluster.Action;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import software.amazon.awssdk.core.sync.RequestBody;
+
+/** The actions that each request needs. */
+class RightsTest extends GatewayFixture {
+  private static final String DELETE_KEY = "<Delete><Object><Key>key</Key></Object></Delete>";
+  private static final String DELETE_VERSION =
+      "<Delete><Object><Key>key</Key><VersionId>null</VersionId></Object></Delete>";
+  private static final String NO_TAGS = "<Tagging><TagSet/></Tagging>";
+
+  @ParameterizedTest
+  @CsvSource({
+    "GetObject, GET, /photos/key, ''",
+    "GetObjectVersion, GET, /photos/key?versionId=null, ''",
+    "GetObjectTagging, GET, /photos/key?tagging, ''",
+    "GetObjectVersionTagging, GET, /photos/key?tagging&versionId=null, ''",
+    "GetObjectAttributes, GET, /photos/key?attributes&x-amz-object-attributes=ETag, ''",
+    "ListBucket, GET, /photos?list-type=2, ''",
+    "ListBucketVersions, GET, /photos?versions, ''",
+    "ListBucketMultipartUploads, GET, /photos?uploads, ''",
+    "PutObject, PUT, /photos/new, content",
+    "PutObject, POST, /photos/new?uploads, ''",
+    "PutObject OverwriteObject, PUT, /photos/key, content",
+    "PutObject PutObjectTagging, PUT, /photos/new?x-amz-tagging=a%3Db, content",
+    "PutObject GetObject, PUT, /photos/new?x-amz-copy-source=photos%2Fkey, ''",
+    "PutObject GetObjectVersion, PUT, /photos/new?x-amz-copy-source=photos%2Fkey%3FversionId%3Dnull, ''",
+    "PutObject GetObject GetObjectTagging PutObjectTagging, PUT, /photos/new?x-amz-copy-source=photos%2Ftagged, ''",
+    "PutObjectTagging, PUT, /photos/key?tagging, " + NO_TAGS,
+    "PutObjectVersionTagging, PUT, /photos/key?tagging&versionId=null, " + NO_TAGS,
+    "DeleteObjectTagging, DELETE, /photos/key?tagging, ''",
+    "DeleteObject, DELETE, /photos/key, ''",
+    "DeleteObjectVersion, DELETE, /photos/key?versionId=null, ''",
+    "DeleteObject BypassGovernanceRetention, DELETE, /photos/key?x-amz-bypass-governance-retention=true, ''",
+    "DeleteObject, POST, /photos?delete, " + DELETE_KEY,
+    "DeleteObjectVersion, POST, /photos?delete, " + DELETE_VERSION,
+    "PutBucketCORS, DELETE, /photos?cors, ''",
+    "CreateBucket, PUT, /another, ''"
+  })
+  void needsExactlyTheseActions(String actionNames, String method, String target, String body)
+      throws Exception {
+    put("key", "content");
+    s3.putObject(
+        request -> request.bucket(BUCKET).key("tagged").tagging("a=b"), RequestBody.empty());
+    List<Action> required =
+        Stream.of(actionNames.split(" "))
+            .map(name -> Action.findByName(name).orElseThrow())
+            .toList();
+    var expectedObjects = Map.copyOf(metadata.objects);
+    for (Action missing : required) {
+      setRights(
+          Permission.NONE, Stream.of(Action.values()).filter(action -> action != missing).toList());
+      assertThat(send(sign(method, target, body)).body())
+          .contains("AccessDenied", "action=" + missing.getPolicyName() + " ");
+      assertThat(metadata.objects).isEqualTo(expectedObjects);
+    }
+    setRights(Permission.NONE, required);
+    RawConnection.Response response = send(sign(method, target, body));
+    assertThat(response.status()).isBetween(200, 204);
+    assertThat(response.body()).doesNotContain("AccessDenied");
+  }
+
+  @Test
+  void uploadPermissionCannotDestroyAnObject() throws Exception {
+    setRights(Permission.UPLOAD, List.of());
+    String etag = put("key", "original");
+    put("other", "replacement");
+    String uploadId =
+        s3.createMultipartUpload(request -> request.bucket(BUCKET).key("key")).uploadId();
+    String partEtag =
+        s3.uploadPart(
+                request -> request.bucket(BUCKET).key("key").uploadId(uploadId).partNumber(1),
+                RequestBody.fromString("replacement"))
+            .eTag();
+    String completion =
+        "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>"
+            .formatted(partEtag);
+    var expectedObjects = Map.copyOf(metadata.objects);
+    for (String request :
+        List.of(
+            sign("PUT", "/photos/key", "replacement"),
+            sign("PUT", "/photos/key", "replacement", "If-Match", etag),
+            sign("PUT", "/photos/key", "", "x-amz-copy-source", "photos/other"),
+            sign(
+                "PUT",
+                "/photos/key",
+                "",
+                "x-amz-copy-source",
+                "photos/key",
+                "x-amz-metadata-directive",
+                "REPLACE"),
+            sign("POST", "/photos/key?uploadId=" + uploadId, completion),
+            sign("PUT", "/photos/key?tagging", NO_TAGS),
+            sign("DELETE", "/photos/key", ""),
+            sign("DELETE", "/photos/key?versionId=null", ""),
+            sign("POST", "/photos?delete", DELETE_KEY),
+            sign("DELETE", "/photos", ""))) {
+      assertThat(getOutcome(request)).as(request).isEqualTo("403 AccessDenied");
+    }
+    assertThat(getOutcome(sign("PUT", "/photos/key", "replacement", "If-None-Match", "*")))
+        .isEqualTo("412 PreconditionFailed");
+    assertThat(metadata.objects).isEqualTo(expectedObjects);
+    assertThat(getText("key")).isEqualTo("original");
+  }
+
+  private void setRights(Permission permission, List<Action> actions) {
+    accessKeys.put(
+        "ADMIN",
+        new AccessKey(
+            "ADMIN",
+            ADMIN.secretAccessKey(),
+            "",
+            List.of(new Grant("*", "", permission, actions))));
+  }
+}
