@@ -26,6 +26,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clocks of {{ $value }} nodes differ by over 2 s from the coordinator leader's. 'tessera status' names them. Check NTP."
+      - alert: TesseraDiskUnverified
+        expr: tessera_disk_awaited_peers > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} waits for confirmation that its disk is current. Start the coordinators and storage nodes that are down; its log names the awaited peers."
       - alert: TesseraServerErrors
         expr: sum(rate(tessera_s3_requests_seconds_count{status=~"5.."}[5m])) / sum(rate(tessera_s3_requests_seconds_count[5m])) > 0.01
         for: 5m

@@ -74,7 +74,9 @@ public final class StatusCommand implements Callable<Integer> {
       throw new CommandException(
           Failures.describe(exception)
               + "\nA majority of the coordinators must run. Object requests continue without them."
-              + "\nIf a majority of their disks is lost, stop all coordinators and start them with empty data directories: see docs/recovery.md.");
+              + "\nIf a majority of their disks is lost, stop all coordinators and start them with empty data directories: see docs/recovery.md."
+              + "\nA node that restarted while a peer is down waits for confirmation that its disk is current:"
+              + " start that peer, or two storage nodes for a coordinator, or the coordinators for a storage node.");
     }
   }
 

@@ -30,7 +30,7 @@ import picocli.CommandLine.Spec;
     description = "Show the processes, and each group's epoch, leader and witness.")
 public final class ClusterStatusCommand implements Callable<Integer> {
   /** The output of {@code --json}. Scripts depend on the component names. */
-  public record Report(List<NodeRow> nodes, List<GroupRow> groups) {}
+  public record Report(List<NodeRow> nodes, List<GroupRow> groups, List<String> advice) {}
 
   /**
    * One node.
@@ -74,8 +74,9 @@ public final class ClusterStatusCommand implements Callable<Integer> {
       output.println(Json.MAPPER.writeValueAsString(report));
     } else {
       printTables(report, output);
+      report.advice().forEach(advice -> output.println("\n* " + advice));
     }
-    return 0;
+    return report.advice().isEmpty() ? 0 : 1;
   }
 
   /** Asks the nodes for their state. Blocks for at most a few seconds. */
@@ -90,8 +91,33 @@ public final class ClusterStatusCommand implements Callable<Integer> {
               .toList(),
           groups.join().entrySet().stream()
               .map(group -> describeGroup(layout, group.getKey(), group.getValue()))
-              .toList());
+              .toList(),
+          describeWaitingNodes(layout, states));
     }
+  }
+
+  private static List<String> describeWaitingNodes(
+      ClusterLayout layout, Map<Member, NodeState> states) {
+    List<String> advice = new ArrayList<>();
+    for (Member member : layout.members()) {
+      NodeState state = states.get(member);
+      if (state != null && !state.awaitedAddresses().isEmpty()) {
+        List<String> peerNames =
+            layout.members().stream()
+                .filter(peer -> state.awaitedAddresses().contains(peer.formatRpcAddress()))
+                .map(Member::name)
+                .toList();
+        advice.add(
+            "%s waits for confirmation that its disk is current. Start %s, or %s."
+                .formatted(
+                    member.name(),
+                    String.join(" and ", peerNames),
+                    member.role() == NodeInfo.Role.COORDINATOR
+                        ? "two storage nodes"
+                        : "a majority of the coordinators"));
+      }
+    }
+    return advice;
   }
 
   private static NodeRow describeNode(

@@ -15,6 +15,7 @@ import dev.tessera.rpc.netty.ClusterCredentials;
 import dev.tessera.rpc.netty.EventLoops;
 import dev.tessera.rpc.netty.NettyRpcServer;
 import dev.tessera.witness.WitnessService;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -32,6 +33,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,6 +66,7 @@ final class Node {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final EventLoopGroup serverLoops;
   private final NettyRpcServer server;
+  private volatile Supplier<List<String>> awaitedAddresses = List::of;
 
   Node(Description description, ClusterCredentials credentials, int serverThreadCount)
       throws IOException {
@@ -135,6 +138,10 @@ final class Node {
         server,
         loop.scheduler(),
         loop.client());
+    awaitedAddresses = identity.getVerification()::getAwaitedAddresses;
+    Gauge.builder("tessera.disk.awaited.peers", () -> awaitedAddresses.get().size())
+        .description("Peers that must confirm that this node's disk is current before it votes")
+        .register(meters);
     identity
         .getRetirement()
         .thenAccept(reason -> {
@@ -167,7 +174,10 @@ final class Node {
             info);
     server.register(
         NodeState.DESCRIBE,
-        _ -> completedFuture(new NodeState(lifecycle.isReady(), client.getMap().version())));
+        _ ->
+            completedFuture(
+                new NodeState(
+                    lifecycle.isReady(), client.getMap().version(), awaitedAddresses.get())));
     return client;
   }
 

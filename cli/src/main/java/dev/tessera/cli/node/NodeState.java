@@ -2,14 +2,16 @@ package dev.tessera.cli.node;
 
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcMethod;
+import java.util.List;
 
 /**
  * A node's answer to {@link #DESCRIBE}.
  *
  * @param ready the result of its readiness probe
  * @param mapVersion the version of its copy of the cluster map
+ * @param awaitedAddresses the peers that have yet to confirm that its disk is current
  */
-public record NodeState(boolean ready, long mapVersion) {
+public record NodeState(boolean ready, long mapVersion, List<String> awaitedAddresses) {
   public static final RpcMethod<Empty, NodeState> DESCRIBE =
       RpcMethod.of(140, "describeNode", Empty.class, NodeState.class);
 }

@@ -37,17 +37,20 @@ final class GenerationExchange {
 
   private final Supplier<Report> ownReport;
   private final PeerLedger ledger;
+  private final DiskVerification verification;
   private final Scheduler scheduler;
   private final RpcClient client;
 
   GenerationExchange(
       Supplier<Report> ownReport,
       PeerLedger ledger,
+      DiskVerification verification,
       RpcServer server,
       Scheduler scheduler,
       RpcClient client) {
     this.ownReport = ownReport;
     this.ledger = ledger;
+    this.verification = verification;
     this.scheduler = scheduler;
     this.client = client;
     server.register(EXCHANGE, report -> completedFuture(respondToReport(report)));
@@ -72,18 +75,21 @@ final class GenerationExchange {
     return completedFuture(address)
         .thenComposeAsync(
             target -> client.call(target, EXCHANGE, report, TIMEOUT_MILLIS), scheduler)
-        .thenApply(response -> evaluateResponse(report, response))
+        .thenApply(response -> evaluateResponse(address, report, response))
         .exceptionally(_ -> ExchangeResult.NO_RESPONSE);
   }
 
-  private ExchangeResult evaluateResponse(Report report, Report response) {
+  private ExchangeResult evaluateResponse(String address, Report report, Report response) {
     if (response.progress().incarnation() == report.progress().incarnation()) {
       return ExchangeResult.NO_RESPONSE; // The address is another name of this node.
     }
     ledger.recordProgress(response.sender(), PeerLedger.NODE_SCOPE, response.progress());
-    return report.progress().isRolledBackFrom(response.ofReceiver())
-        ? ExchangeResult.ROLLED_BACK
-        : ExchangeResult.ACCEPTED;
+    if (report.progress().isRolledBackFrom(response.ofReceiver())) {
+      verification.recordRollback();
+      return ExchangeResult.ROLLED_BACK;
+    }
+    verification.recordAcceptance(address);
+    return ExchangeResult.ACCEPTED;
   }
 
   private Report respondToReport(Report report) {

@@ -59,6 +59,7 @@ public final class NodeIdentity implements AutoCloseable {
 
   private final Path directory;
   private final FileChannel lockFile;
+  private final boolean createdInThisRun;
   private final PeerLedger ledger;
   private final CompletableFuture<String> retirement = new CompletableFuture<>();
   private final ScheduledExecutorService executor =
@@ -69,12 +70,12 @@ public final class NodeIdentity implements AutoCloseable {
   private volatile @Nullable String address;
   private volatile Supplier<Set<String>> peerAddresses = Set::of;
 
-  /**
-   * An unconfirmed generation does not advance: an isolated old disk must not pass the real one.
-   */
-  private volatile boolean confirmed;
+  private volatile @Nullable DiskVerification verification;
+  private volatile @Nullable GenerationExchange generationExchange;
 
-  private NodeIdentity(Path directory, FileChannel lockFile, Stored stored) {
+  private NodeIdentity(
+      Path directory, FileChannel lockFile, Stored stored, boolean createdInThisRun) {
+    this.createdInThisRun = createdInThisRun;
     this.directory = directory;
     this.lockFile = lockFile;
     state = State.startRun(stored.nodeId(), stored.generation());
@@ -92,10 +93,12 @@ public final class NodeIdentity implements AutoCloseable {
         throw new IOException("Another process is using directory=" + directory);
       }
       Path file = getIdentityFile(directory);
-      if (Files.notExists(file)) {
+      boolean isNew = Files.notExists(file);
+      if (isNew) {
         DurableFiles.replaceFile(file, FORMAT.encode(new Stored(drawNodeId(), 0, List.of())));
       }
-      return new NodeIdentity(directory, lockFile, FORMAT.decode(Files.readAllBytes(file), file));
+      return new NodeIdentity(
+          directory, lockFile, FORMAT.decode(Files.readAllBytes(file), file), isNew);
     } catch (IOException | OverlappingFileLockException failure) {
       lockFile.close();
       throw failure;
@@ -107,8 +110,8 @@ public final class NodeIdentity implements AutoCloseable {
    * if so, and starts to report the generation. Blocks for at most about two seconds. Call it once,
    * before anything uses the ID or the data directory.
    *
-   * <p>A node that does not answer now is asked again each second, and checks each Raft message
-   * from this node, so no answer is required.
+   * <p>A node that does not answer now is asked again each second. Replicas wait until {@link
+   * #getVerification} has enough answers.
    */
   public void verifyDisk(
       String ownAddress,
@@ -118,8 +121,11 @@ public final class NodeIdentity implements AutoCloseable {
       RpcClient client)
       throws IOException {
     address = ownAddress;
+    verification = new DiskVerification(ownAddress, coordinatorAddresses);
     GenerationExchange exchange =
-        new GenerationExchange(this::createExchangeReport, ledger, server, scheduler, client);
+        new GenerationExchange(
+            this::createExchangeReport, ledger, getVerification(), server, scheduler, client);
+    generationExchange = exchange;
     Set<String> contacts = new HashSet<>(coordinatorAddresses);
     ledger.trimEntries().stream()
         .map(entry -> entry.node().address())
@@ -130,17 +136,25 @@ public final class NodeIdentity implements AutoCloseable {
     if (result == GenerationExchange.ExchangeResult.ROLLED_BACK) {
       state = State.startRun(storeNewId(LATER_GENERATION_SEEN), 0);
     }
+    if (createdInThisRun || result == GenerationExchange.ExchangeResult.ROLLED_BACK) {
+      getVerification().recordNewId();
+    }
     DurableFiles.createDirectories(getDataDirectory());
     // The data includes users' objects and the secrets of access keys.
     Files.setPosixFilePermissions(getDataDirectory(), PosixFilePermissions.fromString("rwx------"));
-    confirmed = result != GenerationExchange.ExchangeResult.NO_RESPONSE;
     // From this report on, a copy taken while the node was stopped is recognizably old.
-    advanceGeneration(exchange, contacts);
+    reportGeneration(
+        exchange,
+        contacts,
+        result != GenerationExchange.ExchangeResult.NO_RESPONSE
+            && getVerification().isVerifiedFor(contacts));
     executor.scheduleWithFixedDelay(
         () -> {
           Set<String> addresses = new HashSet<>(coordinatorAddresses);
           addresses.addAll(peerAddresses.get());
-          advanceGeneration(exchange, addresses);
+          addresses.addAll(getVerification().getAwaitedAddresses());
+          addresses.addAll(getVerification().filterAwaited(contacts));
+          reportGeneration(exchange, addresses, getVerification().isComplete());
         },
         GENERATION_PERIOD_MILLIS,
         GENERATION_PERIOD_MILLIS,
@@ -161,6 +175,17 @@ public final class NodeIdentity implements AutoCloseable {
 
   public long getGeneration() {
     return state.progress().current().sequence();
+  }
+
+  /** Asks the voters at {@code addresses} about this disk, if needed. Blocks for at most 1 s. */
+  public void verifyWithVoters(List<String> addresses) {
+    Set<String> awaited = Set.copyOf(getVerification().addVoters(addresses));
+    retireIfRolledBack(requireNonNull(generationExchange).sendReports(awaited).join());
+  }
+
+  /** Valid after {@link #verifyDisk}. */
+  public DiskVerification getVerification() {
+    return requireNonNull(verification, "Call verifyDisk before getVerification");
   }
 
   public PeerLedger getLedger() {
@@ -223,12 +248,14 @@ public final class NodeIdentity implements AutoCloseable {
     }
   }
 
-  private void advanceGeneration(GenerationExchange exchange, Set<String> addresses) {
+  /** Advances the generation only if {@code isVerified}: an old disk must not pass the real one. */
+  private void reportGeneration(
+      GenerationExchange exchange, Set<String> addresses, boolean isVerified) {
     if (retiring.get()) {
       return;
     }
     State previous = state;
-    Position next = new Position(getGeneration() + (confirmed ? 1 : 0), 0);
+    Position next = new Position(getGeneration() + (isVerified ? 1 : 0), 0);
     try {
       storeIdentity(previous.nodeId(), next.sequence());
       Progress progress = previous.progress();
@@ -238,15 +265,13 @@ public final class NodeIdentity implements AutoCloseable {
     } catch (IOException failure) {
       LOG.warn("Cannot store the generation in directory={}: {}", directory, failure.toString());
     }
-    exchange
-        .sendReports(addresses)
-        .thenAccept(result -> {
-          if (result == GenerationExchange.ExchangeResult.ROLLED_BACK) {
-            retireId(LATER_GENERATION_SEEN);
-          } else if (result == GenerationExchange.ExchangeResult.ACCEPTED) {
-            confirmed = true;
-          }
-        });
+    exchange.sendReports(addresses).thenAccept(this::retireIfRolledBack);
+  }
+
+  private void retireIfRolledBack(GenerationExchange.ExchangeResult result) {
+    if (result == GenerationExchange.ExchangeResult.ROLLED_BACK) {
+      retireId(LATER_GENERATION_SEEN);
+    }
   }
 
   private GenerationExchange.Report createExchangeReport() {

@@ -60,7 +60,7 @@ final class InboundTransport implements AutoCloseable {
   CompletableFuture<Envelope> handleRequest(Envelope envelope) {
     Reply reply = new Reply(envelope.sender().id());
     if (!guard.admitMessage(envelope)) {
-      reply.sendError("One of the two replicas has lost data");
+      reply.sendError("One of the two replicas has lost data or has an unverified disk");
       return reply.envelope;
     }
     Message request = envelope.payload().parseMessage();

@@ -44,6 +44,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
   private final Followers followers = new Followers();
   private final SlowDiskDetector slowDiskDetector = new SlowDiskDetector(followers);
   private final SlowApplyDetector slowApplyDetector = new SlowApplyDetector(followers);
+  private final RollbackGuard guard;
   private final ReplicaOptions options;
   private final InboundTransport inbound;
   private final Membership membership;
@@ -81,7 +82,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
     driver =
         new StateMachineDriver<>(
             groupName, self, stateMachine, store, disk, failure, diskExecutor, host.meters());
-    RollbackGuard guard = new RollbackGuard(node, host, disk, failure);
+    guard = new RollbackGuard(node, host, disk, failure);
     options =
         new ReplicaOptions(
             disk,
@@ -137,6 +138,8 @@ final class JraftReplica<R> implements RaftReplica<R> {
           ? new IOException("JRaft did not start")
           : new CorruptDataException(problem);
     }
+    guard.startVerification(
+        node.getCurrentConf().getPeers().stream().map(PeerIds::toNodeRef).toList());
     startedAsLearner = node.getCurrentConf().getLearners().contains(node.getServerId());
   }
 

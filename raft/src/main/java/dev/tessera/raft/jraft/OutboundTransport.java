@@ -100,6 +100,7 @@ final class OutboundTransport {
             && record.initialVoters().indexOf(host.identity().getSelf()) > 0
             && System.nanoTime() - startNanos < FIRST_INITIAL_VOTER_PRIORITY_NANOS;
     return disk.canVote()
+        && guard.isDiskVerified()
         && !yieldsToFirstInitialVoter
         && !(request.getPreVote() && node.isApplying());
   }
@@ -119,7 +120,8 @@ final class OutboundTransport {
   private Message unwrapResponse(Message request, Envelope envelope) {
     if (!guard.admitMessage(envelope)) {
       throw new RpcException(
-          RpcException.Code.UNAVAILABLE, "One of the two replicas has lost data");
+          RpcException.Code.UNAVAILABLE,
+          "One of the two replicas has lost data or has an unverified disk");
     }
     Message response = envelope.payload().parseMessage();
     if (request instanceof AppendEntriesRequest append

@@ -8,13 +8,19 @@ import dev.tessera.raft.identity.Observation;
 import dev.tessera.raft.identity.Progress;
 import dev.tessera.rpc.NodeRef;
 import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Adds this replica's disk position to each message, and checks the positions in each message that
  * it receives. No vote or acknowledgement passes between two replicas if one knows that the other
- * has lost durable state.
+ * has lost durable state, or while one's disk is not verified.
  */
 final class RollbackGuard {
+  private static final Logger LOG = LoggerFactory.getLogger(RollbackGuard.class);
+
   private final ReplicaNode node;
   private final String groupName;
   private final NodeRef self;
@@ -22,6 +28,7 @@ final class RollbackGuard {
   private final ReplicaDisk disk;
   private final DiskHealth diskHealth;
   private final ReplicaFailure failure;
+  private volatile @Nullable List<String> storedVoterAddresses;
 
   RollbackGuard(ReplicaNode node, HostResources host, ReplicaDisk disk, ReplicaFailure failure) {
     this.node = node;
@@ -31,6 +38,24 @@ final class RollbackGuard {
     identity = host.identity();
     diskHealth = host.diskHealth();
     self = identity.getSelf();
+  }
+
+  /** Starts to verify the disk with the {@code voters} of the configuration that it holds. */
+  void startVerification(List<NodeRef> voters) {
+    List<String> addresses = voters.stream().map(NodeRef::address).toList();
+    identity.verifyWithVoters(addresses);
+    storedVoterAddresses = addresses;
+    if (!isDiskVerified()) {
+      LOG.warn(
+          "The replica of group={} waits until addresses={} confirm that its disk is current",
+          groupName,
+          identity.getVerification().getAwaitedAddresses());
+    }
+  }
+
+  boolean isDiskVerified() {
+    List<String> addresses = storedVoterAddresses;
+    return addresses != null && identity.getVerification().isVerifiedFor(addresses);
   }
 
   Envelope wrapMessage(Message message, int receiverId) {
@@ -47,7 +72,10 @@ final class RollbackGuard {
         !disk.canVote());
   }
 
-  /** Returns whether both disks are as new as the other side remembers. Does not block. */
+  /**
+   * Returns whether this disk is verified, and both are as new as the other side remembers. Does
+   * not block.
+   */
   boolean admitMessage(Envelope envelope) {
     Progress own = disk.getProgress();
     Observation seen = envelope.replica().ofReceiver();
@@ -66,6 +94,7 @@ final class RollbackGuard {
         && !failure.hasFailed()
         && identity
             .getLedger()
-            .recordProgress(envelope.sender(), groupName, envelope.replica().progress());
+            .recordProgress(envelope.sender(), groupName, envelope.replica().progress())
+        && isDiskVerified();
   }
 }

@@ -71,6 +71,7 @@ class LeadershipTest {
 
   @Test
   void electsTheReplicaThatHasAppliedTheLog() throws IOException {
+    group.addCoordinator();
     TestNode current = group.getOthers(leader).getLast();
     group.assertComplete(current);
     // The lagging replica is the first whose election timeout expires.

@@ -91,6 +91,39 @@ class LostDiskTest {
   }
 
   @Test
+  void oldDiskThatNoRunningNodeRecognizesWaitsAcrossRestarts() throws IOException {
+    TestNode coordinator = group.addCoordinator();
+    lagging.stop();
+    copyDamagedNode();
+    commitWithoutLaggingReplica();
+    coordinator.stop();
+    restoreDamagedNode();
+    group.restartNode(lagging);
+    group.restartNode(damaged);
+    long generation = damaged.identity.getGeneration();
+    group.assertNoLeaderIsElected();
+    group.restartNode(damaged);
+    group.assertNoLeaderIsElected();
+    assertThat(damaged.identity.getGeneration()).isEqualTo(generation);
+
+    group.restartNode(leader);
+    waitUntil(() -> damaged.identity.getRetirement().isDone());
+    group.assertComplete(lagging);
+  }
+
+  @Test
+  void twoCurrentDisksElectALeaderOnceTheCoordinatorAcceptsThem() throws IOException {
+    TestNode coordinator = group.addCoordinator();
+    group.close();
+    group.restartNode(lagging);
+    group.restartNode(damaged);
+    group.assertNoLeaderIsElected();
+
+    coordinator.startHost();
+    group.assertComplete(lagging);
+  }
+
+  @Test
   void oldDiskThatStartsAloneRetiresWhenItsPeerReturns() throws IOException {
     copyDamagedNode();
     awaitGenerationKnownTo(lagging);
@@ -125,6 +158,7 @@ class LostDiskTest {
 
   @Test
   void replicaWithACorruptLogAbstainsUntilRebuilt() throws IOException {
+    group.addCoordinator();
     commitWithoutLaggingReplica();
     FileDamage.flipByte(
         FileDamage.findFiles(damaged.getReplicaDirectory().resolve("log"), ".log").getFirst(), 10);
@@ -136,6 +170,7 @@ class LostDiskTest {
   @Test
   void replicaThatDiscardedItsLogRejectsVotesAcrossRestarts() throws IOException {
     group.close();
+    group.addCoordinator();
     FileUtils.deleteDirectory(damaged.getReplicaDirectory().toFile());
     group.restartNode(damaged);
     assertThat(damaged.grantsVote(100)).isFalse();
@@ -152,6 +187,7 @@ class LostDiskTest {
 
   @Test
   void replicaWithALostLogTailIsRebuilt() throws IOException {
+    TestNode coordinator = group.addCoordinator();
     group.restartNode(damaged);
     commitWithoutLaggingReplica();
     Files.delete(
@@ -162,6 +198,7 @@ class LostDiskTest {
     assertThat(damaged.replica.getFailure().join()).hasMessageContaining("end of the log");
 
     group.close();
+    coordinator.startHost();
     assertNoElectionWithoutLeader();
     assertRebuiltUnderTheSameId();
   }

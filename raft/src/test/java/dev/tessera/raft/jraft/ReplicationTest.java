@@ -74,6 +74,7 @@ class ReplicationTest {
 
   @Test
   void discardsTheUncommittedEntriesOfAnIsolatedLeader() throws IOException {
+    group.addCoordinator();
     group.writeKeys(10, 16);
     TestNode leader = group.awaitLeader();
     for (TestNode follower : group.getOthers(leader)) {

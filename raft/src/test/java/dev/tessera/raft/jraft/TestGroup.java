@@ -35,6 +35,7 @@ final class TestGroup implements AutoCloseable {
   private final Path directory;
   private final Consumer<TestNode> configureNode;
   private final Set<String> acknowledgedKeys = new TreeSet<>();
+  private final List<TestNode> coordinators = new ArrayList<>();
   private int nextKey;
 
   TestGroup(Path directory) throws IOException {
@@ -57,6 +58,15 @@ final class TestGroup implements AutoCloseable {
     configureNode.accept(node);
     node.startHost();
     return node;
+  }
+
+  /** Starts a node that verifies the disks of the others from their next start. */
+  TestNode addCoordinator() throws IOException {
+    TestNode coordinator = new TestNode(directory.resolve("coordinator"));
+    coordinators.add(coordinator);
+    coordinator.startHost();
+    nodes.forEach(node -> node.coordinatorAddresses = List.of(coordinator.address));
+    return coordinator;
   }
 
   void restartNode(TestNode node) throws IOException {
@@ -133,6 +143,9 @@ final class TestGroup implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    for (TestNode coordinator : coordinators) {
+      coordinator.stop();
+    }
     for (TestNode node : nodes) {
       node.stop();
     }

@@ -1,0 +1,86 @@
+package dev.tessera.raft.identity;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Decides whether enough nodes have accepted the generation that this run found on disk.
+ *
+ * <p>A majority of a group is not enough: it can consist of an old disk and the replica that missed
+ * the same writes. A replica needs all other voters, or a quorum of observers, which exchange
+ * generations with this node every second. For a storage node that is a majority of the
+ * coordinators, and for a coordinator two storage nodes. Thread-safe.
+ */
+public final class DiskVerification {
+  private static final int STORAGE_OBSERVER_QUORUM = 2;
+
+  private final String ownAddress;
+  private final Set<String> coordinatorAddresses;
+  private final Set<String> acceptingAddresses = ConcurrentHashMap.newKeySet();
+  private final Set<String> voterAddresses = ConcurrentHashMap.newKeySet();
+  private volatile boolean verifiedForAllGroups;
+  private volatile boolean rolledBack;
+
+  DiskVerification(String ownAddress, List<String> coordinatorAddresses) {
+    this.ownAddress = ownAddress;
+    this.coordinatorAddresses = Set.copyOf(coordinatorAddresses);
+    acceptingAddresses.add(ownAddress);
+  }
+
+  /** Adds the voters that a replica found on disk and returns the newly awaited ones. */
+  List<String> addVoters(Collection<String> addresses) {
+    Set<String> added = new HashSet<>(addresses);
+    added.removeAll(voterAddresses);
+    voterAddresses.addAll(added);
+    return filterAwaited(added);
+  }
+
+  /** Returns whether a replica whose voters have {@code addresses} may take part in its group. */
+  public boolean isVerifiedFor(Collection<String> addresses) {
+    return verifiedForAllGroups || acceptingAddresses.containsAll(addresses);
+  }
+
+  /** Returns the sorted addresses of the voters for which a replica waits. */
+  public List<String> getAwaitedAddresses() {
+    return filterAwaited(voterAddresses);
+  }
+
+  /** Returns those of {@code addresses} whose answer could still complete the verification. */
+  List<String> filterAwaited(Set<String> addresses) {
+    return addresses.stream().filter(each -> !isVerifiedFor(List.of(each))).sorted().toList();
+  }
+
+  boolean isComplete() {
+    return verifiedForAllGroups || (!voterAddresses.isEmpty() && isVerifiedFor(voterAddresses));
+  }
+
+  /** Notes that this run created the node ID, which therefore has no earlier state to lose. */
+  void recordNewId() {
+    verifiedForAllGroups = true;
+  }
+
+  /** Ignores later acceptances, which come from nodes that know less. */
+  void recordRollback() {
+    rolledBack = true;
+  }
+
+  void recordAcceptance(String address) {
+    if (!verifiedForAllGroups
+        && !rolledBack
+        && acceptingAddresses.add(address)
+        && hasObserverQuorum()) {
+      verifiedForAllGroups = true;
+    }
+  }
+
+  private boolean hasObserverQuorum() {
+    List<String> addresses = List.copyOf(acceptingAddresses);
+    long coordinatorCount = addresses.stream().filter(coordinatorAddresses::contains).count();
+    return coordinatorAddresses.contains(ownAddress)
+        ? addresses.size() - coordinatorCount >= STORAGE_OBSERVER_QUORUM
+        : coordinatorCount > coordinatorAddresses.size() / 2;
+  }
+}
