@@ -16,7 +16,14 @@ All 16 cases of `RequestIsolationTest`, `RevocationTest` and `SignedValueTest` f
   |---|---|
   | 403 with `Connection: close`, as before | Fails or hangs, at all three sizes |
   | The same, then shuts down its output | The same |
-  | 100, then 403 at once (chosen) | Answered |
+  | 100, then 403 at once (first choice) | Answered |
   | 100, reads the whole body, then 403 | Answered, but an anonymous client can make the server read without a bound |
+  | 403 without `Content-Length`, then shuts down its output (chosen; measured on a real gateway) | Answered |
 
-  The cost is that a rejected client sends its body, for up to the 5 s for which a closing connection discards input.
+  With the first choice, boto3 sent 3.9 GiB of a rejected 4 GiB body through HAProxy, in the 5 s for which a closing connection
+  discards input. HAProxy removes `Connection: close` from a response, but has to close after one of unknown length. boto3 now sends 1.5 kB.
+- **Version 2 URLs.** The signed text joins parameters with an unescaped `&`, so a file name `a&versionId=1` in an override signs
+  two parameters. Refusing every parameter after an override would close that, but also break boto3's default URL with both a
+  disposition and a type. Only the splits that gain something are refused: anything but another override, a repeated one, and
+  an active content type without `attachment`.
+- **Fuzzing.** The round trip found that `x-amz-tagging` accepted U+FFFE and U+FFFF, after which no XML parser could read the tags.

@@ -1,11 +1,13 @@
 package dev.tessera.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,13 +20,17 @@ import java.util.stream.Stream;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.internal.http.loader.DefaultSdkHttpClientBuilder;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpConfigurationOption;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.utils.AttributeMap;
 
 /**
@@ -143,16 +149,10 @@ class ClientsIT {
     for (Path file : files) {
       Files.createDirectories(output.resolve(file).getParent());
     }
-    AttributeMap trust =
-        AttributeMap.builder()
-            .put(
-                SdkHttpConfigurationOption.TLS_TRUST_MANAGERS_PROVIDER,
-                () -> new TrustManager[] {authority.toTrustManager()})
-            .build();
     runWhileStorageFails(
         scheme,
         () -> {
-          try (SdkHttpClient http = new DefaultSdkHttpClientBuilder().buildWithDefaults(trust);
+          try (SdkHttpClient http = createHttpClient();
               S3Client s3 =
                   cluster
                       .createClientBuilder(0)
@@ -210,17 +210,67 @@ class ClientsIT {
         });
   }
 
+  @Test
+  void rejectsAnUploadBeforeItsBodyOverHttps() {
+    assertRejectionWithoutUpload(URI.create(getEndpoint("https")));
+  }
+
+  @Test
+  void rejectsAnUploadBeforeItsBodyBehindHaproxy() throws IOException {
+    try (LoadBalancer balancer = LoadBalancer.start(cluster.getNode("gateway-1"), output)) {
+      assertRejectionWithoutUpload(balancer.endpoint());
+    }
+  }
+
+  /** The error arrives, the body is never read, and the client's next request succeeds. */
+  private void assertRejectionWithoutUpload(URI target) {
+    ContentStreamProvider unreadable =
+        () ->
+            new InputStream() {
+              @Override
+              public int read() {
+                throw new AssertionError("The client began to send a rejected body");
+              }
+
+              @Override
+              public int read(byte[] buffer, int offset, int length) {
+                return read();
+              }
+            };
+    try (SdkHttpClient http = createHttpClient();
+        S3Client s3 =
+            cluster.createClientBuilder(0).endpointOverride(target).httpClient(http).build()) {
+      s3.createBucket(request -> request.bucket(bucket));
+      assertThatThrownBy(() ->
+              s3.putObject(
+                  request -> request.bucket("missing").key("key"),
+                  RequestBody.fromContentProvider(unreadable, 4L << 30, "image/jpeg")))
+          .isInstanceOf(NoSuchBucketException.class);
+      s3.putObject(request -> request.bucket(bucket).key("key"), RequestBody.fromString("content"));
+    }
+  }
+
+  private static SdkHttpClient createHttpClient() {
+    AttributeMap trust =
+        AttributeMap.builder()
+            .put(
+                SdkHttpConfigurationOption.TLS_TRUST_MANAGERS_PROVIDER,
+                () -> new TrustManager[] {authority.toTrustManager()})
+            .build();
+    return new DefaultSdkHttpClientBuilder().buildWithDefaults(trust);
+  }
+
+  private static String getEndpoint(String scheme) {
+    return scheme
+        + "://"
+        + cluster.readEnvironment().get("ENDPOINTS").split(",", -1)[scheme.equals("http") ? 0 : 1];
+  }
+
   /**
    * Kills a group leader once {@code roundTrip} has stored its first blob, and compares the result.
    */
   private void runWhileStorageFails(String scheme, Runnable roundTrip) throws IOException {
-    endpoint =
-        scheme
-            + "://"
-            + cluster
-                .readEnvironment()
-                .get("ENDPOINTS")
-                .split(",", -1)[scheme.equals("http") ? 0 : 1];
+    endpoint = getEndpoint(scheme);
     NodeRow leader = cluster.getNode(cluster.getStatus().groups().getFirst().leader());
     double putsBefore = countPuts();
     CompletableFuture<Void> finished =

@@ -33,21 +33,21 @@ class ConnectionTest extends GatewayFixture {
   }
 
   @Test
-  void sendsContinueAlsoBeforeARejection() throws Exception {
+  void rejectsAWithheldBodyWithAResponseThatEndsTheConnection() throws Exception {
     try (RawConnection connection = new RawConnection(address)) {
       for (String body : List.of("content", "")) {
         connection.send(getHead(sign("PUT", "/photos/key", body, "Expect", "100-continue")));
         assertThat(connection.receive().status()).isEqualTo(100);
         assertThat(connection.send(body).receive().status()).isEqualTo(200);
       }
-      var interim =
+      var rejection =
           connection
               .send(getHead(sign("PUT", "/missing/key", "content", "Expect", "100-continue")))
               .receive();
-      assertThat(interim.status()).isEqualTo(100);
-      var rejection = connection.send("content").receive();
       assertThat(rejection.getOutcome()).isEqualTo("404 NoSuchBucket");
-      assertThat(rejection.headers()).containsEntry("connection", "close");
+      assertThat(rejection.headers())
+          .containsEntry("connection", "close")
+          .doesNotContainKey("content-length");
     }
   }
 

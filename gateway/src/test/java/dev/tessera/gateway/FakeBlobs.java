@@ -32,6 +32,9 @@ final class FakeBlobs {
   /** Writes finish after this future does. */
   volatile CompletableFuture<?> writePermit = completedFuture(true);
 
+  /** Runs at the start of each read and write, and may throw. */
+  volatile Runnable beforeAccess = () -> {};
+
   private final AtomicLong nextId = new AtomicLong();
 
   BlobClient createClient(EventLoop loop) {
@@ -42,6 +45,7 @@ final class FakeBlobs {
         assertThat(data.readableBytes()).isBetween(1, BlobRef.MAX_LENGTH);
         byte[] bytes = ByteBufUtil.getBytes(data);
         assertThat(data.release()).isTrue();
+        beforeAccess.run();
         writtenBytes.addAndGet(bytes.length);
         BlobRef blob = new BlobRef(1, 1, nextId.incrementAndGet(), bytes.length);
         blobs.put(blob, bytes);
@@ -51,6 +55,7 @@ final class FakeBlobs {
       @Override
       public CompletableFuture<ByteBuf> readBlob(BlobRef blob, int offset, int length) {
         assertThat(loop.inEventLoop()).isTrue();
+        beforeAccess.run();
         readBytes.addAndGet(length);
         return CompletableFuture.supplyAsync(
             () -> {

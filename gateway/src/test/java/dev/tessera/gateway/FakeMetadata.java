@@ -39,6 +39,7 @@ import java.util.stream.Stream;
 final class FakeMetadata {
   final NavigableMap<ObjectKey, ObjectRecord> objects = new ConcurrentSkipListMap<>();
   final Map<Long, Integer> closedAttempts = new ConcurrentHashMap<>();
+  volatile Runnable beforeWait = () -> {};
   final AtomicInteger waitCount = new AtomicInteger();
   final AtomicInteger deadlineCount = new AtomicInteger();
   final List<WriteDeadline> writeDeadlines = new CopyOnWriteArrayList<>();
@@ -108,6 +109,7 @@ final class FakeMetadata {
             : new WritePermit() {
               @Override
               public void beginWait() {
+                beforeWait.run();
                 waitCount.incrementAndGet();
               }
 

@@ -287,8 +287,9 @@ class ObjectTest extends GatewayFixture {
     assertThat(s3.headObject(request -> request.bucket(BUCKET).key("copy")).metadata()).isEmpty();
   }
 
-  @Test
-  void copyInPlaceUndoesNoConcurrentWrite() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"Accept, *", "If-Match, *"})
+  void copyInPlaceUndoesNoConcurrentWrite(String headerName, String headerValue) throws Exception {
     put("key", "old");
     put("other", "new");
     ObjectKey key = metadata.objects.firstKey();
@@ -300,7 +301,9 @@ class ObjectTest extends GatewayFixture {
             "x-amz-copy-source",
             "photos/key",
             "x-amz-metadata-directive",
-            "REPLACE");
+            "REPLACE",
+            headerName,
+            headerValue);
     metadata.afterNextRead =
         () -> metadata.objects.put(key, metadata.objects.lastEntry().getValue());
     assertThat(getOutcome(copy)).isEqualTo("503 ServiceUnavailable");

@@ -54,7 +54,9 @@ final class RawConnection implements AutoCloseable {
   Response receive() throws IOException {
     Response head = receiveHead();
     byte[] body =
-        input.readNBytes(Integer.parseInt(head.headers.getOrDefault("content-length", "0")));
+        head.status >= 400 && !head.headers.containsKey("content-length")
+            ? input.readAllBytes()
+            : input.readNBytes(Integer.parseInt(head.headers.getOrDefault("content-length", "0")));
     return new Response(head.status, head.headers, new String(body, ISO_8859_1));
   }
 

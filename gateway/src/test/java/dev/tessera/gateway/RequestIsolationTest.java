@@ -2,7 +2,15 @@ package dev.tessera.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 
 /** Neither a request nor the data that it stored affects unrelated requests. */
 class RequestIsolationTest extends GatewayFixture {
@@ -34,6 +42,58 @@ class RequestIsolationTest extends GatewayFixture {
     assertThat(getOutcome(sign("GET", "/photos/key", ""))).isEqualTo("404 NoSuchKey");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 5000, 9 * MIB})
+  void failsOnlyTheUploadWhoseCallbackThrows(int size) {
+    metadata.beforeWait = RequestIsolationTest::throwDefect;
+    assertError(500, "InternalError", () -> put("key", createRandomBytes(size)));
+    metadata.beforeWait = () -> {};
+    assertError(404, "NoSuchKey", () -> get("key"));
+  }
+
+  @Test
+  void failsOnlyTheTransferWhoseBlobAccessThrows() {
+    put("key", createRandomBytes(MIB));
+    blobs.beforeAccess = RequestIsolationTest::throwDefect;
+    assertError(500, "InternalError", () -> put("key", createRandomBytes(2 * MIB)));
+    assertError(500, "InternalError", () -> get("key"));
+    blobs.beforeAccess = () -> {};
+    assertThat(get("key")).isEqualTo(createRandomBytes(MIB));
+  }
+
+  @Test
+  void limitsTheLogRateOfRepeatedFailures() throws Exception {
+    put("key", createRandomBytes(2 * MIB));
+    Logger logger = (Logger) LoggerFactory.getLogger("dev.tessera");
+    ListAppender<ILoggingEvent> events = new ListAppender<>();
+    events.start();
+    logger.addAppender(events);
+    long startNanos = System.nanoTime();
+    try {
+      for (int index = 0; index < 30; index++) {
+        blobs.beforeAccess = RequestIsolationTest::throwDefect;
+        assertError(500, "InternalError", () -> get("key"));
+        // A failure after the first buffer can only close the connection.
+        AtomicInteger readCount = new AtomicInteger();
+        blobs.beforeAccess =
+            () -> {
+              if (readCount.incrementAndGet() > 1) {
+                throwDefect();
+              }
+            };
+        try (RawConnection connection = new RawConnection(address)) {
+          connection.send(sign("GET", "/photos/key", "")).receiveHead();
+          assertThat(connection.countRemainingBytes()).isEqualTo(MIB);
+        }
+      }
+    } finally {
+      logger.detachAppender(events);
+    }
+    int intervalCount =
+        1 + (int) (Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() / 10);
+    assertThat(events.list).hasSizeLessThanOrEqualTo(2 * intervalCount);
+  }
+
   @Test
   void infersNoBodyFromWebSocketHeaders() throws Exception {
     put("key", "content");
@@ -44,5 +104,9 @@ class RequestIsolationTest extends GatewayFixture {
       assertThat(connection.receive().body()).isEqualTo("content");
       assertThat(connection.receive().body()).isEqualTo("content");
     }
+  }
+
+  private static void throwDefect() {
+    throw new StackOverflowError("Injected by the test");
   }
 }

@@ -52,6 +52,15 @@ public final class Futures {
     return CompletableFuture.supplyAsync(operation, executor).thenCompose(result -> result);
   }
 
+  /** Starts {@code operation} now. Whatever it throws fails the returned future instead. */
+  public static <T> CompletableFuture<T> startOperation(Supplier<CompletableFuture<T>> operation) {
+    try {
+      return operation.get();
+    } catch (RuntimeException | Error failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
+  }
+
   /** Waits for all {@code futures}, and returns the values of those that succeeded, in order. */
   public static <T> CompletableFuture<List<T>> collectSuccesses(
       List<CompletableFuture<T>> futures) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -12,6 +13,7 @@ import dev.tessera.s3.auth.PayloadSigning;
 import dev.tessera.s3.auth.SignatureVerifier;
 import dev.tessera.s3.browser.CorsConfiguration;
 import dev.tessera.s3.browser.MultipartForm;
+import dev.tessera.s3.browser.PostPolicy;
 import dev.tessera.s3.payload.AwsChunkedDecoder;
 import dev.tessera.s3.payload.ByteSource;
 import dev.tessera.s3.payload.DeclaredChecksum;
@@ -23,15 +25,21 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
+import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -168,6 +176,42 @@ class ParserFuzzTest {
         file.append(form.read(3).join().toString(ISO_8859_1));
       }
       assertThat(new String(input, ISO_8859_1)).contains("\r\n\r\n" + file + "\r\n--b");
+    });
+  }
+
+  static Stream<byte[]> createPolicies() {
+    return mutate(
+        """
+        {"expiration":"2031-01-01T00:00:00.000Z","conditions":[{"bucket":"photos"},\
+        ["starts-with","$key","user/"],["content-length-range",1,"1000"]]}\
+        """,
+        """
+        {"conditions":[["eq","$Key","user/a"],{"bucket":"photos"},["content-length-range",1e3,[null]]],\
+        "expiration":"+1000000000-12-31T23:59:59Z"}\
+        """);
+  }
+
+  /** A policy that is accepted has a valid range, expires, and refuses a field that it omits. */
+  @MethodSource("createPolicies")
+  @FuzzTest(maxDuration = "1m")
+  void parsesPostPolicy(byte[] input) throws GeneralSecurityException {
+    String encoded = Base64.getEncoder().encodeToString(input);
+    Mac mac = Mac.getInstance("HmacSHA1");
+    mac.init(new SecretKeySpec("secret".getBytes(UTF_8), "HmacSHA1"));
+    Map<String, String> fields = new HashMap<>(Map.of("bucket", "photos", "key", "user/a"));
+    fields.put("awsaccesskeyid", "A");
+    fields.put("policy", encoded);
+    fields.put(
+        "signature", Base64.getEncoder().encodeToString(mac.doFinal(encoded.getBytes(UTF_8))));
+    Instant now = Instant.ofEpochSecond(NOW_SECONDS);
+    allowRejection(() -> {
+      PostPolicy policy = PostPolicy.verifyForm(fields, "secret", now);
+      assertThat(Math.min(policy.minFileBytes(), policy.maxFileBytes())).isNotNegative();
+      assertThatThrownBy(() -> PostPolicy.verifyForm(fields, "secret", Instant.MAX))
+          .isInstanceOf(S3Exception.class);
+      fields.put("x-amz-meta-" + UUID.randomUUID(), "");
+      assertThatThrownBy(() -> PostPolicy.verifyForm(fields, "secret", now))
+          .isInstanceOf(S3Exception.class);
     });
   }
 

@@ -42,7 +42,10 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
     boolean inPlace = source.equals(new Source(head.bucket(), head.key()));
     Condition requestedCondition = WriteConditions.parseCondition(head);
     // A copy in place must not undo a write that commits while it reads.
-    boolean guarded = inPlace && requestedCondition.equals(Condition.NONE);
+    boolean guarded =
+        inPlace
+            && (requestedCondition.equals(Condition.NONE)
+                || requestedCondition.equals(new Condition("*", false)));
     if (inPlace && !replacesHeaders && !replacesTags && requestedAlgorithm == null) {
       throw S3Error.INVALID_REQUEST.withMessage(
           "A copy of an object to itself must replace its metadata, tags or checksum.");

@@ -1,7 +1,5 @@
 package dev.tessera.gateway.operation;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.tessera.gateway.transfer.TransferResources;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.rpc.Futures;
@@ -81,23 +79,32 @@ public final class Dispatcher implements RequestHandler {
       sendResponse(exchange, null, S3Response.ofError(e, exchange.getRequestId()), startNanos);
       return;
     }
-    Futures.onComplete(
-        completedFuture(request).thenCompose(this::processRequest),
-        response ->
+    Futures.startOperation(() -> processRequest(request))
+        .whenComplete((response, failure) -> {
+          try {
             sendResponse(
-                exchange,
-                request,
-                store.transfers().tryReserveDocument(response)
-                    ? response
-                    : S3Response.ofError(
-                        Failures.createUnavailable("Too many large responses are unread."),
-                        exchange.getRequestId()),
-                startNanos),
-        failure -> {
-          S3Exception error = Failures.toS3Exception(failure, exchange.getRequestId());
-          sendResponse(
-              exchange, request, S3Response.ofError(error, exchange.getRequestId()), startNanos);
+                exchange, request, selectResponse(exchange, response, failure), startNanos);
+          } catch (RuntimeException | Error defect) {
+            exchange.abort(defect);
+          }
         });
+  }
+
+  @Override
+  public void reportFailure(String requestId, Throwable failure) {
+    Failures.logAbortedRequest(failure, requestId);
+  }
+
+  private S3Response selectResponse(
+      Exchange exchange, S3Response response, @Nullable Throwable failure) {
+    if (failure == null && store.transfers().tryReserveDocument(response)) {
+      return response;
+    }
+    return S3Response.ofError(
+        failure == null
+            ? Failures.createUnavailable("Too many large responses are unread.")
+            : Failures.toS3Exception(failure, exchange.getRequestId()),
+        exchange.getRequestId());
   }
 
   private CompletableFuture<S3Response> processRequest(Request request) {

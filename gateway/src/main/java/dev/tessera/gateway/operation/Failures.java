@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class Failures {
   private static final Logger LOGGER = LoggerFactory.getLogger(Failures.class);
   private static final ThrottledLog MISSING_BLOB_LOG = new ThrottledLog(Failures.class);
+  private static final ThrottledLog ABORTED_REQUEST_LOG = new ThrottledLog(Failures.class);
   private static final ThrottledLog DEFECT_LOG = new ThrottledLog(Failures.class);
 
   private Failures() {}
@@ -46,6 +47,14 @@ final class Failures {
         yield S3Error.INTERNAL_ERROR.withMessage("See the gateway's log.");
       }
     };
+  }
+
+  /** Logs {@code failure}, which closed a connection instead of becoming an error response. */
+  static void logAbortedRequest(Throwable failure, String requestId) {
+    ABORTED_REQUEST_LOG.warn(
+        "Closed the connection of requestId={}: {}",
+        requestId,
+        toS3Exception(failure, requestId).getDetail());
   }
 
   static void logDefect(Throwable defect, String requestId) {

@@ -83,7 +83,7 @@ record Tagging(Store store) {
       if (tag.name().isEmpty()
           || tag.name().length() > MAX_KEY_LENGTH
           || tag.value().length() > MAX_VALUE_LENGTH
-          || (tag.name() + tag.value()).chars().anyMatch(Character::isISOControl)) {
+          || (tag.name() + tag.value()).chars().anyMatch(Tagging::isUnprintable)) {
         throw S3Error.INVALID_TAG.withMessage(
             "A tag key has 1 to "
                 + MAX_KEY_LENGTH
@@ -93,5 +93,10 @@ record Tagging(Store store) {
       }
     }
     return tags.stream().sorted(Comparator.comparing(Attribute::name)).toList();
+  }
+
+  /** XML cannot carry U+FFFE and U+FFFF, so GetObjectTagging could not return them. */
+  private static boolean isUnprintable(int character) {
+    return Character.isISOControl(character) || character >= 0xfffe;
   }
 }

@@ -103,22 +103,32 @@ public final class ContentWriter {
     return writer.result;
   }
 
+  /** Like every callback of this class, it throws nothing: an exception fails {@link #result}. */
   private void readNextBlockOrFinish() {
     if (result.isDone() || reading) {
       return;
     }
-    if (lastBlockRead) {
-      if (blocksInFlight == 0) {
-        onQuickRemainder.run();
-        result.complete(createResult());
+    try {
+      if (lastBlockRead) {
+        if (blocksInFlight == 0) {
+          onQuickRemainder.run();
+          result.complete(createResult());
+        }
+      } else if (blocksInFlight
+          < (resources.budgets().isUnderPressure(source.getLength()) ? 1 : MAX_BLOCKS_IN_FLIGHT)) {
+        reading = true;
+        resources
+            .reserveBuffer(source.getLength(), getBlockBytes())
+            .whenComplete((reservation, failure) -> {
+              if (failure == null) {
+                readBlock(reservation);
+              } else {
+                result.completeExceptionally(failure);
+              }
+            });
       }
-    } else if (blocksInFlight
-        < (resources.budgets().isUnderPressure(source.getLength()) ? 1 : MAX_BLOCKS_IN_FLIGHT)) {
-      reading = true;
-      Futures.onComplete(
-          resources.reserveBuffer(source.getLength(), getBlockBytes()),
-          this::readBlock,
-          result::completeExceptionally);
+    } catch (RuntimeException | Error defect) {
+      result.completeExceptionally(defect);
     }
   }
 
@@ -136,18 +146,33 @@ public final class ContentWriter {
   }
 
   private void readBlock(Reservation reservation) {
+    blocksInFlight++;
     readDelay.endPause(size, getMillis());
-    Futures.onComplete(
-        source.read(reservation.byteCount()),
-        block -> hashBlock(block, reservation),
-        failure -> {
-          reservation.release();
-          result.completeExceptionally(failure);
+    Futures.startOperation(() -> source.read(reservation.byteCount()))
+        .whenComplete((block, failure) -> {
+          if (failure == null) {
+            writeBlock(block, reservation);
+          } else {
+            finishBlock(reservation, failure);
+          }
         });
   }
 
-  private void hashBlock(ByteBuf block, Reservation reservation) {
+  private void writeBlock(ByteBuf block, Reservation reservation) {
     long offset = size;
+    Futures.startOperation(() -> hashBlock(block))
+        .whenComplete((verified, failure) -> {
+          if (failure != null) {
+            result.completeExceptionally(failure);
+          }
+          Futures.startOperation(
+                  () -> storeBlock(block, offset, failure == null && verified.isPresent()))
+              .whenComplete((_, storeFailure) -> finishBlock(reservation, storeFailure));
+        });
+    readNextBlockOrFinish();
+  }
+
+  private CompletableFuture<Optional<PayloadDigests.Result>> hashBlock(ByteBuf block) {
     size += block.readableBytes();
     checkMaxSize(size);
     reading = false;
@@ -168,7 +193,6 @@ public final class ContentWriter {
     if (lastBlockRead && size <= MIN_BLOCK_BYTES && !result.isDone()) {
       onQuickRemainder.run();
     }
-    blocksInFlight++;
     Optional<Map<String, String>> finalTrailers =
         lastBlockRead ? Optional.of(trailers.get()) : Optional.empty();
     hashing =
@@ -179,14 +203,7 @@ public final class ContentWriter {
                   digests.addBytes(block);
                   return finalTrailers.map(digests::verifyDigests);
                 }));
-    hashing.whenComplete((_, failure) -> {
-      if (failure != null) {
-        result.completeExceptionally(failure);
-      }
-      storeBlock(block, offset, finalTrailers.isPresent())
-          .whenComplete((_, storeFailure) -> finishBlock(reservation, storeFailure));
-    });
-    readNextBlockOrFinish();
+    return hashing;
   }
 
   private CompletableFuture<?> storeBlock(ByteBuf block, long offset, boolean last) {

@@ -3,6 +3,7 @@ package dev.tessera.gateway.transfer;
 import dev.tessera.gateway.transfer.ContentReader.Slice;
 import dev.tessera.gateway.transfer.MemoryBudget.Reservation;
 import dev.tessera.protocol.object.Content;
+import dev.tessera.rpc.Futures;
 import dev.tessera.s3.ByteRange;
 import dev.tessera.s3.server.ResponseStream;
 import dev.tessera.s3.server.S3Response;
@@ -102,8 +103,7 @@ public final class Download implements ResponseStream {
   }
 
   private CompletableFuture<Buffer> readSlice(Slice slice, Reservation reservation) {
-    return reader
-        .readSlice(slice)
+    return Futures.startOperation(() -> reader.readSlice(slice))
         .whenComplete((data, failure) -> {
           if (failure != null) {
             reservation.release();

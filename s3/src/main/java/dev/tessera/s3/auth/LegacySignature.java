@@ -7,6 +7,7 @@ import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.Decimals;
 import dev.tessera.s3.QueryParameter;
 import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.S3Request;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -27,6 +28,17 @@ public final class LegacySignature {
       Set.of(ACCESS_KEY_PARAMETER, "Expires", "Signature");
 
   private static final Pattern PARAMETER_IN_VALUE = Pattern.compile("&[\\w-]++(=|$)");
+
+  private static final String OVERRIDE_PREFIX = "response-";
+  private static final String TYPE_OVERRIDE = "response-content-type";
+  private static final String DISPOSITION_OVERRIDE = "response-content-disposition";
+  private static final Pattern ATTACHMENT = Pattern.compile("(?i)attachment(;.*)?");
+
+  /** Media types in which a browser runs no script of the origin. None has the suffix +xml. */
+  private static final Pattern PASSIVE_TYPE =
+      Pattern.compile(
+          "(?i)((image|audio|video|font)/[\\w.-]+|text/(plain|csv)|binary/octet-stream"
+              + "|application/(pdf|json|zip|octet-stream|msword|vnd\\.[\\w.-]+))(; ?charset=[\\w-]+)?");
 
   private LegacySignature() {}
 
@@ -62,6 +74,7 @@ public final class LegacySignature {
             request.headers());
     verifySignature(
         createStringToSign(signed, expires), request.getParameter("Signature", ""), secret);
+    checkParametersAfterOverride(signed);
     for (String name : List.copyOf(signed.headers().names())) {
       SignedHeaders.joinValues(signed.headers(), name);
     }
@@ -81,17 +94,42 @@ public final class LegacySignature {
   }
 
   /**
-   * The signed text is not percent-encoded, so {@code a=1%26b} has the signature of {@code a=1&b}.
+   * The signed text is not percent-encoded, so {@code a=1%26b} has the signature of {@code a=1&b},
+   * and a line feed in a value can stand for one between the lines of that text.
    */
   private static void checkSeparators(QueryParameter parameter) {
     if (parameter.name().contains("&")
         || parameter.name().contains("=")
+        || (parameter.name() + parameter.value()).contains("\n")
         || PARAMETER_IN_VALUE.matcher(parameter.value()).find()) {
-      throw S3Error.INVALID_ARGUMENT.withMessage(
-          "The query parameter '"
-              + parameter.name()
-              + "' is ambiguous in a Version 2 signature. Use Version 4.");
+      throw createAmbiguityError(parameter.name());
     }
+  }
+
+  /**
+   * An override often holds untrusted text, such as a file name, so each parameter after it may be
+   * a part of that text that the URL's holder has split off. Those must gain the holder nothing.
+   */
+  private static void checkParametersAfterOverride(S3Request signed) {
+    String previousOverride = null;
+    for (QueryParameter parameter : signed.query()) {
+      String name = parameter.name();
+      boolean override = name.startsWith(OVERRIDE_PREFIX);
+      if (previousOverride != null
+          && (!override
+              || name.equals(previousOverride)
+              || ((name.equals(TYPE_OVERRIDE) || name.equals(DISPOSITION_OVERRIDE))
+                  && !ATTACHMENT.matcher(signed.getParameter(DISPOSITION_OVERRIDE, "")).matches()
+                  && !PASSIVE_TYPE.matcher(signed.getParameter(TYPE_OVERRIDE, "")).matches()))) {
+        throw createAmbiguityError(name);
+      }
+      previousOverride = override ? name : null;
+    }
+  }
+
+  private static S3Exception createAmbiguityError(String name) {
+    return S3Error.INVALID_ARGUMENT.withMessage(
+        "The query parameter '" + name + "' is ambiguous in a Version 2 signature. Use Version 4.");
   }
 
   private static String createStringToSign(S3Request request, String expires) {

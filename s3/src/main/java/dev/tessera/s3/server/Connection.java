@@ -1,6 +1,7 @@
 package dev.tessera.s3.server;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.S3Error;
@@ -12,8 +13,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -24,6 +25,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
@@ -132,7 +134,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (cause instanceof IOException || cause instanceof DecoderException) {
       LOGGER.debug("Closing the connection from {}", channel.remoteAddress(), cause);
     } else {
-      LOGGER.error("Closing the connection from {}", channel.remoteAddress(), cause);
+      loop.handler.reportFailure(exchange == null ? "-" : exchange.getRequestId(), cause);
     }
     channel.close();
   }
@@ -179,9 +181,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
       channel.close(); // The write below then fails, which releases the response.
     }
     RequestBody body = current.getBody();
-    if (body.isContinueExpected() && !body.isReceived() && wireLength != 0) {
-      // HAProxy hides "Connection: close" from the client, and would take the client's next request
-      // for the unsent body. So the client must send that body, which is discarded.
+    // If the client withholds its body, HAProxy hides "Connection: close" from it and takes its
+    // next
+    // request for that body. It passes the close on only for a response without a length.
+    boolean bodyWithheld = body.isContinueExpected() && !body.isReceived() && wireLength != 0;
+    boolean isHead = current.getRequest().method().equals(HttpMethod.HEAD);
+    current.closeDelimited = bodyWithheld && response.status >= 400 && !isHead;
+    if (bodyWithheld && !current.closeDelimited) {
       sendContinue();
     }
     boolean bodyCanBeDiscarded =
@@ -200,7 +206,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     headers
         .add(HttpHeaderNames.DATE, loop.getDate())
         .add(AmzHeaders.REQUEST_ID, current.getRequestId());
-    if (response.status != 204 && response.status != 304) {
+    if (response.status != 204 && response.status != 304 && !current.closeDelimited) {
       headers.add(HttpHeaderNames.CONTENT_LENGTH, Long.toString(response.contentLength));
     }
     if (!current.keepAlive) {
@@ -214,7 +220,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       channel.write(ResponseEncoder.encodeHead(channel.alloc(), status, headers, 0));
       writeStream(current, response.stream, content, response.contentLength);
     } else {
-      if (current.getRequest().method().equals(HttpMethod.HEAD)) {
+      if (isHead) {
         content.release();
         content = Unpooled.EMPTY_BUFFER;
       }
@@ -252,19 +258,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return;
           }
           // A new task for each buffer lets other connections run in between.
-          stream
-              .readNext()
+          completedFuture(stream)
+              .thenCompose(ResponseStream::readNext)
               .whenCompleteAsync(
                   (next, failure) -> {
                     if (failure == null) {
                       writeStream(current, stream, next, remainingBytes);
                     } else {
-                      LOGGER.warn(
-                          "Aborting the response to requestId={}: {}",
-                          current.getRequestId(),
-                          failure.toString());
                       stream.close();
-                      channel.close();
+                      closeOnFailure(failure);
                     }
                   },
                   channel.eventLoop());
@@ -287,7 +289,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
       updateReading();
     } else if (!current.keepAlive) {
       channel.eventLoop().schedule(() -> channel.close(), LINGER_MILLIS, TimeUnit.MILLISECONDS);
+      if (current.closeDelimited) {
+        shutDownOutput();
+      }
     }
+  }
+
+  private void shutDownOutput() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    (tls == null ? channel.newSucceededFuture() : tls.closeOutbound())
+        .addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
   }
 
   private void finishExchange(Exchange current) {
@@ -326,24 +337,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private @Nullable S3Exception findRejection(HttpRequest request) {
-    Throwable cause = request.decoderResult().cause();
-    if (cause instanceof TooLongFrameException) {
-      return S3Error.REQUEST_HEADER_SECTION_TOO_LARGE.withMessage(
-          "The request line and the header section each have at most "
-              + RequestDecoder.MAX_HEADER_BYTES
-              + " bytes, in at most "
-              + RequestDecoder.MAX_HEADER_COUNT
-              + " headers.");
-    } else if (cause != null) {
-      return S3Error.BAD_REQUEST.withMessage("The request is not valid HTTP/1.1.");
-    }
-    String transferEncoding = request.headers().get(HttpHeaderNames.TRANSFER_ENCODING);
-    if (transferEncoding != null && !transferEncoding.equalsIgnoreCase("chunked")) {
-      return S3Error.NOT_IMPLEMENTED.withMessage(
-          "The only supported Transfer-Encoding is chunked.");
-    }
-    return admitted
-        ? null
+    S3Exception framingError = RequestDecoder.findFramingError(request);
+    return admitted || framingError != null
+        ? framingError
         : S3Error.SLOW_DOWN.withMessage("The server has reached its connection limit.");
   }
 

@@ -16,6 +16,9 @@ public final class Exchange {
   boolean responseWritten;
   boolean keepAlive;
 
+  /** Whether the response has no {@code Content-Length}, and ends with the connection. */
+  boolean closeDelimited;
+
   Exchange(Connection connection, HttpRequest request, RequestBody body, String requestId) {
     this.connection = connection;
     this.request = request;
@@ -49,8 +52,13 @@ public final class Exchange {
   public void sendResponse(S3Response response) {
     try {
       connection.sendResponse(this, response);
-    } catch (RuntimeException defect) {
-      connection.closeOnFailure(defect);
+    } catch (RuntimeException | Error defect) {
+      abort(defect);
     }
+  }
+
+  /** Closes the connection, because {@code failure} prevents a response. */
+  public void abort(Throwable failure) {
+    connection.closeOnFailure(failure);
   }
 }

@@ -1,17 +1,22 @@
 package dev.tessera.s3.server;
 
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Exception;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Netty's decoder with bounded output. A decoded header, chunk or pipelined request takes up to 20
@@ -36,6 +41,27 @@ final class RequestDecoder extends HttpRequestDecoder {
             .setMaxHeaderSize(MAX_HEADER_BYTES)
             .setMaxChunkSize(S3Server.MAX_READ_BYTES));
     this.ready = ready;
+  }
+
+  /** Returns the error for a {@code request} whose end cannot be found, or null. */
+  static @Nullable S3Exception findFramingError(HttpRequest request) {
+    Throwable cause = request.decoderResult().cause();
+    if (cause instanceof TooLongFrameException) {
+      return S3Error.REQUEST_HEADER_SECTION_TOO_LARGE.withMessage(
+          "The request line and the header section each have at most "
+              + MAX_HEADER_BYTES
+              + " bytes, in at most "
+              + MAX_HEADER_COUNT
+              + " headers.");
+    } else if (cause != null) {
+      return S3Error.BAD_REQUEST.withMessage("The request is not valid HTTP/1.1.");
+    }
+    String transferEncoding = request.headers().get(HttpHeaderNames.TRANSFER_ENCODING);
+    if (transferEncoding != null && !transferEncoding.equalsIgnoreCase("chunked")) {
+      return S3Error.NOT_IMPLEMENTED.withMessage(
+          "The only supported Transfer-Encoding is chunked.");
+    }
+    return null;
   }
 
   /** Returns whether received bytes are waiting for {@link #resumeDecoding}. */

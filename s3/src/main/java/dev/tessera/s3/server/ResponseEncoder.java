@@ -8,9 +8,9 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Map;
 
 /**
- * Encodes the head of a response, with a small body in the same buffer. Every response has a known
- * length, so unlike Netty's encoder this needs no state per connection, which would have left the
- * CPU caches by the time of each response.
+ * Encodes the head of a response, with a small body in the same buffer. No response is chunked, so
+ * unlike Netty's encoder this needs no state per connection, which would have left the CPU caches
+ * by the time of each response.
  */
 final class ResponseEncoder {
   /** Up to this size, a copy costs less than a second buffer and a gathering write. */

@@ -13,6 +13,7 @@ import java.util.Base64;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LegacySignatureTest {
   private static final String SECRET = "secret";
@@ -23,11 +24,43 @@ class LegacySignatureTest {
     "tagging&versionId=null, tagging%26versionId=null",
     "partNumber=1&uploadId=2, partNumber=1%26uploadId%3D2",
     "response-content-disposition=attachment, response-content-disposition%3Dattachment",
-    "response-cache-control=a&response-content-type=b, response-cache-control=a%26response-content-type%3Db"
+    "response-cache-control=a&response-expires=b, response-cache-control=a%26response-expires%3Db"
   })
   void rejectsParametersThatWereMerged(String signedQuery, String mergedQuery) {
     assertThat(verifyUrl(signedQuery, signedQuery).query()).isNotEmpty();
     assertThatThrownBy(() -> verifyUrl(signedQuery, mergedQuery))
+        .hasMessageStartingWith("InvalidArgument");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "inline;filename=a&versionId=1",
+        "attachment;filename=a&tagging",
+        "attachment;filename=a&uploadId=1",
+        "inline;filename=a&response-content-type=text/html",
+        "inline;filename=a&response-content-type=image/png,text/html",
+        "inline;filename=a&response-content-type=image/png&response-content-type=image/png",
+      })
+  void rejectsParametersThatCouldBeSplitOffAFileName(String disposition) {
+    String query = "response-content-disposition=" + disposition;
+    assertThatThrownBy(() -> verifyUrl(query, query)).hasMessageStartingWith("InvalidArgument");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "response-content-type=text/html",
+        "response-content-disposition=inline&response-content-type=application/pdf",
+        "partNumber=1&response-cache-control=a&response-content-disposition=attachment&response-content-type=text/html",
+      })
+  void acceptsOverridesThatAHolderGainsNothingFrom(String query) {
+    assertThat(verifyUrl(query, query).query()).hasSameSizeAs(query.split("&", -1));
+  }
+
+  @Test
+  void rejectsLineFeedInAValue() {
+    assertThatThrownBy(() -> verifyUrl("x-id=\n100\n/photos/other", "x-id=%0A100%0A/photos/other"))
         .hasMessageStartingWith("InvalidArgument");
   }
 
