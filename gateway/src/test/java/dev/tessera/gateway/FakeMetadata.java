@@ -9,6 +9,7 @@ import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteDeadline;
 import dev.tessera.gateway.metadata.WritePermit;
+import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
@@ -119,14 +120,19 @@ final class FakeMetadata {
       }
 
       @Override
+      public long correctTime(long localMillis) {
+        return localMillis;
+      }
+
+      @Override
       public WriteDeadline createDeadline() {
         return new WriteDeadline(Map.of(0, (long) deadlineCount.incrementAndGet()), 0);
       }
 
       @Override
       public CompletableFuture<MutationStatus> writeMutation(
-          Mutation mutation, WriteDeadline deadline) {
-        writeDeadlines.add(deadline);
+          Mutation mutation, WriteSource source) {
+        writeDeadlines.add(source.deadline());
         return deadlinesExpired
             ? CompletableFuture.failedFuture(
                 new RpcException(RpcException.Code.UNAVAILABLE, "The deadline has passed"))

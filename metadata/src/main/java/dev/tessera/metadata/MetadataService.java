@@ -62,7 +62,9 @@ public final class MetadataService {
     Scheduler scheduler = node.scheduler();
     server.register(
         MetadataRpc.DESCRIBE_GROUPS,
-        _ -> completedFuture(new MetadataRpc.GroupStatuses(describeGroups())));
+        _ ->
+            completedFuture(
+                new MetadataRpc.GroupStatuses(describeGroups(), node.wallClock().millis())));
     server.register(MetadataRpc.CONFIRM, request -> completedFuture(confirmEpochs(request)));
     server.register(MetadataRpc.FENCE, request -> completedFuture(fenceEpoch(request)));
     server.register(MetadataRpc.READ, this::evaluateQueries);

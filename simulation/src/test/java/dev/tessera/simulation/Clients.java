@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tessera.gateway.metadata.BucketClosedException;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.Requester;
+import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
@@ -14,6 +15,7 @@ import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -59,13 +61,28 @@ final class Clients {
 
   CompletableFuture<MutationStatus> write(GatewayNode gateway, Mutation mutation) {
     writes.recordRequest(mutation);
+    AtomicBoolean connected = new AtomicBoolean(true);
     CompletableFuture<MutationStatus> status =
         sendRequest(
             gateway,
             mutation.key(),
             mutation,
-            client -> client.writeMutation(mutation, client.createDeadline()),
+            client ->
+                client.writeMutation(
+                    mutation, new WriteSource(client.createDeadline(), connected::get, null)),
             (startTime, result) -> writes.checkAcknowledgement(startTime, mutation, result));
+    // The other clients wait as long as the gateway does, which exercises the deadlines.
+    if (availabilityInvariant == null && simulator.drawBoolean(0.3)) {
+      simulator.scheduleWithin(
+          1,
+          simulator.drawBoolean(0.5) ? 20 : 500,
+          () -> {
+            if (!status.isDone()) {
+              connected.set(false);
+              writes.recordDisconnect(mutation);
+            }
+          });
+    }
     Futures.onComplete(status, _ -> {}, _ -> writes.recordFailure(mutation));
     return status;
   }

@@ -16,6 +16,8 @@ public enum Invariant {
   EXACTLY_ONCE,
   /** A write does not commit after its client may have retried it elsewhere. */
   NO_LATE_WRITE,
+  /** A write does not commit after one of its key that began when its client had disconnected. */
+  ABANDONED_WRITE_ORDER,
   /** Each committed result equals that of the sequential reference model. */
   CORRECT_RESULT,
   /** A page is ordered, within its limit, and full unless it is the last. */

@@ -39,6 +39,8 @@ final class WriteChecker implements SimulatedGroup.Observer {
     int sentCount;
     boolean failed;
     long[] lastSentClocks;
+    long firstSentTime;
+    long disconnectTime = Long.MAX_VALUE;
   }
 
   private final Simulator simulator;
@@ -47,6 +49,10 @@ final class WriteChecker implements SimulatedGroup.Observer {
   private final ReferenceModel model = new ReferenceModel();
   private final Map<ByteBuffer, Requests> requestsByContent = new HashMap<>();
   private final Map<ObjectKey, Integer> minGenerations = new HashMap<>();
+
+  /** For each key or part, the latest time at which a mutation that has committed was sent. */
+  private final Map<Object, Long> lastSentTimes = new HashMap<>();
+
   private final Set<BlobRef> committedBlobs = new LinkedHashSet<>();
   private final Set<BlobRef> deletedBlobs = new HashSet<>();
 
@@ -62,9 +68,15 @@ final class WriteChecker implements SimulatedGroup.Observer {
 
   void recordRequest(Mutation mutation) {
     Requests requests = getRequests(mutation);
-    requests.sentCount++;
+    if (requests.sentCount++ == 0) {
+      requests.firstSentTime = simulator.nextSequence();
+    }
     requests.lastSentClocks =
         cluster.getGroups().stream().mapToLong(group -> group.getState().clockMillis()).toArray();
+  }
+
+  void recordDisconnect(Mutation mutation) {
+    getRequests(mutation).disconnectTime = simulator.nextSequence();
   }
 
   void recordFailure(Mutation mutation) {
@@ -133,7 +145,9 @@ final class WriteChecker implements SimulatedGroup.Observer {
         Mutation mutation = request.mutations().get(index);
         MutationStatus status = applied.statuses().get(index);
         simulator.countPathIf(status == MutationStatus.WRONG_RANGE, RarePath.WRITE_TO_MOVED_RANGE);
+        simulator.countPathIf(status == MutationStatus.STALE_STAMP, RarePath.STALE_STAMP);
         if (status != MutationStatus.WRONG_RANGE
+            && status != MutationStatus.STALE_STAMP
             && status != MutationStatus.BUCKET_CLOSED
             && !(mutation instanceof Mutation.CloseBucket
                 || mutation instanceof Mutation.ReopenBucket)) {
@@ -156,6 +170,15 @@ final class WriteChecker implements SimulatedGroup.Observer {
           Invariant.EXACTLY_ONCE,
           mutation + " committed more often than sentCount=" + requests.sentCount);
       return;
+    }
+    Object target =
+        mutation instanceof Mutation.PutPart put
+            ? List.of(put.uploadId(), put.part().number())
+            : mutation.key();
+    if (lastSentTimes.merge(target, requests.firstSentTime, Math::max) > requests.disconnectTime
+        && requests.sentCount == 1) {
+      simulator.reportViolation(
+          Invariant.ABANDONED_WRITE_ORDER, mutation + " committed after a later write");
     }
     long ageMillis = group.getState().clockMillis() - requests.lastSentClocks[group.getId() - 1];
     if (ageMillis > CLIENT_TIMEOUT_MILLIS) {

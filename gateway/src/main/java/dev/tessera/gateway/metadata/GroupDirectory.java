@@ -40,6 +40,8 @@ public final class GroupDirectory {
   private final RpcClient rpc;
   private final Supplier<ClusterMap> clusterMap;
   private final GroupClocks clocks;
+  private final StorageClocks wallClocks;
+  private final Map<Integer, Long> committedVersions = new ConcurrentHashMap<>();
   private final Set<String> polledAddresses = new HashSet<>();
   private final Set<Integer> groupsToRefresh = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean refreshScheduled = new AtomicBoolean();
@@ -61,6 +63,7 @@ public final class GroupDirectory {
     this.rpc = rpc;
     this.clusterMap = clusterMap;
     this.clocks = new GroupClocks(scheduler, closeConnections);
+    this.wallClocks = new StorageClocks(scheduler);
   }
 
   public void start() {
@@ -86,6 +89,20 @@ public final class GroupDirectory {
 
   WriteDeadline getClocks() {
     return clocks.getCurrent();
+  }
+
+  StorageClocks getWallClocks() {
+    return wallClocks;
+  }
+
+  /** Returns the highest version that any event loop has seen commit. Callable from any thread. */
+  long getCommittedVersion(int groupId) {
+    return committedVersions.getOrDefault(groupId, 0L);
+  }
+
+  /** Callable from any thread. */
+  void observeCommit(int groupId, long version) {
+    committedVersions.merge(groupId, version, Math::max);
   }
 
   /** Polls a group's replicas soon. Callable from any thread. */
@@ -146,13 +163,16 @@ public final class GroupDirectory {
 
   private void pollNode(String address) {
     if (polledAddresses.add(address)) {
+      long startMillis = scheduler.getMillis();
       Futures.onComplete(
           rpc.call(address, MetadataRpc.DESCRIBE_GROUPS, Empty.INSTANCE, POLL_TIMEOUT_MILLIS),
           statuses -> {
             polledAddresses.remove(address);
             clocks.observeClocks(statuses.groups());
+            wallClocks.addSample(address, statuses.wallClockMillis(), startMillis);
             RoutingTable updated = table;
             for (GroupStatus status : statuses.groups()) {
+              observeCommit(status.groupId(), status.version());
               updated = updated.withRecord(status.groupId(), status.record());
             }
             table = updated;

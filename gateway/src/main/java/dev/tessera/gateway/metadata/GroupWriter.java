@@ -20,6 +20,10 @@ import java.util.concurrent.CompletableFuture;
 /**
  * One event loop's writes to one group. A batch is one {@link WriteRequest}, which is repeated
  * unchanged at this group, whoever leads it, until the group commits a result.
+ *
+ * <p>A request is stamped with a committed version before its clients are found connected, so it
+ * cannot undo a write that began after one of them gave up. A mutation whose stamp is stale joins a
+ * later batch.
  */
 final class GroupWriter {
   private static final BatchQueue.Policy REQUEST_POLICY =
@@ -40,12 +44,22 @@ final class GroupWriter {
    *
    * @param groupDeadlineMillis on the group's clock; after it the write cannot commit
    * @param localDeadlineMillis on the scheduler's clock; after it the write is not sent
+   * @param firstVersion the first batch that rejected its stamp, or 0
    */
   private record PendingWrite(
       Mutation mutation,
       long groupDeadlineMillis,
       long localDeadlineMillis,
-      CompletableFuture<MutationStatus> status) {}
+      WriteSource source,
+      long firstVersion,
+      CompletableFuture<MutationStatus> status) {
+    PendingWrite withFirstVersion(long version) {
+      return firstVersion != 0
+          ? this
+          : new PendingWrite(
+              mutation, groupDeadlineMillis, localDeadlineMillis, source, version, status);
+    }
+  }
 
   private final int groupId;
   private final GroupCalls calls;
@@ -69,30 +83,37 @@ final class GroupWriter {
             this::sendBatch);
   }
 
-  CompletableFuture<MutationStatus> writeMutation(Mutation mutation, WriteDeadline deadline) {
+  CompletableFuture<MutationStatus> writeMutation(Mutation mutation, WriteSource source) {
+    WriteDeadline deadline = source.deadline();
     PendingWrite write =
         new PendingWrite(
             mutation,
             deadline.getGroupClock(groupId) + WriteRequest.LIFETIME_MILLIS,
             deadline.getLocalDeadlineMillis(),
+            source,
+            0,
             new CompletableFuture<>());
     queue.add(write);
     return write.status();
   }
 
   private CompletableFuture<?> sendBatch(List<PendingWrite> batch) {
+    long stamp = calls.getDirectory().getCommittedVersion(groupId);
     long groupClockMillis = calls.getDirectory().getClocks().getGroupClock(groupId);
     long nowMillis = calls.getScheduler().getMillis();
     List<PendingWrite> writes = new ArrayList<>(batch.size());
     List<Mutation> mutations = new ArrayList<>(batch.size());
+    List<WriteRequest.Origin> origins = new ArrayList<>(batch.size());
     long deadlineMillis = Long.MAX_VALUE;
     for (PendingWrite write : batch) {
       if (write.groupDeadlineMillis() - groupClockMillis < MIN_REMAINING_MILLIS
-          || write.localDeadlineMillis() - nowMillis < MIN_REMAINING_MILLIS) {
+          || write.localDeadlineMillis() - nowMillis < MIN_REMAINING_MILLIS
+          || !write.source().requester().isWaiting()) {
         failWrites(List.of(write));
       } else {
         writes.add(write);
         mutations.add(write.mutation());
+        origins.add(new WriteRequest.Origin(write.firstVersion(), write.source().invocation()));
         deadlineMillis = Math.min(deadlineMillis, write.groupDeadlineMillis());
       }
     }
@@ -102,7 +123,12 @@ final class GroupWriter {
     CompletableFuture<Empty> finished = new CompletableFuture<>();
     sendRequest(
         new WriteRequest(
-            groupId, new WriteRequest.Id(clientId, nextSequence++), deadlineMillis, mutations),
+            groupId,
+            new WriteRequest.Id(clientId, nextSequence++),
+            deadlineMillis,
+            mutations,
+            stamp,
+            origins),
         writes,
         finished);
     return finished;
@@ -144,9 +170,14 @@ final class GroupWriter {
   }
 
   private void completeWrites(List<PendingWrite> writes, WriteResult.Applied result) {
+    calls.getDirectory().observeCommit(groupId, result.version());
     for (int index = 0; index < writes.size(); index++) {
       PendingWrite write = writes.get(index);
       MutationStatus status = result.statuses().get(index);
+      if (status == MutationStatus.STALE_STAMP) {
+        queue.add(write.withFirstVersion(result.version()));
+        continue;
+      }
       if (status == MutationStatus.OK
           && result.version() != 0
           && !result.supersededIndexes().contains(index)) {

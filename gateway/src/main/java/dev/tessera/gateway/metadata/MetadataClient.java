@@ -41,6 +41,9 @@ public interface MetadataClient {
   CompletableFuture<List<Upload>> listUploads(
       ObjectKey prefix, ObjectKey start, String afterUploadId, int maxEntries);
 
+  /** Returns the wall clock reading {@code localMillis}, or the storage nodes' if it is wrong. */
+  long correctTime(long localMillis);
+
   /** Returns null if a write to {@code key} is shed. Ask before storing any of its bytes. */
   @Nullable WritePermit admitWrite(ObjectKey key);
 
@@ -50,10 +53,11 @@ public interface MetadataClient {
   WriteDeadline createDeadline();
 
   /**
-   * Commits {@code mutation} at most once. The status is never {@code WRONG_RANGE} or {@code
+   * Commits {@code mutation} at most once, and not after a write that began when its client had
+   * disconnected. The status is never {@code WRONG_RANGE}, {@code STALE_STAMP} or {@code
    * BUCKET_CLOSED}.
    */
-  CompletableFuture<MutationStatus> writeMutation(Mutation mutation, WriteDeadline deadline);
+  CompletableFuture<MutationStatus> writeMutation(Mutation mutation, WriteSource source);
 
   /**
    * Closes every range of a bucket for deletion {@code attempt}. Returns {@code OK}, {@code

@@ -39,7 +39,7 @@ final class RoutedWrites {
     this.listener = listener;
   }
 
-  CompletableFuture<MutationStatus> writeMutation(Mutation mutation, WriteDeadline deadline) {
+  CompletableFuture<MutationStatus> writeMutation(Mutation mutation, WriteSource source) {
     if (pendingCount == MAX_PENDING_WRITE_COUNT) {
       return failedFuture(
           new RpcException(
@@ -51,7 +51,7 @@ final class RoutedWrites {
     routeWrite(
         mutation.key(),
         _ -> mutation,
-        deadline,
+        source,
         (_, status) -> {
           pendingCount--;
           if (status == MutationStatus.BUCKET_CLOSED) {
@@ -79,7 +79,7 @@ final class RoutedWrites {
     routeWrite(
         range.start(),
         route -> createMutation.apply(range.intersect(route.owned().range())),
-        calls.getDirectory().getClocks(),
+        WriteSource.withoutClient(calls.getDirectory().getClocks()),
         (route, status) ->
             rest.complete(
                 status == MutationStatus.OK
@@ -92,14 +92,14 @@ final class RoutedWrites {
   private void routeWrite(
       ObjectKey key,
       Function<Route, Mutation> createMutation,
-      WriteDeadline deadline,
+      WriteSource source,
       BiConsumer<Route, MutationStatus> onResult,
       Consumer<Throwable> onFailure) {
     IntConsumer retry =
         groupId -> {
-          if (calls.getScheduler().getMillis() < deadline.getLocalDeadlineMillis()) {
+          if (calls.getScheduler().getMillis() < source.deadline().getLocalDeadlineMillis()) {
             calls.retryLater(
-                groupId, () -> routeWrite(key, createMutation, deadline, onResult, onFailure));
+                groupId, () -> routeWrite(key, createMutation, source, onResult, onFailure));
           } else {
             onFailure.accept(GroupCalls.createTimeoutException(key));
           }
@@ -114,7 +114,7 @@ final class RoutedWrites {
             route.groupId(),
             groupId -> new GroupWriter(groupId, calls, random.nextLong(), listener));
     Futures.onComplete(
-        writer.writeMutation(createMutation.apply(route), deadline),
+        writer.writeMutation(createMutation.apply(route), source),
         status -> {
           if (status == MutationStatus.WRONG_RANGE) {
             retry.accept(route.groupId());

@@ -84,14 +84,18 @@ public final class ValidatingMetadataClient implements MetadataClient {
   }
 
   @Override
+  public long correctTime(long localMillis) {
+    return directory.getWallClocks().correctTime(localMillis);
+  }
+
+  @Override
   public WriteDeadline createDeadline() {
     return directory.getClocks();
   }
 
   @Override
-  public CompletableFuture<MutationStatus> writeMutation(
-      Mutation mutation, WriteDeadline deadline) {
-    return writes.writeMutation(mutation, deadline);
+  public CompletableFuture<MutationStatus> writeMutation(Mutation mutation, WriteSource source) {
+    return writes.writeMutation(mutation, source);
   }
 
   @Override

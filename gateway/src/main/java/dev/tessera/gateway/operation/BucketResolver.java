@@ -72,7 +72,7 @@ final class BucketResolver {
         .fetchDeadline()
         .thenCompose(deadlineMillis ->
             metadata
-                .writeMutation(DEADLINE_CHECK, request.getDeadline())
+                .writeMutation(DEADLINE_CHECK, request.createWriteSource(null))
                 .thenCompose(_ -> request.recheckAuthorization())
                 .thenApply(_ -> deadlineMillis));
   }

@@ -73,7 +73,7 @@ record Completion(List<ListedPart> listedParts) {
   }
 
   /** Checks the list against the uploaded parts and the headers of {@code head}. */
-  ObjectRecord assembleObject(Upload upload, S3Request head) {
+  ObjectRecord assembleObject(Upload upload, S3Request head, long lastModifiedMillis) {
     List<PartRecord> parts = selectParts(upload);
     long size = parts.stream().mapToLong(part -> part.summary().size()).sum();
     if (size > MAX_OBJECT_BYTES) {
@@ -91,7 +91,7 @@ record Completion(List<ListedPart> listedParts) {
     }
     UploadRecord record = upload.record();
     return new ObjectRecord(
-        new ObjectSummary(size, System.currentTimeMillis(), computeEtag()),
+        new ObjectSummary(size, lastModifiedMillis, computeEtag()),
         new Content(new byte[0], parts.stream().flatMap(part -> part.blobs().stream()).toList()),
         record.headers(),
         record.tags(),

@@ -74,7 +74,7 @@ final class Failures {
           throw S3Error.INSUFFICIENT_STORAGE.withMessage("The disk of a metadata replica is full.");
       case BUCKET_NOT_EMPTY ->
           throw S3Error.BUCKET_NOT_EMPTY.withMessage("The bucket is not empty.");
-      case ATTEMPT_ABORTED, BUCKET_CLOSED, WRONG_RANGE, GENERATION_FENCED ->
+      case ATTEMPT_ABORTED, BUCKET_CLOSED, WRONG_RANGE, STALE_STAMP, GENERATION_FENCED ->
           throw createUnavailable("The write was not committed (" + status + ").");
     }
   }

@@ -48,7 +48,7 @@ record MultipartUploads(Store store) {
     S3Request head = request.head;
     ChecksumAlgorithm algorithm = DeclaredChecksum.findRequestedAlgorithm(head);
     String type = selectChecksumType(algorithm, head.getHeader(AmzHeaders.CHECKSUM_TYPE));
-    long nowMillis = System.currentTimeMillis();
+    long nowMillis = store.getCurrentMillis();
     // The time comes first, so that a key's uploads are listed in the order of their creation.
     String uploadId =
         HexFormat.of().toHexDigits(nowMillis)
@@ -110,7 +110,7 @@ record MultipartUploads(Store store) {
                 PartRecord part =
                     new PartRecord(
                         number,
-                        stored.createSummary(),
+                        stored.createSummary(store.getCurrentMillis()),
                         stored.content().blobs(),
                         stored.checksum());
                 return store
@@ -189,7 +189,7 @@ record MultipartUploads(Store store) {
     Condition condition = WriteConditions.parseCondition(head);
     return getUpload(head, true)
         .thenCompose(upload -> {
-          ObjectRecord object = completion.assembleObject(upload, head);
+          ObjectRecord object = completion.assembleObject(upload, head, store.getCurrentMillis());
           return store
               .admitAndCommit(
                   request, head.key(), key -> new Mutation.CompleteUpload(key, object, condition))

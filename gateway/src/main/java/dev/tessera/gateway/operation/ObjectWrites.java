@@ -121,7 +121,7 @@ record ObjectWrites(Store store) {
       Request request, NewObject target, StoredContent stored) {
     ObjectRecord object =
         new ObjectRecord(
-            stored.createSummary(),
+            stored.createSummary(store.getCurrentMillis()),
             stored.content(),
             target.headers,
             target.tags,

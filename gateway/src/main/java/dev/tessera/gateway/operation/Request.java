@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteDeadline;
+import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.s3.Operation;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
@@ -40,8 +42,8 @@ final class Request implements Requester {
     return exchange.isConnected();
   }
 
-  WriteDeadline getDeadline() {
-    return requireNonNull(deadline);
+  WriteSource createWriteSource(@Nullable Invocation invocation) {
+    return new WriteSource(requireNonNull(deadline), exchange::pollConnection, invocation);
   }
 
   /** Runs {@code check}, which throws to deny, now and in each {@link #recheckAuthorization}. */

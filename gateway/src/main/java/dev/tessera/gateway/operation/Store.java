@@ -30,6 +30,11 @@ record Store(MetadataClient metadata, BucketResolver buckets, TransferResources 
   /** An object up to this size is stored in its metadata record, without a blob. */
   static final int MAX_INLINE_BYTES = 1024;
 
+  /** Returns the time for a stored timestamp. One wrong clock does not affect it. */
+  long getCurrentMillis() {
+    return metadata.correctTime(System.currentTimeMillis());
+  }
+
   /** Returns the current version of an object, or fails with {@code NoSuchKey}. */
   CompletableFuture<ObjectRecord> getObject(Request request, String bucketName, String name) {
     return buckets
@@ -73,7 +78,8 @@ record Store(MetadataClient metadata, BucketResolver buckets, TransferResources 
     if (!request.isWaiting()) {
       throw S3Error.REQUEST_TIMEOUT.withMessage("The connection closed before the commit.");
     }
-    return metadata.writeMutation(mutation, request.getDeadline());
+    return metadata.writeMutation(
+        mutation, request.createWriteSource(Invocations.findInvocation(request, mutation)));
   }
 
   /** Commits a mutation of the request's key, and fails unless the result is {@code OK}. */

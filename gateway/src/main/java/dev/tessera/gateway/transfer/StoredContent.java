@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Durable bytes that no metadata refers to yet. */
 public record StoredContent(
     Content content, long size, String etag, @Nullable ObjectChecksum checksum) {
-  public ObjectSummary createSummary() {
-    return new ObjectSummary(size, System.currentTimeMillis(), etag);
+  public ObjectSummary createSummary(long lastModifiedMillis) {
+    return new ObjectSummary(size, lastModifiedMillis, etag);
   }
 }

@@ -61,7 +61,7 @@ class BlobCollectionTest extends BlobClusterFixture {
       GroupStatus status =
           new GroupStatus(1, record, 0, 0, true, true, List.of(node), false, 0, 0, 0);
       server.register(
-          MetadataRpc.DESCRIBE_GROUPS, _ -> completedFuture(new GroupStatuses(List.of(status))));
+          MetadataRpc.DESCRIBE_GROUPS, _ -> completedFuture(new GroupStatuses(List.of(status), 0)));
       server.register(
           MetadataRpc.RAISE_GENERATION,
           request -> {

@@ -72,7 +72,7 @@ abstract class MockGroup implements RpcClient {
           new GroupStatus(
               1, RECORD, 1, scheduler.getMillis(), true, true, List.of(), false, 0, 0, 0);
       scheduler.schedule(
-          1, () -> response.complete(new MetadataRpc.GroupStatuses(List.of(status))));
+          1, () -> response.complete(new MetadataRpc.GroupStatuses(List.of(status), 0)));
     } else {
       lastTimeoutMillis = timeoutMillis;
       handleRequest(request, response);

@@ -56,7 +56,7 @@ class CompletionTest {
                 new UploadRecord("1", 0, List.of(), List.of(), null, null),
                 parts),
             S3Request.parse(
-                new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/photos/key"),
-                null));
+                new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/photos/key"), null),
+            0);
   }
 }

@@ -8,6 +8,7 @@ import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.MoveState;
 import dev.tessera.metadata.state.MoveState.Outgoing;
 import dev.tessera.metadata.state.RangeChange;
+import dev.tessera.metadata.state.RetryHistory;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.rpc.Empty;
@@ -174,10 +175,14 @@ final class RangeMover {
     int groupId = move.destinationGroupId();
     Futures.onComplete(
         move.phase() == MoveState.Phase.HANDED_OFF
-            ? destination.callLeader(
-                MoveRpc.ADOPT,
-                new MoveRpc.AdoptRequest(
-                    groupId, new RangeChange.Adopt(id, term.getState().minGeneration())))
+            ? term.readSnapshot(RetryHistory::readNewestResults)
+                .thenCompose(retryResults ->
+                    destination.callLeader(
+                        MoveRpc.ADOPT,
+                        new MoveRpc.AdoptRequest(
+                            groupId,
+                            new RangeChange.Adopt(
+                                id, term.getState().minGeneration(), retryResults))))
             : destination.callLeader(
                 MoveRpc.IMPORT,
                 new MoveRpc.ImportRequest(groupId, new GroupCommand.AbortImport(id))),

@@ -52,6 +52,7 @@ final class WritePipeline {
   private final WriteQueue queue;
   private final Listener listener;
   private final BatchPacer pacer;
+  private final WriteFence fence;
   private long lastVersion;
   private long lastAdvanceMillis;
   private int batchesInFlight;
@@ -69,6 +70,7 @@ final class WritePipeline {
             new BatchPacer.Pacing(BUSY_BATCH_MUTATION_COUNT, BUSY_INTERVAL_MILLIS),
             this::startBatch);
     this.lastVersion = Versions.getOpenVersion(record.epoch());
+    this.fence = new WriteFence(lastVersion);
     this.lastAdvanceMillis = term.getMillis() - HEARTBEAT_PERIOD_MILLIS;
   }
 
@@ -105,6 +107,7 @@ final class WritePipeline {
     List<WriteRequest> requests = writes.stream().map(PendingWrite::request).toList();
     int[] hashes = BatchHashes.computeHashes(requests);
     long version = lastVersion + 1;
+    int[] staleIndexes = fence.findStaleMutations(requests, version, term.getMillis());
     pacer.recordBatch(requests.stream().mapToInt(request -> request.mutations().size()).sum());
     batchesInFlight++;
     advanceWitness(
@@ -113,7 +116,12 @@ final class WritePipeline {
         () ->
             proposeBatch(
                 new GroupCommand.Batch(
-                    version, term.readGroupClock(), hashes, requests, term.getLog().isDiskFull()),
+                    version,
+                    term.readGroupClock(),
+                    hashes,
+                    requests,
+                    term.getLog().isDiskFull(),
+                    staleIndexes),
                 writes),
         () ->
             WriteQueue.failWrites(

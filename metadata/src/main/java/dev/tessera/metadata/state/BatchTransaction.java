@@ -128,6 +128,11 @@ final class BatchTransaction {
         return MutationStatus.PRECONDITION_FAILED;
       }
       garbage.addAll(previous.content().blobs());
+      long previousMillis = previous.summary().lastModifiedMillis();
+      if (object != null && object.summary().lastModifiedMillis() < previousMillis) {
+        slot.setAdjustedObject(object.withLastModified(previousMillis));
+        return MutationStatus.OK;
+      }
     }
     slot.setObject(object, mutation);
     return MutationStatus.OK;

@@ -15,10 +15,17 @@ public sealed interface GroupCommand {
   /**
    * Writes whose {@code hashes} the witness has already raised to {@code version}. With {@code
    * diskFull}, only those that free space succeed.
+   *
+   * @param staleIndexes the mutations, counted across the requests, whose stamp the leader rejects
    */
   @Tag(1)
   record Batch(
-      long version, long clockMillis, int[] hashes, List<WriteRequest> requests, boolean diskFull)
+      long version,
+      long clockMillis,
+      int[] hashes,
+      List<WriteRequest> requests,
+      boolean diskFull,
+      int[] staleIndexes)
       implements GroupCommand {}
 
   /** Advances the clock of a group that has no writes. */

@@ -20,7 +20,8 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   }
 
   private final Listener listener;
-  private final RequestHistory history = new RequestHistory();
+  private final RequestHistory history = new RequestHistory(RowKeys.REQUEST_HISTORY);
+  private final RetryHistory retries = new RetryHistory();
   private volatile @Nullable KeyValueStore store;
   private volatile GroupState state = GroupState.INITIAL;
 
@@ -55,6 +56,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   public void restore(KeyValueStore newStore) {
     store = newStore;
     history.restore(newStore);
+    retries.restore(newStore);
     GroupState restored = GroupState.readFrom(newStore);
     cachedRows = rowCache.startGeneration(restored.version());
     publishState(restored);
@@ -66,7 +68,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     WriteSet changes = new WriteSet();
     GroupCommand command = GroupCommand.CODEC.decode(entry);
     ApplyResult result =
-        new StateTransition(state, addRowCache(current, state), history, changes)
+        new StateTransition(state, addRowCache(current, state), history, retries, changes)
             .applyCommand(command, index, term);
     updateRowCache(command, result.state().version(), changes);
     current.write(changes, index);

@@ -28,6 +28,7 @@ final class ObjectChanges {
     private final byte[] row;
     private @Nullable ObjectRecord object;
     private @Nullable Mutation lastWriter;
+    private boolean changed;
 
     private Slot(byte[] row) {
       this.row = row;
@@ -40,12 +41,20 @@ final class ObjectChanges {
     void setObject(@Nullable ObjectRecord newObject, Mutation writer) {
       object = newObject;
       lastWriter = writer;
+      changed = true;
+    }
+
+    /** Stores an object that differs from the one in its mutation, which must not be cached. */
+    void setAdjustedObject(ObjectRecord newObject) {
+      object = newObject;
+      lastWriter = null;
+      changed = true;
     }
 
     /** Returns whether a mutation other than this very instance wrote the object last. */
     @SuppressWarnings("ReferenceEquality")
     boolean isSuperseded(Mutation mutation) {
-      return lastWriter != null && lastWriter != mutation;
+      return changed && lastWriter != mutation;
     }
   }
 
@@ -77,9 +86,9 @@ final class ObjectChanges {
 
   void saveTo(WriteSet changes) {
     for (Slot slot : sortedSlots) {
-      if (slot.lastWriter != null && slot.object != null) {
+      if (slot.changed && slot.object != null) {
         changes.put(slot.row, ObjectRecord.CODEC.encode(slot.object));
-      } else if (slot.lastWriter != null) {
+      } else if (slot.changed) {
         changes.delete(slot.row);
       }
     }

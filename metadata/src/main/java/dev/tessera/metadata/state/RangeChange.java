@@ -18,9 +18,11 @@ public sealed interface RangeChange {
   @Tag(3)
   record HandOff(long moveNumber) implements RangeChange {}
 
-  /** Takes over the range of an incoming move, with the source's generation limit. */
+  /** Takes over the range of an incoming move, with the source's generation limit and retries. */
   @Tag(4)
-  record Adopt(MoveState.MoveId id, int minGeneration) implements RangeChange {}
+  record Adopt(
+      MoveState.MoveId id, int minGeneration, List<RequestHistory.RequestResult> retryResults)
+      implements RangeChange {}
 
   /** Raises every arrival version, which invalidates the group's entries in all caches. */
   @Tag(5)

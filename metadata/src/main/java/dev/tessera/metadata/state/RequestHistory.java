@@ -17,22 +17,28 @@ import org.jspecify.annotations.Nullable;
  * The results on recent write requests, which make a retry harmless. Each batch stores one row, and
  * the row goes when every deadline in it has passed.
  */
-final class RequestHistory {
+public final class RequestHistory {
   private static final Codec<Row> CODEC = Codec.of(Row.class);
 
-  record RequestResult(WriteRequest.Id id, List<MutationStatus> statuses) {}
+  /** The status of each mutation of a request. */
+  public record RequestResult(WriteRequest.Id id, List<MutationStatus> statuses) {}
 
   record Row(long version, long lastDeadlineMillis, List<RequestResult> results) {}
 
   private final Map<WriteRequest.Id, List<MutationStatus>> statusesById = new HashMap<>();
   private final Queue<Row> rows = new ArrayDeque<>();
   private final List<RequestResult> unsavedResults = new ArrayList<>();
+  private final byte table;
   private long unsavedDeadlineMillis;
+
+  RequestHistory(byte table) {
+    this.table = table;
+  }
 
   void restore(KeyValueView view) {
     statusesById.clear();
     rows.clear();
-    RowKeys.getNumberedRows(RowKeys.REQUEST_HISTORY, 0, Long.MAX_VALUE)
+    RowKeys.getNumberedRows(table, 0, Long.MAX_VALUE)
         .forEachRow(
             view,
             (_, value) -> {
@@ -46,10 +52,15 @@ final class RequestHistory {
     return statusesById.get(id);
   }
 
-  void addResult(WriteRequest request, List<MutationStatus> statuses) {
-    statusesById.put(request.id(), statuses);
-    unsavedResults.add(new RequestResult(request.id(), statuses));
-    unsavedDeadlineMillis = Math.max(unsavedDeadlineMillis, request.deadlineMillis());
+  List<RequestResult> listNewestResults(int maxCount) {
+    List<RequestResult> results = rows.stream().flatMap(row -> row.results().stream()).toList();
+    return results.subList(Math.max(0, results.size() - maxCount), results.size());
+  }
+
+  void addResult(WriteRequest.Id id, List<MutationStatus> statuses, long deadlineMillis) {
+    statusesById.put(id, statuses);
+    unsavedResults.add(new RequestResult(id, statuses));
+    unsavedDeadlineMillis = Math.max(unsavedDeadlineMillis, deadlineMillis);
   }
 
   /** Stores the results of the batch with {@code version}, and drops the expired ones. */
@@ -57,12 +68,12 @@ final class RequestHistory {
     while (!rows.isEmpty() && rows.element().lastDeadlineMillis() < clockMillis) {
       Row expired = rows.remove();
       expired.results().forEach(result -> statusesById.remove(result.id()));
-      changes.delete(RowKeys.getNumberedRow(RowKeys.REQUEST_HISTORY, expired.version()));
+      changes.delete(RowKeys.getNumberedRow(table, expired.version()));
     }
     if (!unsavedResults.isEmpty()) {
       Row row = new Row(version, unsavedDeadlineMillis, List.copyOf(unsavedResults));
       rows.add(row);
-      changes.put(RowKeys.getNumberedRow(RowKeys.REQUEST_HISTORY, version), CODEC.encode(row));
+      changes.put(RowKeys.getNumberedRow(table, version), CODEC.encode(row));
       unsavedResults.clear();
       unsavedDeadlineMillis = 0;
     }

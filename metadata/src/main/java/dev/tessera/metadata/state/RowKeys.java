@@ -20,6 +20,7 @@ final class RowKeys {
   static final byte CHANGE_LOG = 'C';
   static final byte GARBAGE = 'G';
   static final byte REQUEST_HISTORY = 'H';
+  static final byte RETRY_HISTORY = 'I';
 
   /** Current versions. Noncurrent versions would be a table of their own, laid out like uploads. */
   private static final byte OBJECTS = 'O';

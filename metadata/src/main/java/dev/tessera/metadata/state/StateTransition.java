@@ -6,7 +6,6 @@ import dev.tessera.metadata.state.MoveState.Phase;
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.ChangeRecord;
 import dev.tessera.protocol.metadata.EpochRecord;
-import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.metadata.WriteRequest;
@@ -14,12 +13,15 @@ import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.raft.KeyValueView;
 import dev.tessera.raft.WriteSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Applies one {@link GroupCommand} to a {@link GroupState}, and collects the changed rows. */
 final class StateTransition {
   private final KeyValueView view;
   private final RequestHistory history;
+  private final RetryHistory retries;
   private final WriteSet changes;
   private EpochRecord record;
   private long version;
@@ -30,7 +32,13 @@ final class StateTransition {
   private MoveState moves;
   private List<WriteResult> writeResults = List.of();
 
-  StateTransition(GroupState state, KeyValueView view, RequestHistory history, WriteSet changes) {
+  StateTransition(
+      GroupState state,
+      KeyValueView view,
+      RequestHistory history,
+      RetryHistory retries,
+      WriteSet changes) {
+    this.retries = retries;
     this.view = view;
     this.history = history;
     this.changes = changes;
@@ -88,21 +96,28 @@ final class StateTransition {
     advanceVersion(batch.version(), batch.hashes());
     BatchTransaction transaction = new BatchTransaction(view, record, minGeneration, batch);
     writeResults = new ArrayList<>(batch.requests().size());
+    int mutationCount = 0;
     for (WriteRequest request : batch.requests()) {
-      writeResults.add(applyRequest(request, transaction));
+      int firstIndex = mutationCount;
+      IntPredicate isStale =
+          index -> Arrays.binarySearch(batch.staleIndexes(), firstIndex + index) >= 0;
+      writeResults.add(applyRequest(request, isStale, transaction));
+      mutationCount += request.mutations().size();
     }
     for (int index = 0; index < writeResults.size(); index++) {
       markSuperseded(batch.requests().get(index), writeResults.get(index), transaction);
     }
     garbage = garbage.appendBlobs(transaction.saveTo(changes), clockMillis, changes);
     history.saveBatch(version, clockMillis, changes);
+    retries.saveBatch(version, clockMillis, changes);
     return true;
   }
 
   /**
    * Checks the request ID before range ownership: the range may have moved since the first attempt.
    */
-  private WriteResult applyRequest(WriteRequest request, BatchTransaction transaction) {
+  private WriteResult applyRequest(
+      WriteRequest request, IntPredicate isStale, BatchTransaction transaction) {
     List<MutationStatus> earlierResult = history.findResult(request.id());
     if (earlierResult != null) {
       return new WriteResult.Applied(0, earlierResult, new ArrayList<>());
@@ -111,11 +126,25 @@ final class StateTransition {
       return new WriteResult.Expired();
     }
     List<MutationStatus> statuses = new ArrayList<>(request.mutations().size());
-    for (Mutation mutation : request.mutations()) {
-      statuses.add(transaction.applyMutation(mutation));
+    List<Integer> repeatedIndexes = new ArrayList<>();
+    for (int index = 0; index < request.mutations().size(); index++) {
+      WriteRequest.Origin origin = request.findOrigin(index);
+      WriteRequest.Invocation invocation = origin == null ? null : origin.invocation();
+      MutationStatus status = invocation == null ? null : retries.findStatus(invocation);
+      if (status != null) {
+        repeatedIndexes.add(index);
+      } else if (isStale.test(index)) {
+        status = MutationStatus.STALE_STAMP;
+      } else {
+        status = transaction.applyMutation(request.mutations().get(index));
+        if (invocation != null) {
+          retries.addStatus(invocation, status, clockMillis);
+        }
+      }
+      statuses.add(status);
     }
-    history.addResult(request, statuses);
-    return new WriteResult.Applied(version, statuses, new ArrayList<>());
+    history.addResult(request.id(), statuses, request.deadlineMillis());
+    return new WriteResult.Applied(version, statuses, repeatedIndexes);
   }
 
   private static void markSuperseded(
@@ -177,6 +206,8 @@ final class StateTransition {
     }
     moves = moves.withIncoming(null);
     minGeneration = Math.max(minGeneration, adopt.minGeneration());
+    retries.addMovedResults(adopt.retryResults(), clockMillis);
+    retries.saveBatch(version, clockMillis, changes);
     return OwnedRanges.addRange(ranges, incoming.range(), version);
   }
 

@@ -116,7 +116,7 @@ final class TestGroup implements GroupStateMachine.Listener {
 
   GroupCommand createBatch(long version, int[] hashes, WriteRequest... requests) {
     return new GroupCommand.Batch(
-        version, getState().clockMillis(), hashes, List.of(requests), false);
+        version, getState().clockMillis(), hashes, List.of(requests), false, new int[0]);
   }
 
   WriteResult applyRequest(WriteRequest request) {

@@ -51,8 +51,8 @@ public final class MetadataRpc {
 
   private MetadataRpc() {}
 
-  /** The groups of one node. */
-  public record GroupStatuses(List<GroupStatus> groups) {}
+  /** The groups of one node, and its wall clock. */
+  public record GroupStatuses(List<GroupStatus> groups, long wallClockMillis) {}
 
   /**
    * Queries to answer from one snapshot, once the replica has applied {@code minVersion}.

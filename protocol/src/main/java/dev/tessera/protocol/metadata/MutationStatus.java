@@ -17,5 +17,7 @@ public enum MutationStatus {
   /** A blob belongs to an upload generation that is fenced for orphan collection. */
   GENERATION_FENCED,
   /** The disk of a replica is nearly full, and the mutation would add data. */
-  STORAGE_FULL
+  STORAGE_FULL,
+  /** The key may have been written since the request's stamp. The blobs remain usable. */
+  STALE_STAMP
 }

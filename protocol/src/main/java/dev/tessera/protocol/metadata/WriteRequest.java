@@ -1,17 +1,51 @@
 package dev.tessera.protocol.metadata;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Mutations that a group applies at most once, however often the request is repeated.
  *
  * @param deadlineMillis on the group's clock. The group rejects the request after it, and remembers
  *     the result until then.
+ * @param stamp a version of the group that the gateway had seen before it found the client of each
+ *     mutation still connected. Only mutations with an origin are compared with it.
+ * @param origins one for each mutation, or none if no client has sent them
  */
-public record WriteRequest(int groupId, Id id, long deadlineMillis, List<Mutation> mutations) {
+public record WriteRequest(
+    int groupId,
+    Id id,
+    long deadlineMillis,
+    List<Mutation> mutations,
+    long stamp,
+    List<Origin> origins) {
   /** The time from the last observed group clock to the deadline. */
   public static final long LIFETIME_MILLIS = 5_000;
 
+  /** Creates a request of the group's own leader. */
+  public WriteRequest(int groupId, Id id, long deadlineMillis, List<Mutation> mutations) {
+    this(groupId, id, deadlineMillis, mutations, 0, List.of());
+  }
+
   /** A random number of the sender, and its request counter. */
   public record Id(long clientId, long sequence) {}
+
+  /**
+   * What is known of the client's request behind a mutation.
+   *
+   * @param firstVersion the first batch that returned {@code STALE_STAMP} for it, or 0
+   */
+  public record Origin(long firstVersion, @Nullable Invocation invocation) {}
+
+  /**
+   * One attempt of an SDK call.
+   *
+   * @param hash equal for the same mutation in all attempts of the call
+   * @param attemptNumber from 1, or 0 if the SDK does not number its attempts
+   */
+  public record Invocation(long hash, int attemptNumber) {}
+
+  public @Nullable Origin findOrigin(int mutationIndex) {
+    return origins.isEmpty() ? null : origins.get(mutationIndex);
+  }
 }

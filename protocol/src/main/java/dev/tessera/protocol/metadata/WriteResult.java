@@ -9,7 +9,7 @@ public sealed interface WriteResult {
    * The status of each mutation.
    *
    * @param version the batch's version, or 0 if this repeats an earlier result
-   * @param supersededIndexes the mutations whose object was written again in the same batch
+   * @param supersededIndexes the mutations whose object is not stored as sent after this batch
    */
   @Tag(1)
   record Applied(long version, List<MutationStatus> statuses, List<Integer> supersededIndexes)

@@ -36,6 +36,12 @@ public record ObjectRecord(
         + partBytes;
   }
 
+  public ObjectRecord withLastModified(long lastModifiedMillis) {
+    ObjectSummary newSummary =
+        new ObjectSummary(summary.size(), lastModifiedMillis, summary.etag());
+    return new ObjectRecord(newSummary, content, headers, tags, checksum, multipart);
+  }
+
   public ObjectRecord withTags(List<Attribute> newTags) {
     return new ObjectRecord(summary, content, headers, newTags, checksum, multipart);
   }

@@ -13,6 +13,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
@@ -51,6 +52,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final long LINGER_MILLIS = 5000;
 
   private static final int TIMEOUT_CHECKS_PER_PERIOD = 4;
+  private static final int TCP_ESTABLISHED = 1;
 
   @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace.
   private static final S3Exception DISCONNECTED =
@@ -145,6 +147,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   boolean isConnected() {
     return channel.isActive() && !listener.revoked;
+  }
+
+  /** Asks the kernel, which knows of a FIN or a reset behind any unread bytes. */
+  boolean pollConnection() {
+    return isConnected()
+        && (!(channel instanceof EpollSocketChannel socket)
+            || socket.tcpInfo(loop.tcpInfo).state() == TCP_ESTABLISHED);
   }
 
   @Nullable SocketAddress getRemoteAddress() {

@@ -48,6 +48,11 @@ public final class Exchange {
     return connection.isConnected();
   }
 
+  /** Like {@link #isConnected}, but also sees a disconnect that the loop has not processed yet. */
+  public boolean pollConnection() {
+    return connection.pollConnection();
+  }
+
   /** Sends {@code response}. An exception closes the connection and does not reach the caller. */
   public void sendResponse(S3Response response) {
     try {

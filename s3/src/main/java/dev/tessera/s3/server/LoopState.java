@@ -1,6 +1,7 @@
 package dev.tessera.s3.server;
 
 import dev.tessera.s3.Timestamps;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.util.AsciiString;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -10,6 +11,7 @@ final class LoopState {
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
   final RequestHandler handler;
+  final EpollTcpInfo tcpInfo = new EpollTcpInfo();
   private long nextRequestId = new SecureRandom().nextLong();
   private long dateSeconds;
   private AsciiString date = AsciiString.EMPTY_STRING;

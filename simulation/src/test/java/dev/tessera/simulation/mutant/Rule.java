@@ -120,6 +120,10 @@ enum Rule {
   CLOCK_GAP_CLOSES_CONNECTIONS(
       replaceValue("GroupClocks", "stepMillis <= MAX_STEP_MILLIS", "true")),
 
+  STAMP_CHECK(replaceValue("StateTransition", "isStale.test(index)", "false")),
+  STAMP_FROM_CURRENT_EPOCH(skipStatement("WriteFence", "Arrays.fill(firstVersions, openVersion);")),
+  STAMP_ONLY_WHILE_CONNECTED(
+      replaceValue("GroupWriter", "!write.source().requester().isWaiting()", "false")),
   DIRTY_KEY_COPY(skipStatement("RangeCopy", "dirtyKeys.add(mutation.key());")),
   FAILED_PROPOSAL_ABORTS_COPY(
       new Patch("RangeCopy", "trackingLost |= !applied", "if ($OFF && !applied) return; $0")),

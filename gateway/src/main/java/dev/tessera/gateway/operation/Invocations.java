@@ -1,0 +1,54 @@
+package dev.tessera.gateway.operation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.WriteRequest.Invocation;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the headers by which the AWS SDKs relate the attempts of one call. */
+final class Invocations {
+  private static final Pattern ATTEMPT = Pattern.compile("attempt=([0-9]{1,6})");
+
+  private Invocations() {}
+
+  /** The hash covers the content, so a client that reuses an ID for other data loses nothing. */
+  static @Nullable Invocation findInvocation(Request request, Mutation mutation) {
+    HttpHeaders headers = request.head.headers();
+    String invocationId = headers.get("amz-sdk-invocation-id");
+    if (invocationId == null) {
+      return null;
+    }
+    String content =
+        switch (mutation) {
+          case Mutation.PutObject put -> put.object().summary().etag();
+          case Mutation.PutPart put -> put.part().summary().etag();
+          case Mutation.SetTags setTags -> setTags.tags().toString();
+          // Each attempt has its own upload ID, which its response names.
+          case Mutation.CreateUpload create -> create.upload().uploadId();
+          default -> "";
+        };
+    byte[] call =
+        String.join(
+                "\n",
+                request.getAccessKey().id(),
+                invocationId,
+                request.exchange.getRequest().uri(),
+                mutation.getClass().getSimpleName(),
+                content)
+            .getBytes(UTF_8);
+    byte[] key = mutation.key().bytes();
+    UUID digest =
+        UUID.nameUUIDFromBytes(
+            ByteBuffer.allocate(call.length + key.length).put(call).put(key).array());
+    Matcher attempt = ATTEMPT.matcher(headers.get("amz-sdk-request", ""));
+    return new Invocation(
+        digest.getMostSignificantBits() ^ digest.getLeastSignificantBits(),
+        attempt.find() ? Integer.parseInt(attempt.group(1)) : 0);
+  }
+}
