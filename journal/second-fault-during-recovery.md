@@ -41,5 +41,22 @@ down and convergence afterwards, and fails if its step is never reached. Except 
 With the removal disabled, 15 of its 69 cases failed, all replica replacements. So did 7 of 11 in `RepeatedFailureTest`, three of them
 because nothing committed for 10 s, and the coordinator case with another address.
 
-Not covered: a pause on JRaft or of a joining coordinator, a fault at a chosen point inside a snapshot transfer, a fault after an aborted move other than a crash,
-and a coordinator fault at each step of a bucket deletion.
+## Under load on real processes
+
+`chaos` strikes at a named step, which it detects in a log, in the snapshot directory or in a metric. Its first version drew a log message at random. That
+was weaker than it looked: `Placement:` matched the record of the node's failure, and a short run has no snapshot to install, so the fault silently came after the recovery.
+The report now names the step that was reached, and the cluster takes a snapshot every 2 s.
+
+Each of kill, pause and wipe struck once at each step, at 3,000 requests/s on a shared machine, with faults of 3 s. All 33 steps were reached, and none
+of the 2.1 million requests failed or had a wrong answer.
+
+| First event | Steps | Longest request | Longest recovery |
+|---|--:|---|--:|
+| A storage node wiped | 6 | 0.66 to 0.84 s, from the first kill of a leader; once 6.2 s | 32 s |
+| A coordinator wiped | 2 | 0.04 to 0.21 s | 3 s |
+| A range move | 3 | 0.69 to 1.2 s | 9 s |
+
+The 6.2 s came in the fifth of six double wipes in a row. Volumes with two failed outgoing replicas had stayed blocked, with up to 14 members, and the
+last writable volumes then became read-only for their own repair.
+
+Not covered: a fault after an aborted move other than a crash, and a coordinator fault at each step of a bucket deletion.

@@ -8,6 +8,7 @@ import dev.tessera.cli.support.Json;
 import dev.tessera.loadtest.bench.BenchReport;
 import dev.tessera.loadtest.chaos.ChaosReport;
 import dev.tessera.loadtest.chaos.FaultReport;
+import dev.tessera.loadtest.chaos.FaultStep;
 import dev.tessera.loadtest.chaos.PromiseResult;
 import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.driver.PhaseReport;
@@ -28,7 +29,8 @@ class ChaosIT {
     Launcher.runTessera(
             "chaos",
             "--output=" + directory,
-            "--faults=kill-witness,pause-all-witnesses,pause-leader,wipe-disk",
+            "--faults=kill-witness,pause-all-witnesses,pause-leader,wipe-disk-then-kill",
+            "--steps=volume-repair",
             "--fault-duration=6s",
             "--move-ranges",
             "--interval=1s",
@@ -46,6 +48,7 @@ class ChaosIT {
         .extracting(PromiseResult::outcome)
         .containsOnly(PromiseResult.Outcome.PASS);
     assertThat(report.faults()).hasSize(4).extracting(FaultReport::failedRequests).containsOnly(0L);
+    assertThat(report.faults().getLast().step()).isEqualTo(FaultStep.VOLUME_REPAIR);
     assertThat(report.rangeMoves()).isPositive();
     assertThat(directory.resolve("timeline.html")).content().contains("<svg", "wipe-disk");
     assertThat(Files.readAllLines(directory.resolve("history.jsonl")))

@@ -9,6 +9,7 @@ import dev.tessera.loadtest.bench.ReportPrinter;
 import dev.tessera.loadtest.bench.Session;
 import dev.tessera.loadtest.chaos.ChaosReport;
 import dev.tessera.loadtest.chaos.Fault;
+import dev.tessera.loadtest.chaos.FaultStep;
 import dev.tessera.loadtest.chaos.TimelinePage;
 import dev.tessera.loadtest.driver.History;
 import java.io.IOException;
@@ -16,11 +17,14 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -46,6 +50,10 @@ import picocli.CommandLine.Spec;
       "3:Incomplete run"
     })
 public final class ChaosCommand implements Callable<Integer> {
+  /** With the default interval, a wiped node would replay the whole log of a short run instead. */
+  private static final String FREQUENT_SNAPSHOTS_FLAG =
+      "--node-flag=storage:--snapshot-interval=2s";
+
   @Spec @Nullable CommandSpec spec;
 
   @Option(
@@ -55,8 +63,20 @@ public final class ChaosCommand implements Callable<Integer> {
       converter = FaultConverter.class,
       description =
           "Faults to inject, in order. Default: all. kill- or pause- followed by witness, all-witnesses, gateway, leader, follower or"
-              + " all-coordinators; pause-witness-and-gateway, kill-everything, wipe-disk, restore-old-disk, none. With --fault-helper: cut-off-witness, cut-off-leader, slow-leader-disk, slow-follower-disk.")
+              + " all-coordinators; pause-witness-and-gateway, kill-everything, wipe-disk, restore-old-disk, none;"
+              + " wipe-disk-then-, wipe-coordinator-then- or move-range-then- followed by kill, pause or wipe."
+              + " With --fault-helper: cut-off-witness, cut-off-leader, cut-off-gateway, slow-leader-disk, slow-follower-disk.")
   @Nullable List<Fault> namedFaults;
+
+  @Option(
+      names = "--steps",
+      paramLabel = "NAME",
+      split = ",",
+      converter = StepConverter.class,
+      description =
+          "Steps at which the -then- faults strike; repetitions of a fault take them in turn. Default: all. start, placement,"
+              + " snapshot-transfer, snapshot-installed, volume-repair, voter-change, range-copy, range-handoff, range-adoption.")
+  @Nullable List<FaultStep> namedSteps;
 
   @Option(
       names = "--duration",
@@ -124,6 +144,13 @@ public final class ChaosCommand implements Callable<Integer> {
     }
   }
 
+  static final class StepConverter implements ITypeConverter<FaultStep> {
+    @Override
+    public FaultStep convert(String text) {
+      return Units.parseEnum(FaultStep.class, text);
+    }
+  }
+
   @Override
   public Integer call() throws IOException {
     BenchSettings settings = workload.createSettings(Duration.ZERO, scenario.createSettings());
@@ -132,18 +159,22 @@ public final class ChaosCommand implements Callable<Integer> {
           requireNonNull(spec).commandLine(),
           "chaos runs only the scenarios main, viral, hot-object and photos");
     }
-    List<Fault> faults = selectFaults();
+    StepSelector stepSelector =
+        new StepSelector(
+            namedSteps != null ? namedSteps : List.of(FaultStep.values()),
+            new SplittableRandom(workload.seed));
+    List<Fault> faults = selectFaults(stepSelector);
     Path outputDirectory = createOutputDirectory();
     ManagedCluster cluster =
         new ManagedCluster(
             dataDirectory != null ? dataDirectory : outputDirectory.resolve("cluster"),
-            startArguments != null ? startArguments : List.of());
+            createStartArguments(faults));
     try (var _ = new ShutdownGuard(() -> interrupted.complete(null))) {
       ChaosReport report;
       getProgress().println("Starting the cluster in " + cluster.directory());
       cluster.start();
       try {
-        report = runChaos(cluster, settings, faults, outputDirectory);
+        report = runChaos(cluster, settings, faults, stepSelector, outputDirectory);
         writeReport(report, outputDirectory);
       } finally {
         if (dataDirectory == null) {
@@ -163,22 +194,41 @@ public final class ChaosCommand implements Callable<Integer> {
     }
   }
 
-  private List<Fault> selectFaults() {
+  private List<String> createStartArguments(List<Fault> faults) {
+    List<String> arguments = new ArrayList<>(startArguments != null ? startArguments : List.of());
+    if (faults.stream().anyMatch(fault -> fault.getSteps().contains(FaultStep.SNAPSHOT_TRANSFER))
+        && arguments.stream().noneMatch(argument -> argument.contains("--snapshot-interval"))) {
+      arguments.add(FREQUENT_SNAPSHOTS_FLAG);
+    }
+    return arguments;
+  }
+
+  private List<Fault> selectFaults(StepSelector stepSelector) {
+    Predicate<Fault> lacksStep =
+        fault -> !fault.getSteps().isEmpty() && stepSelector.getSteps(fault).isEmpty();
     if (namedFaults == null) {
       return Arrays.stream(Fault.values())
           .filter(fault -> dataDirectory == null || !fault.replacesDisk())
           .filter(fault -> faultHelper != null || !fault.needsHelper())
+          .filter(lacksStep.negate())
           .toList();
     }
     if (dataDirectory != null && namedFaults.stream().anyMatch(Fault::replacesDisk)) {
       throw new ParameterException(
           requireNonNull(spec).commandLine(),
-          "wipe-disk and restore-old-disk destroy a node's data, so they cannot be used with --data-dir");
+          "The wipe faults and restore-old-disk destroy a node's data, so they cannot be used with --data-dir");
     }
     if (faultHelper == null && namedFaults.stream().anyMatch(Fault::needsHelper)) {
       throw new ParameterException(
           requireNonNull(spec).commandLine(),
           "The cut-off and slow disk faults need --fault-helper; use bin/chaos-isolated");
+    }
+    for (Fault fault : namedFaults) {
+      if (lacksStep.test(fault)) {
+        throw new ParameterException(
+            requireNonNull(spec).commandLine(),
+            "--steps names no step of the fault " + fault.getLabel());
+      }
     }
     return namedFaults;
   }
@@ -198,7 +248,11 @@ public final class ChaosCommand implements Callable<Integer> {
   }
 
   private ChaosReport runChaos(
-      ManagedCluster cluster, BenchSettings settings, List<Fault> faults, Path outputDirectory)
+      ManagedCluster cluster,
+      BenchSettings settings,
+      List<Fault> faults,
+      StepSelector stepSelector,
+      Path outputDirectory)
       throws IOException {
     try (History history =
         skipsHistory ? null : new History(outputDirectory.resolve("history.jsonl"))) {
@@ -211,17 +265,19 @@ public final class ChaosCommand implements Callable<Integer> {
               history,
               getProgress());
       interrupted.thenRun(session::interrupt);
+      RangeShuffler shuffler =
+          new RangeShuffler(
+              cluster.directory(), workload.bucket, session, new Random(workload.seed));
       FaultInjector injector =
           new FaultInjector(
               cluster,
               faultHelper,
               session,
+              shuffler,
+              stepSelector,
               new SplittableRandom(workload.seed),
               interrupted,
               getProgress());
-      RangeShuffler shuffler =
-          new RangeShuffler(
-              cluster.directory(), workload.bucket, session, new SplittableRandom(workload.seed));
       ChaosRun.Schedule schedule =
           new ChaosRun.Schedule(faults, duration, faultDuration, interval, workload.seed);
       return new ChaosRun(session, injector, shuffler, schedule, interrupted, getProgress())

@@ -11,6 +11,7 @@ import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
 import dev.tessera.cli.local.ClusterStatusCommand.Report;
 import dev.tessera.loadtest.bench.Session;
 import dev.tessera.loadtest.chaos.Fault;
+import dev.tessera.loadtest.chaos.FaultStep;
 import dev.tessera.loadtest.chaos.Injection;
 import dev.tessera.loadtest.check.Findings;
 import dev.tessera.loadtest.driver.PhaseRunner;
@@ -33,12 +34,14 @@ import org.jspecify.annotations.Nullable;
 /** Injects one fault at a time into a healthy local cluster, and heals it. Methods block. */
 final class FaultInjector {
   private static final Duration BACKLOG_TIMEOUT = Duration.ofSeconds(60);
-
+  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(20);
   private static final long MILLIS_PER_CLOCK_TICK = 10;
 
   private final ManagedCluster cluster;
   private final @Nullable Path helper;
   private final Session session;
+  private final RangeShuffler shuffler;
+  private final StepSelector stepSelector;
   private final NodeSelector selector;
   private final CompletableFuture<?> interrupted;
   private final PrintWriter progress;
@@ -47,12 +50,16 @@ final class FaultInjector {
       ManagedCluster cluster,
       @Nullable Path helper,
       Session session,
+      RangeShuffler shuffler,
+      StepSelector stepSelector,
       RandomGenerator random,
       CompletableFuture<?> interrupted,
       PrintWriter progress) {
     this.cluster = cluster;
     this.helper = helper;
     this.session = session;
+    this.shuffler = shuffler;
+    this.stepSelector = stepSelector;
     this.selector = new NodeSelector(random);
     this.interrupted = interrupted;
     this.progress = progress;
@@ -74,6 +81,7 @@ final class FaultInjector {
     long startStealMillis = readStealMillis();
     long healMillis = startMillis;
     long readyMillis = 0;
+    FaultStep reachedStep = null;
     DiskProbe probe = new DiskProbe(cluster.directory());
     progress.println(
         "== "
@@ -83,7 +91,14 @@ final class FaultInjector {
             + ": "
             + String.join(" ", names));
     try {
-      holdFault(fault, nodes, duration);
+      FaultStep step = stepSelector.chooseStep(fault).orElse(null);
+      if (step == null) {
+        holdFault(fault, nodes, duration);
+      } else if (fault.interruptsRangeMove()
+          ? interruptRangeMove(fault.getActionAtStep(), step, nodes.getFirst(), duration)
+          : interruptRecovery(fault.getActionAtStep(), step, nodes.getFirst(), duration)) {
+        reachedStep = step;
+      }
       healMillis = System.currentTimeMillis();
       progress.println("== " + Instant.ofEpochMilli(healMillis) + " healing");
       cluster.start();
@@ -96,12 +111,12 @@ final class FaultInjector {
               interrupted, session.awaitNormalLatency(), PhaseRunner.completeAfter(BACKLOG_TIMEOUT))
           .join();
     } finally {
-
       Findings.Summary after = session.getFindings().getSummary();
       observer.accept(
           new Injection(
               fault,
               names,
+              reachedStep,
               startMillis,
               healMillis,
               readyMillis == 0 ? System.currentTimeMillis() : readyMillis,
@@ -166,15 +181,59 @@ final class FaultInjector {
         runCommand("cp", "-aT", "--sparse=always", dataDirectory, copy);
         cluster.start();
         sleepInterruptibly(duration);
-        killNodes(
-            cluster.getStatus().nodes().stream()
-                .filter(node -> node.name().equals(nodes.getFirst().name()))
-                .toList());
+        killNodes(List.of(cluster.refreshPid(nodes.getFirst())));
         runCommand("rm", "-r", dataDirectory);
         runCommand("mv", "-T", copy, dataDirectory);
       }
       default -> sleepInterruptibly(duration);
     }
+  }
+
+  /**
+   * Wipes {@code node}, and applies {@code action} at {@code step} of its recovery. Returns false
+   * if it did not reach the step.
+   */
+  private boolean interruptRecovery(Fault action, FaultStep step, NodeRow node, Duration duration) {
+    holdFault(Fault.WIPE_DISK, List.of(node), duration);
+    StepWatcher watcher = new StepWatcher(node, cluster.getStatus().nodes());
+    CompletableFuture<Void> recovery =
+        CompletableFuture.runAsync(cluster::start, task -> new Thread(task, "recovery").start());
+    // A coordinator is ready before it has become a voter.
+    boolean reached =
+        watcher.awaitStep(step, recovery.thenCompose(_ -> PhaseRunner.completeAfter(STEP_TIMEOUT)));
+    if (!reached) {
+      recovery.join();
+    }
+    holdFaultAtStep(action, step, reached, cluster.refreshPid(node), duration);
+    // 'cluster start' fails if a node is killed while it waits.
+    (action.killsNodes() ? recovery.exceptionally(_ -> null) : recovery).join();
+    return reached;
+  }
+
+  /**
+   * Moves ranges until {@code node} reaches {@code step}, and applies {@code action}. Returns false
+   * if it did not reach the step.
+   */
+  private boolean interruptRangeMove(
+      Fault action, FaultStep step, NodeRow node, Duration duration) {
+    StepWatcher watcher = new StepWatcher(node, List.of(node));
+    CompletableFuture<Object> end =
+        CompletableFuture.anyOf(interrupted, PhaseRunner.completeAfter(STEP_TIMEOUT));
+    CompletableFuture<Void> moves =
+        CompletableFuture.runAsync(
+            () -> shuffler.moveUntil(end), task -> new Thread(task, "moves").start());
+    boolean reached = watcher.awaitStep(step, end);
+    end.complete(null);
+    holdFaultAtStep(action, step, reached, node, duration);
+    moves.join();
+    return reached;
+  }
+
+  private void holdFaultAtStep(
+      Fault action, FaultStep step, boolean reached, NodeRow node, Duration duration) {
+    progress.println(
+        "== " + Instant.now() + (reached ? " at " : " did not reach ") + step.getLabel());
+    holdFault(action, List.of(node), duration);
   }
 
   private void runHelper(String action, Fault fault, NodeRow node) {

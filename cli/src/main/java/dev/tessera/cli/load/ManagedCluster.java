@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tessera.cli.local.ClusterDirectory;
 import dev.tessera.cli.local.ClusterStartCommand;
 import dev.tessera.cli.local.ClusterStatusCommand;
+import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
 import dev.tessera.cli.local.ClusterStatusCommand.Report;
 import dev.tessera.cli.local.ClusterStopCommand;
 import dev.tessera.cli.support.CommandException;
@@ -41,6 +42,15 @@ record ManagedCluster(Path directory, List<String> startArguments) {
   Report getStatus() {
     try {
       return ClusterStatusCommand.collectReport(new ClusterDirectory(directory));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns {@code node} with its current process. Unlike {@link #getStatus}, it asks no node. */
+  NodeRow refreshPid(NodeRow node) {
+    try {
+      return ClusterStatusCommand.findNode(new ClusterDirectory(directory), node.name());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -26,11 +26,18 @@ final class NodeSelector {
           List.of(findBusiestNode(status, "witness", GroupRow::witness));
       case KILL_ALL_WITNESSES, PAUSE_ALL_WITNESSES -> getNodes(status, "witness");
       case KILL_ALL_GATEWAYS -> getNodes(status, "gateway");
-      case KILL_GATEWAY, PAUSE_GATEWAY -> List.of(drawNode(getNodes(status, "gateway")));
+      case KILL_GATEWAY, PAUSE_GATEWAY, CUT_OFF_GATEWAY ->
+          List.of(drawNode(getNodes(status, "gateway")));
       case KILL_LEADER,
           PAUSE_LEADER,
           WIPE_DISK,
+          WIPE_DISK_THEN_KILL,
+          WIPE_DISK_THEN_PAUSE,
+          WIPE_DISK_THEN_WIPE,
           RESTORE_OLD_DISK,
+          MOVE_RANGE_THEN_KILL,
+          MOVE_RANGE_THEN_PAUSE,
+          MOVE_RANGE_THEN_WIPE,
           CUT_OFF_LEADER,
           SLOW_LEADER_DISK ->
           List.of(findBusiestNode(status, "storage", GroupRow::leader));
@@ -41,6 +48,8 @@ final class NodeSelector {
               findBusiestNode(status, "witness", GroupRow::witness),
               drawNode(getNodes(status, "gateway")));
       case KILL_ALL_COORDINATORS, PAUSE_ALL_COORDINATORS -> getNodes(status, "coordinator");
+      case WIPE_COORDINATOR_THEN_KILL, WIPE_COORDINATOR_THEN_PAUSE, WIPE_COORDINATOR_THEN_WIPE ->
+          List.of(drawNode(getNodes(status, "coordinator")));
       case KILL_EVERYTHING -> status.nodes();
       case NONE -> List.of();
     };

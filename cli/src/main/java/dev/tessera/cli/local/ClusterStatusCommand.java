@@ -120,6 +120,15 @@ public final class ClusterStatusCommand implements Callable<Integer> {
     return advice;
   }
 
+  /** Describes the process of the node {@code name} without asking it for its state. */
+  public static NodeRow findNode(ClusterDirectory directory, String name) throws IOException {
+    return directory.readLayout().members().stream()
+        .filter(member -> member.name().equals(name))
+        .map(member -> describeNode(member, directory.getProcess(member), null))
+        .findAny()
+        .orElseThrow();
+  }
+
   private static NodeRow describeNode(
       Member member, NodeProcess process, @Nullable NodeState state) {
     Long pid = process.findHandle().map(ProcessHandle::pid).orElse(null);

@@ -132,7 +132,7 @@ public record ChaosReport(
   /** Prints the faults and the verdicts as text. */
   public void print(PrintWriter output) {
     output.printf(
-        "%n%-26s %10s %12s %11s %7s %10s %11s %12s %8s  %s%n",
+        "%n%-27s %10s %12s %11s %7s %10s %11s %12s %8s  %s%n",
         "fault",
         "outage ms",
         "before heal",
@@ -146,7 +146,7 @@ public record ChaosReport(
     for (FaultReport fault : faults) {
       output.println(
           format(
-              "%-26s %,10.0f %,12.0f %11.1f %7d %10d %11d %12.1f %,8.0f  %s",
+              "%-27s %,10.0f %,12.0f %11.1f %7d %10d %11d %12.1f %,8.0f  %s",
               fault.fault().getLabel(),
               fault.outageMillis(),
               fault.outageBeforeHealMillis(),
@@ -156,7 +156,7 @@ public record ChaosReport(
               fault.lateWrites(),
               fault.stolenCores(),
               fault.longestSyncMillis(),
-              String.join(" ", fault.nodes())));
+              fault.describeTarget()));
     }
     if (rangeMoves > 0) {
       output.println("Range moves completed: " + rangeMoves);

@@ -1,5 +1,6 @@
 package dev.tessera.loadtest.chaos;
 
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -27,11 +28,25 @@ public enum Fault {
   KILL_EVERYTHING,
   /** A leader is killed and returns with an empty data directory. */
   WIPE_DISK,
+  /** After {@link #WIPE_DISK}, the same node fails again at a step of its recovery. */
+  WIPE_DISK_THEN_KILL,
+  WIPE_DISK_THEN_PAUSE,
+  WIPE_DISK_THEN_WIPE,
+  /** A random coordinator loses its data directory, and fails again during its recovery. */
+  WIPE_COORDINATOR_THEN_KILL,
+  WIPE_COORDINATOR_THEN_PAUSE,
+  WIPE_COORDINATOR_THEN_WIPE,
   /** A leader is killed and returns with an earlier copy of its data directory. */
   RESTORE_OLD_DISK,
+  /** Ranges move between groups, and a leader fails at a step of a move. */
+  MOVE_RANGE_THEN_KILL,
+  MOVE_RANGE_THEN_PAUSE,
+  MOVE_RANGE_THEN_WIPE,
   /** All packets to and from the node are dropped. */
   CUT_OFF_WITNESS,
   CUT_OFF_LEADER,
+  /** A gateway reaches no other node, while clients still reach it. */
+  CUT_OFF_GATEWAY,
   SLOW_LEADER_DISK,
   SLOW_FOLLOWER_DISK;
 
@@ -45,7 +60,7 @@ public enum Fault {
   }
 
   public boolean killsNodes() {
-    return name().startsWith("KILL_") || replacesDisk();
+    return name().contains("KILL") || replacesDisk();
   }
 
   public boolean isCutOff() {
@@ -58,7 +73,38 @@ public enum Fault {
   }
 
   public boolean replacesDisk() {
-    return this == WIPE_DISK || this == RESTORE_OLD_DISK;
+    return name().contains("WIPE") || this == RESTORE_OLD_DISK;
+  }
+
+  public boolean interruptsRangeMove() {
+    return name().startsWith("MOVE_RANGE_");
+  }
+
+  /** Returns the steps that this fault can interrupt. Empty for a single fault. */
+  public List<FaultStep> getSteps() {
+    return switch (this) {
+      case WIPE_DISK_THEN_KILL, WIPE_DISK_THEN_PAUSE, WIPE_DISK_THEN_WIPE ->
+          List.of(
+              FaultStep.START,
+              FaultStep.PLACEMENT,
+              FaultStep.SNAPSHOT_TRANSFER,
+              FaultStep.SNAPSHOT_INSTALLED,
+              FaultStep.VOLUME_REPAIR,
+              FaultStep.VOTER_CHANGE);
+      case WIPE_COORDINATOR_THEN_KILL, WIPE_COORDINATOR_THEN_PAUSE, WIPE_COORDINATOR_THEN_WIPE ->
+          List.of(FaultStep.START, FaultStep.VOTER_CHANGE);
+      case MOVE_RANGE_THEN_KILL, MOVE_RANGE_THEN_PAUSE, MOVE_RANGE_THEN_WIPE ->
+          List.of(FaultStep.RANGE_COPY, FaultStep.RANGE_HANDOFF, FaultStep.RANGE_ADOPTION);
+      default -> List.of();
+    };
+  }
+
+  /** Returns the single fault whose action is applied to the node at one of {@link #getSteps}. */
+  public Fault getActionAtStep() {
+    if (name().endsWith("_THEN_KILL")) {
+      return KILL_LEADER;
+    }
+    return name().endsWith("_THEN_PAUSE") ? PAUSE_LEADER : WIPE_DISK;
   }
 
   boolean causesWitnessFailover() {
@@ -71,6 +117,7 @@ public enum Fault {
 
   /** Returns whether a node wakes that may believe an old epoch to be current. */
   boolean wakesOutdatedNode() {
-    return (isPause() || isCutOff()) && this != PAUSE_ALL_COORDINATORS;
+    return (isPause() || isCutOff() || this == MOVE_RANGE_THEN_PAUSE)
+        && this != PAUSE_ALL_COORDINATORS;
   }
 }

@@ -5,10 +5,12 @@ import dev.tessera.loadtest.driver.PhaseReport;
 import dev.tessera.loadtest.driver.TrafficReport.Sample;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What clients saw of one fault. Times count from the start of the load.
  *
+ * @param step the step that was interrupted; null for a single fault, or if it was not reached
  * @param outageMillis the longest time that a request took before the next fault, retries included
  * @param outageBeforeHealMillis the same, until the nodes were resumed or restarted
  * @param lateWrites the late writes that the client gave up before the next fault, whenever they
@@ -17,6 +19,7 @@ import java.util.stream.Stream;
 public record FaultReport(
     Fault fault,
     List<String> nodes,
+    @Nullable FaultStep step,
     double startSeconds,
     double healSeconds,
     double readySeconds,
@@ -44,6 +47,7 @@ public record FaultReport(
     return new FaultReport(
         injection.fault(),
         injection.nodes(),
+        injection.step(),
         startSeconds,
         healSeconds,
         toSeconds(injection.readyEpochMillis(), load),
@@ -63,6 +67,14 @@ public record FaultReport(
             .sum(),
         injection.stolenCores(),
         injection.longestSyncMillis());
+  }
+
+  String describeTarget() {
+    String names = String.join(" ", nodes);
+    if (step != null) {
+      return names + " at " + step.getLabel();
+    }
+    return fault.getSteps().isEmpty() ? names : names + " (step not reached)";
   }
 
   double computeDurationMillis() {

@@ -1,10 +1,12 @@
 package dev.tessera.loadtest.chaos;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One injected fault.
  *
+ * @param step the step that was interrupted; null for a single fault, or if it was not reached
  * @param healEpochMillis when the nodes were resumed, or their restart began
  * @param readyEpochMillis when the cluster had full redundancy again
  * @param violations the checker's violations from the start until latency was normal again
@@ -15,6 +17,7 @@ import java.util.List;
 public record Injection(
     Fault fault,
     List<String> nodes,
+    @Nullable FaultStep step,
     long startEpochMillis,
     long healEpochMillis,
     long readyEpochMillis,

@@ -149,6 +149,7 @@ class ChaosReportTest {
     return new Injection(
         fault,
         List.of("node"),
+        null,
         startSeconds * 1000,
         healSeconds * 1000,
         healSeconds * 1000 + 1000,

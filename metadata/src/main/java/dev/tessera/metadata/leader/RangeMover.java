@@ -81,6 +81,11 @@ final class RangeMover {
     }
     busy = true;
     proposalFailed = false;
+    LOGGER.info(
+        "Moving range={} from groupId={} to destinationGroupId={}",
+        range,
+        term.getGroupId(),
+        destinationGroupId);
     GroupCaller destination = new GroupCaller(term, destinationGroupId);
     return term.propose(new GroupCommand.StartMove(destinationGroupId, range))
         .thenApply(result -> requireNonNull(result.state().moves().outgoing()))
