@@ -34,3 +34,8 @@ the bucket's CORS rules and open uploads would go with it.
 - **Store the request's deadline in the attempt, after which the coordinator aborts it.** Chosen. Another DeleteBucket extends it. An attempt that an older build stored has deadline 0, and is aborted.
 
 The cost is that all of a bucket's ranges must close within those 5 s, one commit after another. I did not measure how many ranges that allows.
+
+## Order within the deadline
+
+A client with a short timeout can make its next change within those 5 s. As for [objects](late-writes.md), the leader now compares: its deadlines strictly increase, and one that a higher deadline of the same bucket and document has overtaken is rejected.
+Bucket changes are rare, so the loser gets a 503 and its SDK retries. A change with no effect, such as a second CreateBucket, is never rejected, so clients that all create their bucket at start are not affected.

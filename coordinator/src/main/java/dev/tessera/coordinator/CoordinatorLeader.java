@@ -14,10 +14,10 @@ import dev.tessera.protocol.cluster.Command;
 import dev.tessera.protocol.cluster.CoordinatorClient;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandRequest;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
+import dev.tessera.protocol.cluster.CoordinatorRpc.Deadline;
 import dev.tessera.protocol.cluster.CoordinatorRpc.Heartbeat;
 import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
 import dev.tessera.protocol.cluster.CoordinatorRpc.SyncRequest;
-import dev.tessera.protocol.cluster.CoordinatorRpc.WallClock;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.SharedRound;
 import dev.tessera.protocol.cluster.StateChange;
@@ -56,6 +56,7 @@ final class CoordinatorLeader {
   private final StateWriter writer;
   private final StorageCopies storage;
   private final StateRecovery recovery;
+  private final BucketChangeFence bucketFence = new BucketChangeFence();
   private final NodeTracker tracker;
   private final CoordinatorMembership membership;
   private final SharedRound leadershipCheck = new SharedRound(this::confirmLeadership);
@@ -143,8 +144,8 @@ final class CoordinatorLeader {
         .thenCompose(result -> storage.saveOnMajority(machine.getState()).thenApply(_ -> result));
   }
 
-  CompletableFuture<WallClock> handleReadClock(Empty request) {
-    return completedFuture(new WallClock(context.wallClock().millis()));
+  CompletableFuture<Deadline> handleIssueDeadline(Empty request) {
+    return completedFuture(new Deadline(bucketFence.issueDeadline(context.wallClock().millis())));
   }
 
   CompletableFuture<ClusterStatus> handleGetStatus(Empty request) {
@@ -175,6 +176,12 @@ final class CoordinatorLeader {
           "The command's deadlineMillis=%d is before nowMillis=%d"
               .formatted(command.deadlineMillis(), nowMillis));
     }
+    Edit edit = evaluateCommand(state, command, nowMillis);
+    bucketFence.checkOrder(command, edit, nowMillis);
+    return edit;
+  }
+
+  private Edit evaluateCommand(ClusterState state, Command command, long nowMillis) {
     return switch (command) {
       case Command.CreateBucket(String name, _) ->
           BucketCommands.createBucket(

@@ -59,7 +59,7 @@ public final class CoordinatorService {
     service.registerLeaderHandler(
         server, CoordinatorRpc.GET_STATUS, CoordinatorLeader::handleGetStatus);
     service.registerLeaderHandler(
-        server, CoordinatorRpc.READ_CLOCK, CoordinatorLeader::handleReadClock);
+        server, CoordinatorRpc.ISSUE_DEADLINE, CoordinatorLeader::handleIssueDeadline);
     scheduler.scheduleRepeating(CoordinatorLeader.TICK_MILLIS, service::runTick);
     scheduler.execute(() ->
         Futures.onComplete(

@@ -61,6 +61,32 @@ class BucketRegistryTest {
   }
 
   @Test
+  void rejectsAChangeThatALaterOneHasOvertaken() {
+    long abandonedMillis = network.await(first.fetchDeadline());
+    long laterMillis = network.await(second.fetchDeadline());
+    Bucket bucket = network.await(second.createBucket("photos", laterMillis)).orElseThrow();
+    network.await(second.configureBucket(bucket, "cors", null, laterMillis));
+
+    assertThat(network.await(first.createBucket("photos", abandonedMillis))).isEmpty();
+    assertThatThrownBy(() -> network.await(first.startDeletion(bucket, abandonedMillis)))
+        .hasMessageContaining("A later change");
+    assertThatThrownBy(
+            () -> network.await(first.configureBucket(bucket, "cors", "old", abandonedMillis)))
+        .hasMessageContaining("A later change");
+    assertThat(network.await(first.configureBucket(bucket, "other", "new", abandonedMillis)))
+        .isPresent();
+  }
+
+  @Test
+  void rejectsADeadlineOfAnEarlierLeader() {
+    long deadlineMillis = network.await(first.fetchDeadline());
+    cluster.killNode(cluster.raft.getLeader().address());
+
+    assertThatThrownBy(() -> network.await(first.createBucket("photos", deadlineMillis)))
+        .hasMessageContaining("A later change");
+  }
+
+  @Test
   void abortsDeletionAfterItsDeadlineUnlessAnotherRequestExtendedIt() {
     Bucket bucket = network.await(first.createBucket("photos", NO_DEADLINE)).orElseThrow();
     Bucket abandoned = startDeletionAndLetItExpire(bucket);

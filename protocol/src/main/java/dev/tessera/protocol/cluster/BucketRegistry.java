@@ -22,7 +22,8 @@ public interface BucketRegistry {
 
   /**
    * Returns a time on the coordinators' clock, a few seconds ahead. After it, a change with that
-   * {@code deadlineMillis} is rejected, wherever it has waited.
+   * {@code deadlineMillis} is rejected, wherever it has waited. So is one that a change with a
+   * higher deadline has overtaken.
    */
   CompletableFuture<Long> fetchDeadline();
 

@@ -204,8 +204,8 @@ public final class CoordinatorClient {
         loop,
         () ->
             connection
-                .call(CoordinatorRpc.READ_CLOCK, Empty.INSTANCE, COMMAND_TIMEOUT_MILLIS)
-                .thenApply(clock -> clock.epochMillis() + COMMAND_TIMEOUT_MILLIS));
+                .call(CoordinatorRpc.ISSUE_DEADLINE, Empty.INSTANCE, COMMAND_TIMEOUT_MILLIS)
+                .thenApply(CoordinatorRpc.Deadline::epochMillis));
   }
 
   /** Executes {@code command}, then tries to bring the local copy up to its result. */

@@ -29,8 +29,9 @@ public final class CoordinatorRpc {
   public static final RpcMethod<StateVersion, StateDelta> SYNC_FROM_STORAGE =
       RpcMethod.of(104, "storage.syncState", StateVersion.class, StateDelta.class);
 
-  public static final RpcMethod<Empty, WallClock> READ_CLOCK =
-      RpcMethod.of(107, "coordinator.readClock", Empty.class, WallClock.class);
+  /** Returns the deadline of a bucket command, which also orders it. */
+  public static final RpcMethod<Empty, Deadline> ISSUE_DEADLINE =
+      RpcMethod.of(107, "coordinator.issueDeadline", Empty.class, Deadline.class);
 
   /** Served by storage nodes: responds once their saved copy has at least the given version. */
   public static final RpcMethod<StateVersion, Empty> SAVE_ON_STORAGE =
@@ -38,8 +39,8 @@ public final class CoordinatorRpc {
 
   private CoordinatorRpc() {}
 
-  /** The time with which the leader compares the deadlines of commands. */
-  public record WallClock(long epochMillis) {}
+  /** A time on the leader's wall clock. */
+  public record Deadline(long epochMillis) {}
 
   /** Identifies a {@link ClusterState}. */
   public record StateVersion(long clusterId, long version) {
