@@ -129,6 +129,11 @@ class MutantTest {
           new Mutant(Rule.TABLE_CHECKSUMS, FAULTY_MEMORY, P2_FRESHNESS),
           new Mutant(Rule.EXCESSIVE_MARKER_REPORTED, EXCESSIVE_MARKERS, ACCURATE_AUDIT),
           new Mutant(Rule.CORRUPT_TABLE_DISCARDED, CORRUPT_WITNESS, P2_FRESHNESS),
+          new Mutant(
+              List.of(
+                  Rule.CORRUPTION_INVALIDATES_CACHES, Rule.MARKER_COMPARED_WITH_STORAGE_VERSION),
+              CORRUPT_WITNESS,
+              P2_FRESHNESS),
           new Mutant(Rule.ADVANCE_BEFORE_PROPOSAL, EPOCH_CHANGES, P3_MONOTONIC_READS));
 
   static final List<RedundantRule> REDUNDANT_RULES =
@@ -137,6 +142,10 @@ class MutantTest {
               Rule.CORRUPTION_INVALIDATES_CACHES,
               CORRUPT_WITNESS,
               "the next table has every lost write, because no run fills the change log"),
+          new RedundantRule(
+              Rule.MARKER_COMPARED_WITH_STORAGE_VERSION,
+              CORRUPT_WITNESS,
+              "the audit's report invalidates every entry of the group"),
           new RedundantRule(
               Rule.APPLY_TIME_EPOCH_CHECK,
               MOVES,
