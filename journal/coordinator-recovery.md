@@ -8,21 +8,42 @@ With two or three disks lost, the state could not be rebuilt, although every sto
 
 ## Decision
 
-One mechanism covers both cases, since an empty disk is the oldest possible copy. A command is acknowledged after a majority of the
-group replicas' nodes has saved it. Each new leader reads such a majority, commits the newest copy as one log entry, and repeats
-with the nodes of that state. It then skips a million versions, so that a node with later, unacknowledged versions gets a snapshot.
+One mechanism covers both cases, since an empty disk is the oldest possible copy. The leader commits a change in Raft, writes it to
+a second file on a storage quorum, and only then publishes it. A new leader reads such a quorum, commits the newest copy as one log
+entry, and repeats with the quorum of that state. Without a quorum it waits for an operator. A backup file is one more copy.
+
+A version is the leader's wall clock, or the previous version plus one if that is higher. An unpublished change on a minority
+therefore ranks below whatever restored coordinators commit later. A clock that is wrong at that moment loses only this ordering.
+
+## What failed
+
+The first design published each change at once, delayed only a command's acknowledgement, and counted nodes. `StatePublicationTest`
+and `StateRecoveryTest` reproduced four defects in it:
+
+| Case | Result | Now |
+|---|---|---|
+| A gateway has a change that one storage node saved. The coordinators are restored, and reuse its version for a key's deletion. | The gateway honors the key indefinitely. | It never gets that change. |
+| Six nodes join while the first three are cut off. | They use group and volume IDs that a restore would assign again. | The placement is not published. |
+| The coordinators are restored, two storage disks are empty, and the third missed a key's deletion. | The newest remaining copy won, and the key worked again. | The leader waits for `state resume --force`. |
+| One machine runs three of five storage nodes, and fails. | No bucket or key change succeeds. | A node's weight is its replica count, so a zone has at most a third. |
+
+On a real cluster, storage nodes that had lost only their state files looked empty, and empty coordinators formed a new cluster
+on their replicas and called it healthy. The first guard, which read the nodes' reports, passed in the simulator and failed there:
+a node opens no replica without a placement. A heartbeat now says whether the node found replicas on its disk.
 
 ## Rejected options
 
 These were rejected by reasoning, not measured.
 
 - A rebuild command: a restore can happen without the operator's knowledge, so the check must be automatic anyway.
-- Skipping versions at each adoption, as first written: an outdated node that answers first would outrank the newest copy.
-- Reading a majority of every group: one lost group would block the coordinators, which its repair needs.
+- A majority of every group: one lost group would block the coordinators, which its repair needs.
+- A majority of the nodes in a majority of the zones: with two nodes per zone, any two failures in different zones block it.
+- Writing to storage before Raft: a new leader would adopt commands that had failed long before, and would need ballots to choose
+  between two uncommitted changes of one version.
+- Skipping a million versions after an adoption: it misses a restore to exactly the quorum's version, where nothing is adopted.
 
-## Cost and remaining gaps
+## Cost
 
-Commands and a new leader need a majority of the storage nodes. The added latency was not measured.
-
-Placement changes are published without waiting for that majority. If only unreachable nodes have one, and the restored state equals
-the majority's, the leader adopts nothing and reuses that version number.
+Each change costs one more round trip, and a second file write on each node that holds metadata. The latency was not measured.
+Changes stop while half of the metadata replicas are down, which implies that some group has no majority. A revocation then fails
+with an error, where it used to reach the gateways that could reach a coordinator.

@@ -3,11 +3,17 @@ groups:
   - name: tessera
     rules:
       - alert: TesseraNoCoordinatorLeader
-        expr: max(tessera_coordinator_leader) < 1 or absent(tessera_coordinator_leader)
+        expr: max(tessera_coordinator_leader + tessera_coordinator_waiting) < 1 or absent(tessera_coordinator_leader)
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "No coordinator leads. Requests continue, but repair and bucket and key changes do not. Start a majority of the coordinators."
+      - alert: TesseraCoordinatorWaiting
+        expr: max(tessera_coordinator_waiting) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The coordinator leader waits for storage nodes, so repair and bucket and key changes stop. 'tessera status' names the nodes and the next step."
       - alert: TesseraGroupWithoutLeader
         expr: max(tessera_cluster_groups_leaderless) > 0
         for: 1m

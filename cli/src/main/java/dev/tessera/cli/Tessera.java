@@ -4,6 +4,7 @@ import dev.tessera.cli.admin.BucketCommand;
 import dev.tessera.cli.admin.CredentialsCommand;
 import dev.tessera.cli.admin.DecommissionCommand;
 import dev.tessera.cli.admin.KeyCommand;
+import dev.tessera.cli.admin.StateCommand;
 import dev.tessera.cli.admin.StatusCommand;
 import dev.tessera.cli.config.Settings;
 import dev.tessera.cli.load.BenchCommand;
@@ -44,6 +45,7 @@ public final class Tessera {
           KeyCommand.class,
           BucketCommand.class,
           DecommissionCommand.Parent.class,
+          StateCommand.class,
           CredentialsCommand.class,
           GatewayNode.class,
           WitnessNode.class,

@@ -6,10 +6,15 @@ import static org.awaitility.Awaitility.await;
 import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.filefilter.PrefixFileFilter;
+import org.apache.commons.io.filefilter.TrueFileFilter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -52,16 +57,56 @@ class CoordinatorRecoveryIT {
       }
       await()
           .atMost(Duration.ofSeconds(30))
-          .untilAsserted(() -> {
-            Launcher.Result status = cluster.runCommand("status");
-            assertThat(status.exitStatus()).isEqualTo(1);
-            assertThat(status.errors()).contains("docs/recovery.md");
-          });
+          .untilAsserted(() -> assertFails(cluster.runCommand("status"), "docs/recovery.md"));
 
       FileUtils.deleteDirectory(getDataDirectory(killCoordinators(cluster, 1).getFirst()));
       cluster.startMissingNodes();
       assertRecovered(cluster);
     }
+  }
+
+  @Test
+  void backupRestoresTheStateAfterEveryCopyIsLost() throws IOException {
+    String oldBackup = new File(backupDirectory, "old").getPath();
+    String newBackup = new File(backupDirectory, "new").getPath();
+    try (LocalCluster cluster = LocalCluster.start(directory)) {
+      createKey(cluster);
+      cluster.runCommand("state", "backup", oldBackup).requireSuccess();
+      changeState(cluster);
+      assertFails(cluster.runCommand("state", "backup", oldBackup), "already exists");
+      cluster.runCommand("state", "backup", newBackup).requireSuccess();
+      assertThat(Files.getPosixFilePermissions(Path.of(newBackup)))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+      assertFails(cluster.runCommand("state", "restore", oldBackup), "Nothing was restored");
+
+      LocalCluster.stopNodes("KILL", cluster.getStatus().nodes());
+      for (NodeRow node : cluster.getStatus().nodes()) {
+        if (node.role().equals("coordinator")) {
+          FileUtils.deleteDirectory(getDataDirectory(node));
+        } else if (node.role().equals("storage")) {
+          FileUtils.listFiles(
+                  getDataDirectory(node),
+                  new PrefixFileFilter("cluster-state"),
+                  TrueFileFilter.INSTANCE)
+              .forEach(FileUtils::deleteQuietly);
+        }
+      }
+      CompletableFuture<Void> startup = CompletableFuture.runAsync(cluster::startMissingNodes);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() -> assertFails(cluster.runCommand("status"), "tessera state restore"));
+      cluster.runCommand("state", "restore", newBackup).requireSuccess();
+      assertFails(cluster.runCommand("status"), "tessera state resume");
+      assertFails(cluster.runCommand("state", "resume"), "repeat the command with --force");
+      cluster.runCommand("state", "resume", "--force").requireSuccess();
+      startup.join();
+      assertRecovered(cluster);
+    }
+  }
+
+  private static void assertFails(Launcher.Result result, String expectedMessage) {
+    assertThat(result.output() + result.errors()).contains(expectedMessage);
+    assertThat(result.exitStatus()).isEqualTo(1);
   }
 
   private static File getDataDirectory(NodeRow node) {

@@ -13,10 +13,14 @@ import org.jspecify.annotations.Nullable;
 final class ClusterMetrics {
   private final MeterRegistry meters;
   private volatile @Nullable ClusterStatus status;
+  private volatile boolean waiting;
 
   ClusterMetrics(MeterRegistry meters) {
     this.meters = meters;
     registerGauge("coordinator.leader", _ -> 1);
+    Gauge.builder("tessera.coordinator.waiting", () -> waiting ? 1 : 0)
+        .description("1 on a coordinator leader that waits for storage nodes")
+        .register(meters);
     registerGauge("cluster.groups.stalled", cluster -> cluster.stalledGroupIds().size());
     registerGauge("cluster.clocks.skewed", cluster -> cluster.clockSkews().size());
     registerGauge("cluster.groups.degraded", ClusterStatus::degradedGroupCount);
@@ -47,6 +51,10 @@ final class ClusterMetrics {
 
   void setStatus(@Nullable ClusterStatus status) {
     this.status = status;
+  }
+
+  void setWaiting(boolean waiting) {
+    this.waiting = waiting;
   }
 
   private void registerNodeSum(String name, ToLongFunction<NodeStatus> getValue, String... tags) {

@@ -16,6 +16,7 @@ import dev.tessera.protocol.cluster.CoordinatorRpc.CommandRequest;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
 import dev.tessera.protocol.cluster.CoordinatorRpc.Deadline;
 import dev.tessera.protocol.cluster.CoordinatorRpc.Heartbeat;
+import dev.tessera.protocol.cluster.CoordinatorRpc.ResumeRequest;
 import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
 import dev.tessera.protocol.cluster.CoordinatorRpc.SyncRequest;
 import dev.tessera.protocol.cluster.NodeInfo;
@@ -29,6 +30,8 @@ import dev.tessera.rpc.Scheduler;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +57,7 @@ final class CoordinatorLeader {
   private final CoordinatorStateMachine machine;
   private final ClusterMetrics metrics;
   private final StateWriter writer;
-  private final StorageCopies storage;
+  private final StatePublisher publisher;
   private final StateRecovery recovery;
   private final BucketChangeFence bucketFence = new BucketChangeFence();
   private final NodeTracker tracker;
@@ -78,10 +81,11 @@ final class CoordinatorLeader {
     this.machine = machine;
     this.metrics = metrics;
     long nowMillis = scheduler.getMillis();
-    this.writer = new StateWriter(scheduler, context.random(), log, machine, term);
-    this.storage = new StorageCopies(context.client());
+    this.writer = new StateWriter(context, log, machine, term);
+    this.publisher = new StatePublisher(scheduler, context.client(), machine);
     this.recovery =
-        new StateRecovery(storage, machine, writer, context.settings().expectedStorageCount());
+        new StateRecovery(
+            context.client(), machine, writer, context.settings().expectedStorageCount());
     this.tracker = new NodeTracker(context.settings().replaceAfterMillis(), nowMillis);
     this.membership =
         new CoordinatorMembership(
@@ -93,6 +97,7 @@ final class CoordinatorLeader {
   void stop() {
     stopped = true;
     metrics.setStatus(null);
+    metrics.setWaiting(false);
   }
 
   void runTick() {
@@ -101,12 +106,21 @@ final class CoordinatorLeader {
     if (nowMillis - confirmedMillis >= LEASE_RENEWAL_MILLIS && !leadershipCheck.isRunning()) {
       leadershipCheck.joinNextRound();
     }
+    metrics.setWaiting(!recovery.isComplete() || publisher.getWaitReason() != null);
     if (!recovery.isComplete()) {
       tracker.restartObservation(nowMillis);
       recovery.startRound();
-    } else if (!planning && nowMillis >= nextPlanMillis && hasLease()) {
+      return;
+    }
+    publisher.startRound();
+    if (!planning && nowMillis >= nextPlanMillis && hasLease()) {
       planning = true;
-      writer.submitEdit(0, this::planChanges).whenComplete((_, _) -> planning = false);
+      writer
+          .submitEdit(0, this::planChanges)
+          .whenComplete((_, _) -> {
+            planning = false;
+            publisher.startRound();
+          });
     }
   }
 
@@ -125,13 +139,16 @@ final class CoordinatorLeader {
     tracker.recordHeartbeat(
         heartbeat, state.map(), scheduler.getMillis(), context.wallClock().millis());
     recovery.checkComplete();
-    return completedFuture(StateVersion.of(state));
+    return completedFuture(StateVersion.of(publisher.getPublishedState()));
   }
 
   CompletableFuture<StateDelta> handleSync(SyncRequest request) {
     checkRecovered();
     if (request.linearizable()) {
-      return leadershipCheck.joinNextRound().thenApply(_ -> getDeltaAfter(request.state()));
+      return leadershipCheck
+          .joinNextRound()
+          .thenCompose(_ -> publisher.publishBucketsAndKeys())
+          .thenApply(_ -> getDeltaAfter(request.state()));
     }
     checkLease();
     return completedFuture(getDeltaAfter(request.state()));
@@ -139,9 +156,35 @@ final class CoordinatorLeader {
 
   CompletableFuture<CommandResult> handleCommand(CommandRequest request) {
     checkRecovered();
+    // Giving up lost nodes restores a storage quorum, so a placement command cannot require one.
+    AtomicBoolean needsQuorum = new AtomicBoolean(true);
     return writer
-        .submitEdit(request.requestId(), state -> decideCommand(state, request.command()))
-        .thenCompose(result -> storage.saveOnMajority(machine.getState()).thenApply(_ -> result));
+        .submitEdit(
+            request.requestId(),
+            state -> {
+              Edit edit = decideCommand(state, request.command());
+              needsQuorum.set(!edit.changesOnlyPlacement());
+              if (needsQuorum.get()) {
+                publisher.checkNotWaiting();
+              }
+              return edit;
+            })
+        .thenCompose(result ->
+            needsQuorum.get()
+                ? publisher.publishBucketsAndKeys().thenApply(_ -> result)
+                : completedFuture(result));
+  }
+
+  CompletableFuture<Empty> handleRestore(StateDelta snapshot) {
+    checkLease();
+    recovery.restoreBackup(snapshot);
+    return completedFuture(Empty.INSTANCE);
+  }
+
+  CompletableFuture<Empty> handleResume(ResumeRequest request) {
+    checkLease();
+    recovery.resumeWithoutQuorum(request.force());
+    return completedFuture(Empty.INSTANCE);
   }
 
   CompletableFuture<Deadline> handleIssueDeadline(Empty request) {
@@ -158,12 +201,12 @@ final class CoordinatorLeader {
   }
 
   private StateDelta getDeltaAfter(StateVersion caller) {
-    ClusterState state = machine.getState();
+    ClusterState state = publisher.getPublishedState();
     caller.checkSameCluster(state);
     if (syncedRowCount >= MAX_SYNCED_ROWS_PER_TICK && caller.version() < state.version()) {
       throw new RpcException(RpcException.Code.OVERLOADED, "Too many nodes are fetching the state");
     }
-    StateDelta delta = machine.getDeltaAfter(caller);
+    StateDelta delta = machine.getDelta(caller.version(), state);
     syncedRowCount += delta.changes().size();
     return delta;
   }
@@ -245,10 +288,11 @@ final class CoordinatorLeader {
   }
 
   private boolean canForm(ClusterView view) {
-    int storageCount =
-        view.getNodes(node -> node.info().role() == NodeInfo.Role.STORAGE && node.info().live())
-            .size();
-    return storageCount >= context.settings().expectedStorageCount()
+    List<ObservedNode> storage =
+        view.getNodes(node -> node.info().role() == NodeInfo.Role.STORAGE && node.info().live());
+    // The next leader would take a replica's node that has no copy of the state for a lost disk.
+    return storage.size() >= context.settings().expectedStorageCount()
+        && storage.stream().allMatch(node -> node.stateVersion() > 0)
         && scheduler.getMillis() - tracker.getLastArrivalMillis() >= FORMATION_DELAY_MILLIS;
   }
 
@@ -262,7 +306,12 @@ final class CoordinatorLeader {
         state,
         context.getSelf(),
         tracker.isReplacementSuspended(),
-        tracker.findClockSkews(view));
+        tracker.findClockSkews(view),
+        getWaitReason());
+  }
+
+  private @Nullable String getWaitReason() {
+    return recovery.isComplete() ? publisher.getWaitReason() : recovery.describeWait();
   }
 
   private CompletableFuture<?> confirmLeadership() {

@@ -60,6 +60,8 @@ public final class CoordinatorService {
         server, CoordinatorRpc.GET_STATUS, CoordinatorLeader::handleGetStatus);
     service.registerLeaderHandler(
         server, CoordinatorRpc.ISSUE_DEADLINE, CoordinatorLeader::handleIssueDeadline);
+    service.registerLeaderHandler(server, CoordinatorRpc.RESTORE, CoordinatorLeader::handleRestore);
+    service.registerLeaderHandler(server, CoordinatorRpc.RESUME, CoordinatorLeader::handleResume);
     scheduler.scheduleRepeating(CoordinatorLeader.TICK_MILLIS, service::runTick);
     scheduler.execute(() ->
         Futures.onComplete(

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
-import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.raft.KeyValueStore;
@@ -77,23 +76,21 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
     return results.get(requestId);
   }
 
-  /** Returns the delta from {@code caller} to the current state. */
-  StateDelta getDeltaAfter(StateVersion caller) {
-    Applied current = applied;
-    ClusterState state = current.state;
-    long missingCount = state.version() - caller.version();
-    if (missingCount <= 0) {
-      return state.toEmptyDelta();
+  /** Returns the delta from {@code baseVersion} to {@code target}, a current or earlier state. */
+  StateDelta getDelta(long baseVersion, ClusterState target) {
+    if (baseVersion >= target.version()) {
+      return target.toEmptyDelta();
     }
-    if (caller.version() == 0 || missingCount > current.history.size()) {
-      return state.toSnapshot();
-    }
-    List<StateChange> changes =
-        current.history.stream()
-            .skip(current.history.size() - missingCount)
-            .flatMap(delta -> delta.changes().stream())
+    List<StateDelta> deltas =
+        applied.history.stream()
+            .dropWhile(delta -> delta.baseVersion() != baseVersion)
+            .takeWhile(delta -> delta.version() <= target.version())
             .toList();
-    return new StateDelta(state.clusterId(), caller.version(), state.version(), changes);
+    if (baseVersion == 0 || deltas.isEmpty()) {
+      return target.toSnapshot();
+    }
+    List<StateChange> changes = deltas.stream().flatMap(delta -> delta.changes().stream()).toList();
+    return new StateDelta(target.clusterId(), baseVersion, target.version(), changes);
   }
 
   @Override
@@ -137,11 +134,7 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
       addReceipt(receipt);
     }
     requireNonNull(store).write(rows, index);
-    if (delta.version() > delta.baseVersion() + 1) {
-      // The history has one delta per version, so a node from before skipped versions gets a
-      // snapshot.
-      applied = new Applied(applied.state.apply(delta), List.of());
-    } else if (delta.version() > delta.baseVersion()) {
+    if (delta.version() > delta.baseVersion()) {
       List<StateDelta> history = new ArrayList<>(applied.history);
       history.add(delta);
       if (history.size() > MAX_HISTORY_LENGTH) {

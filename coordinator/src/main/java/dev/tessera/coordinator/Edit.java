@@ -18,6 +18,13 @@ record Edit(List<StateChange> changes, @Nullable Bucket bucket) {
     return new Edit(List.of(change), null);
   }
 
+  boolean changesOnlyPlacement() {
+    return !changes.isEmpty()
+        && changes.stream()
+            .allMatch(change ->
+                change instanceof StateChange.PutNode || change instanceof StateChange.PutGroup);
+  }
+
   /** Returns the exception with which the coordinator rejects a command. */
   static RpcException createRejection(String message) {
     return new RpcException(RpcException.Code.INVALID, message);

@@ -31,7 +31,7 @@ final class NodeTracker {
   /** How much older than its successor's a node's last heartbeat is when it counts as replaced. */
   static final long SUPERSEDED_MILLIS = 2_500;
 
-  private static final int MAX_NODE_COUNT = 20_000;
+  static final int MAX_NODE_COUNT = 20_000;
 
   /** The weight of one report in a group's smoothed load: a time constant of 20 heartbeats. */
   private static final double LOAD_SMOOTHING = 0.05;

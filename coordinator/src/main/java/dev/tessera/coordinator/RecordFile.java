@@ -8,9 +8,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 
-/** A {@link RecordStore} in one checksummed file. */
+/** A {@link RecordStore} in one checksummed file, with mode 600 because it may hold secrets. */
 public final class RecordFile<T> implements RecordStore<T> {
   private static final int FORMAT_VERSION = 1;
 
@@ -36,7 +37,10 @@ public final class RecordFile<T> implements RecordStore<T> {
   @Override
   public void write(T value) {
     try {
-      DurableFiles.replaceFile(path, format.encode(value));
+      DurableFiles.replaceFile(
+          path,
+          format.encode(value),
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot write file=" + path + ": " + e.getMessage(), e);
     }

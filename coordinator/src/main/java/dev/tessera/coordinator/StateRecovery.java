@@ -2,58 +2,66 @@ package dev.tessera.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tessera.coordinator.StorageCopies.Copy;
+import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.ClusterState;
+import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.CoordinatorRpc.Heartbeat;
+import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.StateDelta;
-import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Compares a new leader's state with the storage nodes' copies, and adopts a newer one. Raft cannot
- * detect that all of its replicas have old or empty disks, but a majority of the storage nodes has
- * every acknowledged command. See journal/coordinator-recovery.md. Confined to the scheduler.
+ * detect that all of its replicas have old or empty disks, but a {@link StorageQuorum} has every
+ * published state. See journal/coordinator-recovery.md. Confined to the scheduler.
  */
 final class StateRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(StateRecovery.class);
+  private static final long READ_TIMEOUT_MILLIS = 1_000;
 
   /**
-   * Added to an adopted version once a quorum has no newer one. A node that was not read may have
-   * later, unacknowledged versions, and must get a snapshot instead of deltas that reuse their
-   * numbers.
+   * One node's response.
+   *
+   * @param delta a snapshot if it is newer than the caller's state; version 0 for an empty disk
    */
-  private static final long SKIPPED_VERSION_COUNT = 1_000_000;
+  private record Copy(String address, StateDelta delta) {}
 
-  private final StorageCopies storage;
+  private final RpcClient client;
   private final CoordinatorStateMachine machine;
   private final StateWriter writer;
   private final int expectedStorageCount;
-  private final Set<String> reportedAddresses = new HashSet<>();
-  private List<String> missingAddresses;
+  private final Set<String> emptyAddresses = new HashSet<>();
+  private final Set<String> addressesWithGroups = new TreeSet<>();
+  private Set<String> comparedAddresses = Set.of();
   private @Nullable String newerCopyAddress;
+  private @Nullable StateDelta backup;
   private boolean reading;
-  private boolean adopted;
+  private boolean acceptsLoss;
   private boolean complete;
 
   StateRecovery(
-      StorageCopies storage,
+      RpcClient client,
       CoordinatorStateMachine machine,
       StateWriter writer,
       int expectedStorageCount) {
-    this.storage = storage;
+    this.client = client;
     this.machine = machine;
     this.writer = writer;
     this.expectedStorageCount = expectedStorageCount;
-    this.missingAddresses = listMemberAddresses(machine.getState());
   }
 
   boolean isComplete() {
@@ -62,16 +70,26 @@ final class StateRecovery {
 
   /** Throws {@code OVERLOADED}, which makes a caller retry at this leader, unless complete. */
   void checkComplete() {
-    if (complete) {
-      return;
+    if (!complete) {
+      throw new RpcException(RpcException.Code.OVERLOADED, describeWait());
     }
-    throw new RpcException(
-        RpcException.Code.OVERLOADED,
-        machine.getState().map().groups().isEmpty()
-            ? "The coordinators wait for a storage node that has the cluster state, or for expected-storage-nodes=%d empty ones to form a new cluster. Start the storage nodes"
-                .formatted(expectedStorageCount)
-            : "The coordinators wait to compare their state with the storage nodes at addresses=%s. Start those nodes, with an empty data directory if the disk is lost"
-                .formatted(missingAddresses));
+  }
+
+  String describeWait() {
+    ClusterMap map = machine.getState().map();
+    if (!map.groups().isEmpty()) {
+      List<String> missingAddresses =
+          StorageQuorum.of(map).listAddresses().stream()
+              .filter(address -> !comparedAddresses.contains(address))
+              .toList();
+      return "The coordinators wait to compare their state with the storage nodes at addresses=%s, which are down or have no copy. Start those nodes. If their copies are lost, run 'tessera state resume'."
+          .formatted(missingAddresses);
+    }
+    return !addressesWithGroups.isEmpty()
+        ? "The storage nodes at addresses=%s have data, but no running node has the cluster state. Start the others, or run 'tessera state restore'."
+            .formatted(addressesWithGroups)
+        : "The coordinators wait for a storage node that has the cluster state, or for expected-storage-nodes=%d empty ones to form a new cluster. Start the storage nodes."
+            .formatted(expectedStorageCount);
   }
 
   /** Learns of storage nodes that an old or empty state does not list. */
@@ -82,9 +100,58 @@ final class StateRecovery {
     String address = heartbeat.node().ref().address();
     if (heartbeat.state().version() > machine.getState().version()) {
       newerCopyAddress = address;
-    } else if (reportedAddresses.size() < expectedStorageCount) {
-      reportedAddresses.add(address);
+    } else if (emptyAddresses.size() + addressesWithGroups.size() < NodeTracker.MAX_NODE_COUNT) {
+      addressesWithGroups.remove(address);
+      (heartbeat.startedWithGroups() ? addressesWithGroups : emptyAddresses).add(address);
     }
+  }
+
+  /**
+   * Treats {@code snapshot} as one more copy. Throws {@code OVERLOADED} until it is the state, and
+   * {@code INVALID} if it must not replace the state.
+   */
+  void restoreBackup(StateDelta snapshot) {
+    ClusterState state = machine.getState();
+    if (state.clusterId() != 0 && state.clusterId() != snapshot.clusterId()) {
+      throw Edit.createRejection(
+          "The backup belongs to clusterId=%x, and the coordinators to clusterId=%x. Nothing was restored."
+              .formatted(snapshot.clusterId(), state.clusterId()));
+    } else if (snapshot.version() < state.version()) {
+      throw Edit.createRejection(
+          "The cluster has stateVersion=%d, which is newer than the backup's stateVersion=%d. Nothing was restored."
+              .formatted(state.version(), snapshot.version()));
+    } else if (snapshot.version() > state.version() && complete) {
+      throw Edit.createRejection(
+          "The coordinators and a storage quorum agree on stateVersion=%d, so the backup's stateVersion=%d does not describe these disks. Nothing was restored."
+              .formatted(state.version(), snapshot.version()));
+    } else if (snapshot.version() > state.version()) {
+      backup = snapshot;
+      throw new RpcException(RpcException.Code.OVERLOADED, "The backup is not committed yet");
+    }
+  }
+
+  /**
+   * Lets the recovery complete without a quorum if {@code force}, and otherwise throws {@code
+   * INVALID} with the possible loss. Throws {@code OVERLOADED} until the recovery is complete.
+   */
+  void resumeWithoutQuorum(boolean force) {
+    ClusterState state = machine.getState();
+    if (complete) {
+      return;
+    } else if (state.map().groups().isEmpty()) {
+      throw Edit.createRejection(describeWait());
+    } else if (!force) {
+      throw Edit.createRejection(
+          """
+          The newest available state has stateVersion=%d, bucketCount=%d and keyCount=%d. Any later change is lost: \
+          deleted keys and revoked grants work again, later buckets are gone, and so are objects that were \
+          written to later volumes and groups or moved to other nodes. \
+          Restore any newer backup first. To continue with this state, repeat the command with --force.\
+          """
+              .formatted(state.version(), state.buckets().size(), state.accessKeys().size()));
+    }
+    acceptsLoss = true;
+    checkComplete();
   }
 
   /** Starts a round of reads, unless one is running. */
@@ -94,56 +161,61 @@ final class StateRecovery {
     }
     reading = true;
     ClusterState state = machine.getState();
-    List<String> addresses =
-        newerCopyAddress == null ? listMemberAddresses(state) : List.of(newerCopyAddress);
+    StorageQuorum quorum = StorageQuorum.of(state.map());
+    List<CompletableFuture<Copy>> reads =
+        Stream.concat(quorum.listAddresses().stream(), Stream.ofNullable(newerCopyAddress))
+            .distinct()
+            .map(address -> readCopy(address, state))
+            .toList();
     newerCopyAddress = null;
-    storage
-        .readCopies(addresses, state)
-        .thenCompose(copies -> evaluateCopies(state, copies))
+    Futures.collectSuccesses(reads)
+        .thenCompose(copies -> evaluateCopies(state, quorum, copies))
         .whenComplete((recovered, failure) -> {
           complete = failure == null && recovered;
           reading = false;
         });
   }
 
-  /** Returns whether the recovery is complete. */
-  private CompletableFuture<Boolean> evaluateCopies(ClusterState state, List<Copy> copies) {
-    StateDelta newest =
-        copies.stream()
-            .map(Copy::delta)
-            .max(Comparator.comparingLong(StateDelta::version))
-            .orElseGet(state::toEmptyDelta);
-    if (newest.version() > state.version()) {
-      LOG.warn(
-          "The coordinators have lost data: replacing stateVersion={} with a storage node's stateVersion={}",
-          state.version(),
-          newest.version());
-      adopted = true;
-      // The next round reads the members of the adopted state, which may have a newer one still.
-      return writer
-          .replaceState(ClusterState.EMPTY.apply(newest), newest.version())
-          .thenApply(_ -> false);
-    }
-    List<String> members = listMemberAddresses(state);
-    List<String> responded = copies.stream().map(Copy::address).toList();
-    missingAddresses = members.stream().filter(address -> !responded.contains(address)).toList();
-    long savedCount =
-        copies.stream()
-            .filter(copy -> copy.delta().version() > 0 && members.contains(copy.address()))
-            .count();
-    boolean hasQuorum =
-        members.isEmpty()
-            ? reportedAddresses.size() >= expectedStorageCount
-            : savedCount > members.size() / 2 || missingAddresses.isEmpty();
-    if (!hasQuorum || newerCopyAddress != null) {
-      return completedFuture(false);
-    }
-    return adopted
-        ? writer.replaceState(state, state.version() + SKIPPED_VERSION_COUNT)
-        : completedFuture(true);
+  private CompletableFuture<Copy> readCopy(String address, ClusterState state) {
+    return client
+        .call(
+            address, CoordinatorRpc.READ_RECOVERY_COPY, StateVersion.of(state), READ_TIMEOUT_MILLIS)
+        .thenApply(delta -> new Copy(address, delta));
   }
 
-  private static List<String> listMemberAddresses(ClusterState state) {
-    return StorageCopies.listMembers(state).stream().map(NodeRef::address).toList();
+  /** Returns whether the recovery is complete. */
+  private CompletableFuture<Boolean> evaluateCopies(
+      ClusterState state, StorageQuorum quorum, List<Copy> copies) {
+    StateDelta newest =
+        Stream.concat(copies.stream().map(Copy::delta), Stream.ofNullable(backup))
+            .max(Comparator.comparingLong(StateDelta::version))
+            .orElseGet(state::toEmptyDelta);
+    backup = null;
+    if (newest.version() > state.version()) {
+      LOG.warn(
+          "The coordinators have lost data: replacing stateVersion={} with a copy of stateVersion={}",
+          state.version(),
+          newest.version());
+      // The next round reads the quorum of the adopted state, which may have a newer one still.
+      return writer.replaceState(ClusterState.EMPTY.apply(newest)).thenApply(_ -> false);
+    }
+    comparedAddresses =
+        copies.stream()
+            .filter(copy -> copy.delta().version() > 0)
+            .map(Copy::address)
+            .collect(Collectors.toSet());
+    if (newerCopyAddress != null) {
+      return completedFuture(false);
+    } else if (state.map().groups().isEmpty()) {
+      return completedFuture(
+          emptyAddresses.size() >= expectedStorageCount && addressesWithGroups.isEmpty());
+    } else if (quorum.isReachedBy(comparedAddresses)) {
+      return completedFuture(true);
+    } else if (acceptsLoss) {
+      LOG.warn("Resuming with stateVersion={} without a storage quorum", state.version());
+      // A node that returns with a later, abandoned version must get a snapshot.
+      return writer.advanceVersion();
+    }
+    return completedFuture(false);
   }
 }

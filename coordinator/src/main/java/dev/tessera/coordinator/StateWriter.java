@@ -9,11 +9,12 @@ import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Decides and commits the leader's edits one at a time, each on the state after the last. */
@@ -26,6 +27,7 @@ final class StateWriter {
       CompletableFuture<CommandResult> result) {}
 
   private final Scheduler scheduler;
+  private final InstantSource wallClock;
   private final ReplicatedLog<Boolean> log;
   private final CoordinatorStateMachine machine;
   private final long term;
@@ -34,16 +36,16 @@ final class StateWriter {
   private boolean proposing;
 
   StateWriter(
-      Scheduler scheduler,
-      RandomGenerator random,
+      CoordinatorContext context,
       ReplicatedLog<Boolean> log,
       CoordinatorStateMachine machine,
       long term) {
-    this.scheduler = scheduler;
+    this.scheduler = context.scheduler();
+    this.wallClock = context.wallClock();
     this.log = log;
     this.machine = machine;
     this.term = term;
-    this.newClusterId = random.nextLong(1, Long.MAX_VALUE);
+    this.newClusterId = context.random().nextLong(1, Long.MAX_VALUE);
   }
 
   /**
@@ -63,14 +65,32 @@ final class StateWriter {
     return pending.result;
   }
 
-  /**
-   * Commits the content of {@code newer} as {@code version}, and returns whether that applied. No
-   * edit may be pending.
-   */
-  CompletableFuture<Boolean> replaceState(ClusterState newer, long version) {
+  /** Commits {@code newer}, and returns whether that applied. No edit may be pending. */
+  CompletableFuture<Boolean> replaceState(ClusterState newer) {
     ClusterState state = machine.getState();
-    StateDelta delta =
-        new StateDelta(newer.clusterId(), state.version(), version, state.listChangesTo(newer));
+    return proposeDelta(
+        new StateDelta(
+            newer.clusterId(), state.version(), newer.version(), state.listChangesTo(newer)));
+  }
+
+  /**
+   * Commits a version without changes, and returns whether that applied. No edit may be pending.
+   */
+  CompletableFuture<Boolean> advanceVersion() {
+    ClusterState state = machine.getState();
+    return proposeDelta(
+        new StateDelta(state.clusterId(), state.version(), getNextVersion(state), List.of()));
+  }
+
+  /**
+   * The clock keeps restored coordinators from reusing, or staying below, the version of an
+   * unpublished change that only a minority of the storage nodes has saved.
+   */
+  private long getNextVersion(ClusterState state) {
+    return Math.max(state.version() + 1, wallClock.millis());
+  }
+
+  private CompletableFuture<Boolean> proposeDelta(StateDelta delta) {
     return proposeEntry(new CoordinatorStateMachine.Entry(0, delta, null))
         .whenCompleteAsync((_, _) -> {}, scheduler);
   }
@@ -98,7 +118,7 @@ final class StateWriter {
       return;
     }
     Edit edit = pending.decide.apply(state);
-    long version = edit.changes().isEmpty() ? state.version() : state.version() + 1;
+    long version = edit.changes().isEmpty() ? state.version() : getNextVersion(state);
     CommandResult result = new CommandResult(version, edit.bucket());
     // A command without changes is still committed: that makes its answer linearizable and final.
     if (edit.changes().isEmpty() && pending.requestId == 0) {

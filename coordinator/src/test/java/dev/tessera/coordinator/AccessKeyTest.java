@@ -9,10 +9,9 @@ import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.AccessKey.Grant;
 import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.protocol.cluster.AccessKeys;
-import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.Command;
 import dev.tessera.protocol.cluster.CoordinatorClient;
-import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.NodeRef;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -84,11 +83,31 @@ class AccessKeyTest {
   @Test
   void revocationIsNotPropagatedUntilStorageMajorityHasIt() {
     network.partition = (address, _) -> address.equals("storage1") || address.equals("storage2");
+    long oldVersion = network.await(cluster.admin.fetchState()).version();
     assertThatThrownBy(() -> cluster.execute(new Command.DeleteAccessKey(key.id())))
-        .matches(failure -> RpcException.hasCode(failure, RpcException.Code.UNAVAILABLE));
-    ClusterState state = network.await(cluster.admin.fetchState());
-    assertThat(state.accessKeys()).doesNotContainKey(key.id());
-    long version = state.version();
+        .hasMessageContaining("addresses=[storage1, storage2]");
+    network.runFor(REVOCATION_BOUND_MILLIS);
+    assertThat(cluster.getStatus().propagatedVersion()).isLessThanOrEqualTo(oldVersion);
+    assertThat(cluster.getStatus().waitReason()).contains("addresses=[storage1, storage2]");
+
+    network.partition = (address, _) -> address.equals("storage1");
+    network.runFor(REVOCATION_BOUND_MILLIS);
+    assertThat(cluster.getStatus().propagatedVersion()).isGreaterThan(oldVersion);
+    assertThat(cluster.getStatus().waitReason()).isNull();
+    assertThat(gateway.getAccessKey(key.id())).isNull();
+  }
+
+  @Test
+  void revocationIsNotPropagatedUntilAMajorityOfEveryGroupHasIt() {
+    List.of("storage4", "storage5", "storage6").forEach(cluster::startNode);
+    network.runFor(20_000);
+    List<String> isolated =
+        gateway.getMap().groups().getFirst().replicas().stream()
+            .limit(2)
+            .map(NodeRef::address)
+            .toList();
+    network.partition = (address, _) -> isolated.contains(address);
+    long version = cluster.execute(new Command.DeleteAccessKey(key.id()));
     network.runFor(REVOCATION_BOUND_MILLIS);
     assertThat(cluster.getStatus().propagatedVersion()).isLessThan(version);
   }

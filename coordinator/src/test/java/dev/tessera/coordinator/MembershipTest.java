@@ -75,6 +75,25 @@ class MembershipTest {
   }
 
   @Test
+  void nodesRejectTheCoordinatorsOfANewCluster() {
+    cluster.startCluster(3);
+    ClusterMap map = cluster.getClient("storage1").getMap();
+    List.copyOf(cluster.nodes.keySet()).forEach(cluster::killNode);
+    cluster.raft = new SimulatedRaftGroup(network);
+    ADDRESSES.forEach(cluster::startNode);
+    List.of("storage4", "storage5", "storage6").forEach(cluster::startNode);
+    network.runFor(10_000);
+    cluster.startNode(cluster.nodes.get("storage1").ref());
+    network.runFor(10_000);
+
+    assertThat(cluster.getStatus().map().nodes())
+        .extracting(NodeInfo::name)
+        .contains("storage4")
+        .doesNotContain("storage1");
+    assertThat(cluster.getClient("storage1").getMap().volumes()).isEqualTo(map.volumes());
+  }
+
+  @Test
   void replacesEachWipedCoordinator() {
     cluster.startCluster(3);
     long clusterId = cluster.getStatus().clusterId();

@@ -11,7 +11,10 @@ import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.rpc.NodeRef;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
@@ -27,7 +30,8 @@ final class SimulatedCluster {
   static final List<String> ADDRESSES = List.of("coordinator1", "coordinator2", "coordinator3");
   static final long REPLACE_AFTER_MILLIS = 60_000;
 
-  record Node(NodeRef ref, SimulatedNetwork.Host host, CoordinatorClient client) {}
+  record Node(
+      NodeRef ref, SimulatedNetwork.Host host, CoordinatorClient client, MeterRegistry meters) {}
 
   final SimulatedNetwork network = new SimulatedNetwork();
   final Map<String, Node> nodes = new TreeMap<>();
@@ -36,11 +40,16 @@ final class SimulatedCluster {
   SimulatedRaftGroup raft = new SimulatedRaftGroup(network);
   int expectedStorageCount = 3;
   final StorageModel storage = new StorageModel();
-  private final Random random = new Random(1);
+  private final Random random;
   private final Path directory;
   private int lastNodeId;
 
   SimulatedCluster(Path directory) {
+    this(directory, 1);
+  }
+
+  SimulatedCluster(Path directory, long seed) {
+    this.random = new Random(seed);
     this.directory = directory;
     SimulatedNetwork.Host host = network.startHost("admin");
     admin = new CoordinatorAdmin(host, host, random, ADDRESSES);
@@ -84,9 +93,14 @@ final class SimulatedCluster {
             new NodeInfo(ref, address, role, zone, "", true, false));
     Path dataDirectory = directory.resolve("node" + ref.id());
     dataDirectory.toFile().mkdirs();
+    MeterRegistry meters = new SimpleMeterRegistry();
     if (role == Role.STORAGE) {
-      client.persistTo(new RecordFile<>(dataDirectory.resolve("state"), StateDelta.class), host);
-      client.serveState(host);
+      client.serveState(
+          host,
+          new RecordFile<>(dataDirectory.resolve("state"), StateDelta.class),
+          new RecordFile<>(dataDirectory.resolve("state-recovery"), StateDelta.class),
+          host);
+      client.setStartedWithGroups(!storage.getReport(ref.id()).groups().isEmpty());
       client.reportGroups(() -> storage.getReport(ref.id()).groups());
       client.reportBlobs(() -> storage.getReport(ref.id()).blobs());
     } else if (role == Role.COORDINATOR) {
@@ -104,12 +118,19 @@ final class SimulatedCluster {
               settings),
           host,
           dataDirectory,
-          new SimpleMeterRegistry());
+          meters);
     }
     client.start();
-    Node node = new Node(ref, host, client);
+    Node node = new Node(ref, host, client, meters);
     nodes.put(address, node);
     return node;
+  }
+
+  /** Deletes both of a storage node's copies of the cluster state. */
+  void deleteStateFiles(String address) throws IOException {
+    Path dataDirectory = directory.resolve("node" + nodes.get(address).ref.id());
+    Files.delete(dataDirectory.resolve("state"));
+    Files.delete(dataDirectory.resolve("state-recovery"));
   }
 
   void killNode(String address) {
@@ -126,6 +147,10 @@ final class SimulatedCluster {
 
   ClusterStatus getStatus() {
     return network.await(admin.getStatus());
+  }
+
+  double getLeaderGauge(String name) {
+    return nodes.get(raft.getLeader().address()).meters.get(name).gauge().value();
   }
 
   long execute(Command command) {

@@ -95,6 +95,10 @@ final class SimulatedNetwork {
       return running;
     }
 
+    boolean isPaused() {
+      return nowMillis < pausedUntilMillis;
+    }
+
     void pauseFor(long millis) {
       pausedUntilMillis = nowMillis + millis;
     }

@@ -27,6 +27,10 @@ final class SimulatedRaftGroup {
   private List<NodeRef> initialVoters;
   private Replica<?> leader;
   private long term;
+  private int configurationChangeCount;
+
+  /** Whether a paused replica counts as unreachable, so that a paused leader is replaced. */
+  boolean detectsPauses;
 
   SimulatedRaftGroup(SimulatedNetwork network) {
     this.network = network;
@@ -48,6 +52,11 @@ final class SimulatedRaftGroup {
 
   List<NodeRef> getVoters() {
     return List.copyOf(voters);
+  }
+
+  /** Returns the number of entries and configuration changes so far. */
+  int getChangeCount() {
+    return entries.size() + configurationChangeCount;
   }
 
   NodeRef getLeader() {
@@ -123,10 +132,21 @@ final class SimulatedRaftGroup {
 
     boolean hasMajority() {
       long reachableCount =
-          replicas.stream()
-              .filter(other -> voters.contains(other.self) && network.isConnected(host, other.host))
-              .count();
+          replicas.stream().filter(other -> voters.contains(other.self) && canReach(other)).count();
       return voters.contains(self) && 2 * reachableCount > voters.size();
+    }
+
+    private boolean canReach(Replica<?> other) {
+      return network.isConnected(host, other.host)
+          && !(detectsPauses && (host.isPaused() || other.host.isPaused()));
+    }
+
+    private CompletableFuture<Empty> changeConfiguration(Runnable change) {
+      return commit(() -> {
+        change.run();
+        configurationChangeCount++;
+        return Empty.INSTANCE;
+      });
     }
 
     private R applyEntries() {
@@ -175,25 +195,24 @@ final class SimulatedRaftGroup {
     @Override
     public CompletableFuture<Empty> addLearner(NodeRef node) {
       return isResponsive(node)
-          ? commit(() -> Empty.INSTANCE)
+          ? changeConfiguration(() -> {})
           : CompletableFuture.failedFuture(
               new RpcException(RpcException.Code.UNAVAILABLE, "No response from node=" + node));
     }
 
     @Override
     public boolean isResponsive(NodeRef node) {
-      return replicas.stream()
-          .anyMatch(other -> other.self.equals(node) && network.isConnected(host, other.host));
+      return replicas.stream().anyMatch(other -> other.self.equals(node) && canReach(other));
     }
 
     @Override
     public CompletableFuture<Empty> promoteLearner(NodeRef node) {
-      return commit(() -> voters.add(node)).thenApply(_ -> Empty.INSTANCE);
+      return changeConfiguration(() -> voters.add(node));
     }
 
     @Override
     public CompletableFuture<Empty> removeReplica(NodeRef node) {
-      return commit(() -> voters.remove(node)).thenApply(_ -> Empty.INSTANCE);
+      return changeConfiguration(() -> voters.remove(node));
     }
 
     @Override

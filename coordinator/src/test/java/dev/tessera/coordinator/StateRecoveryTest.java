@@ -8,8 +8,11 @@ import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.AccessKeys;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.Command;
+import dev.tessera.protocol.cluster.StateDelta;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +23,8 @@ class StateRecoveryTest {
   private SimulatedCluster cluster;
   private SimulatedNetwork network;
   private SimulatedRaftGroup backup;
+  private StateDelta oldSnapshot;
+  private StateDelta newSnapshot;
 
   /** Kills the coordinators as soon as the last change is acknowledged. */
   @BeforeEach
@@ -30,9 +35,11 @@ class StateRecoveryTest {
     cluster.execute(new Command.CreateAccessKey(deletedKey));
     network.runFor(2_000);
     backup = cluster.raft.copyDisks();
+    oldSnapshot = network.await(cluster.admin.fetchState()).toSnapshot();
     cluster.killNode("storage3");
     cluster.execute(new Command.CreateBucket("later", Long.MAX_VALUE));
     cluster.execute(new Command.DeleteAccessKey(deletedKey.id()));
+    newSnapshot = network.await(cluster.admin.fetchState()).toSnapshot();
     ADDRESSES.forEach(cluster::killNode);
   }
 
@@ -52,9 +59,9 @@ class StateRecoveryTest {
     network.runFor(20_000);
 
     assertThat(cluster.getClient("gateway1").getAccessKey(deletedKey.id())).isNull();
-    assertThatThrownBy(cluster::getStatus).hasMessageContaining("addresses=[storage1]");
+    assertThatThrownBy(cluster::getStatus).hasMessageContaining("addresses=[storage1, storage2]");
     assertThatThrownBy(() -> cluster.execute(new Command.CreateBucket("later", Long.MAX_VALUE)))
-        .hasMessageContaining("addresses=[storage1]");
+        .hasMessageContaining("addresses=[storage1, storage2]");
 
     restartNode("storage1");
     assertRecovered();
@@ -74,6 +81,113 @@ class StateRecoveryTest {
     assertRecovered();
     assertThat(cluster.getStatus().coordinators())
         .isEqualTo(ADDRESSES.stream().map(address -> cluster.nodes.get(address).ref()).toList());
+  }
+
+  @Test
+  void waitsWhenMostStorageDisksAreEmpty() {
+    loseNewestCopies();
+
+    assertThat(cluster.getClient("gateway1").getAccessKey(deletedKey.id())).isNull();
+    assertThatThrownBy(cluster::getStatus)
+        .hasMessageContaining("addresses=[storage1, storage2]")
+        .hasMessageContaining("tessera state resume");
+    assertThat(cluster.getLeaderGauge("tessera.coordinator.waiting")).isOne();
+    assertThatThrownBy(() -> network.await(cluster.admin.resumeWithoutQuorum(false)))
+        .hasMessageContaining("deleted keys and revoked grants work again");
+    assertThatThrownBy(cluster::getStatus).hasMessageContaining("tessera state resume");
+
+    network.await(cluster.admin.resumeWithoutQuorum(true));
+    assertThat(network.await(cluster.admin.fetchState()).accessKeys()).hasSize(1);
+    network.runFor(1_000);
+    assertThat(cluster.getLeaderGauge("tessera.coordinator.waiting")).isZero();
+  }
+
+  @Test
+  void nodeThatReturnsAfterResumeDoesNotUndoLaterChanges() {
+    cluster.killNode("storage1");
+    cluster.startNode("storage2");
+    restartNode("storage3");
+    restoreCoordinators();
+    network.await(cluster.admin.resumeWithoutQuorum(true));
+    cluster.execute(new Command.CreateBucket("resumed", Long.MAX_VALUE));
+
+    restartNode("storage1");
+    cluster.killNode(cluster.raft.getLeader().address());
+    network.runFor(10_000);
+
+    assertThat(network.await(cluster.admin.fetchState()).buckets()).containsOnlyKeys("resumed");
+    assertThat(cluster.getRegistry("storage1").getCachedBucket("resumed")).isNotNull();
+    assertThat(cluster.getRegistry("storage1").getCachedBucket("later")).isNull();
+  }
+
+  @Test
+  void backupReplacesOlderCopies() {
+    loseNewestCopies();
+
+    network.await(cluster.admin.restoreState(newSnapshot));
+    network.await(cluster.admin.resumeWithoutQuorum(true));
+
+    assertRecovered();
+  }
+
+  @Test
+  void backupNeverReplacesANewerStateOrAnotherCluster() {
+    restoreCoordinators();
+    assertRecovered();
+    long clusterId = oldSnapshot.clusterId();
+
+    Map.of(
+            oldSnapshot,
+            "newer than the backup",
+            new StateDelta(clusterId + 1, 0, Long.MAX_VALUE, oldSnapshot.changes()),
+            "belongs to clusterId",
+            new StateDelta(clusterId, 0, Long.MAX_VALUE, oldSnapshot.changes()),
+            "does not describe these disks")
+        .forEach((snapshot, message) ->
+            assertThatThrownBy(() -> network.await(cluster.admin.restoreState(snapshot)))
+                .hasMessageContaining(message));
+    assertRecovered();
+  }
+
+  @Test
+  void storageNodesOverruleAnOlderBackup() {
+    List.of("storage1", "storage2").forEach(cluster::killNode);
+    cluster.raft = new SimulatedRaftGroup(network);
+    ADDRESSES.forEach(cluster::startNode);
+    network.await(cluster.admin.restoreState(oldSnapshot));
+    assertThatThrownBy(cluster::getStatus).hasMessageContaining("wait to compare");
+
+    List.of("storage1", "storage2").forEach(this::restartNode);
+
+    assertRecovered();
+  }
+
+  @Test
+  void formsNoNewClusterOnNodesThatHaveData() throws IOException {
+    for (String address : List.of("storage1", "storage2", "storage3")) {
+      cluster.killNode(address);
+      cluster.deleteStateFiles(address);
+      restartNode(address);
+    }
+    cluster.raft = new SimulatedRaftGroup(network);
+    ADDRESSES.forEach(cluster::startNode);
+    network.runFor(20_000);
+    assertThat(cluster.getStatus().waitReason()).contains("tessera state restore");
+
+    network.await(cluster.admin.restoreState(newSnapshot));
+    network.await(cluster.admin.resumeWithoutQuorum(true));
+
+    assertRecovered();
+  }
+
+  /** Leaves only the copy of storage3, which lacks the last changes. */
+  private void loseNewestCopies() {
+    cluster.startNode("storage1");
+    cluster.startNode("storage2");
+    restartNode("storage3");
+    restoreCoordinators();
+    cluster.startNode("gateway1");
+    network.runFor(20_000);
   }
 
   private void restoreCoordinators() {

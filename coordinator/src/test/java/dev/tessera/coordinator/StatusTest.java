@@ -2,7 +2,9 @@ package dev.tessera.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.rpc.NodeRef;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +38,20 @@ class StatusTest {
     cluster.storage.laggingNodeIds.add(cluster.nodes.get("storage3").ref().id());
     cluster.network.runFor(3_000);
     assertThat(cluster.getStatus().stalledGroupIds()).hasSize(3);
+  }
+
+  @Test
+  void countsGroupAsDegradedWhileItsFenceSetHasADeadMember() {
+    int groupId = cluster.getStatus().groups().getFirst().groupId();
+    List<NodeRef> fenceSet =
+        List.of(
+            cluster.nodes.get("storage1").ref(),
+            cluster.nodes.get("storage2").ref(),
+            new NodeRef(1_000, "storage3"));
+    cluster.storage.fenceSets.put(groupId, fenceSet);
+    cluster.network.runFor(3_000);
+    assertThat(cluster.getStatus().degradedGroupCount()).isOne();
+    assertThat(cluster.getStatus().stalledGroupIds()).isEmpty();
   }
 
   @Test

@@ -37,6 +37,9 @@ public record Diagnosis(Health health, List<String> advice) {
 
   private static List<String> findOutages(ClusterStatus status) {
     List<String> advice = new ArrayList<>();
+    if (status.waitReason() != null) {
+      advice.add(status.waitReason());
+    }
     int leaderlessCount = status.map().groups().size() - status.groups().size();
     if (status.map().groups().isEmpty()) {
       advice.add(

@@ -10,6 +10,7 @@ import dev.tessera.cli.support.Table;
 import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.rpc.RpcException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Comparator;
@@ -71,6 +72,9 @@ public final class StatusCommand implements Callable<Integer> {
     try {
       return cluster.connect().admin().getStatus().join();
     } catch (CompletionException exception) {
+      if (RpcException.hasCode(exception, RpcException.Code.OVERLOADED)) {
+        throw exception; // A leader responded, and its message has the next step.
+      }
       throw new CommandException(
           Failures.describe(exception)
               + "\nA majority of the coordinators must run. Object requests continue without them."

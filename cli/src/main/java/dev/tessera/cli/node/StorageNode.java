@@ -97,10 +97,12 @@ public final class StorageNode extends NodeCommand {
             RaftSettings.of(serviceCacheBytes - rowCacheBytes, snapshotInterval));
     RpcLoop controlLoop = node.startLoop("control");
     CoordinatorClient coordinator = node.createCoordinatorClient(controlLoop, disk.self());
-    coordinator.persistTo(
+    coordinator.serveState(
+        node.getServer(),
         new RecordFile<>(disk.dataDirectory().resolve("cluster-state"), StateDelta.class),
+        new RecordFile<>(disk.dataDirectory().resolve("cluster-state-recovery"), StateDelta.class),
         Node.startBlockingThread("cluster-state"));
-    coordinator.serveState(node.getServer());
+    coordinator.setStartedWithGroups(!disk.raftHost().listGroups().isEmpty());
     if (onlyService != Service.METADATA) {
       startBlobs(node, disk, coordinator, controlLoop, serviceCacheBytes);
     }

@@ -65,7 +65,8 @@ class DiagnosisTest {
             new VolumeSummary(degradedVolumeCount, 0, 0, 0),
             false,
             stalledGroupIds,
-            clockSkews));
+            clockSkews,
+            null));
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Summarizes a {@link ClusterView} for operators. */
 public final class StatusBuilder {
@@ -21,7 +22,8 @@ public final class StatusBuilder {
       ClusterState state,
       NodeRef leader,
       boolean replacementSuspended,
-      List<ClusterStatus.ClockSkew> clockSkews) {
+      List<ClusterStatus.ClockSkew> clockSkews,
+      @Nullable String waitReason) {
     List<GroupStatus> groups = new ArrayList<>();
     List<Integer> stalledGroupIds = new ArrayList<>();
     int degradedGroupCount = 0;
@@ -37,7 +39,8 @@ public final class StatusBuilder {
         }
       }
       if (status == null
-          || countConfirming(view, group.id(), status.voters()) < ClusterView.REPLICA_COUNT) {
+          || countConfirming(view, group.id(), status.voters()) < ClusterView.REPLICA_COUNT
+          || !status.record().fenceSet().stream().allMatch(view::isLive)) {
         degradedGroupCount++;
       }
       long[] versions =
@@ -60,7 +63,8 @@ public final class StatusBuilder {
         summarizeVolumes(view.getVolumes()),
         replacementSuspended,
         stalledGroupIds,
-        clockSkews);
+        clockSkews,
+        waitReason);
   }
 
   private static long countConfirming(ClusterView view, int groupId, List<NodeRef> replicas) {

@@ -84,7 +84,8 @@ final class PlannedCluster {
   }
 
   ClusterStatus getStatus() {
-    return StatusBuilder.buildStatus(buildView(), state, new NodeRef(0, ""), false, List.of());
+    return StatusBuilder.buildStatus(
+        buildView(), state, new NodeRef(0, ""), false, List.of(), null);
   }
 
   List<ClusterStatus.NodeStatus> getAvailableNodes(NodeInfo.Role role) {

@@ -28,6 +28,7 @@ public final class StorageModel {
 
   public final Set<Integer> sealedGroupIds = new HashSet<>();
   public final Set<Integer> laggingNodeIds = new HashSet<>();
+  public final Map<Integer, List<NodeRef>> fenceSets = new HashMap<>();
   final Map<Integer, Long> volumeBytes = new HashMap<>();
   final Map<Integer, Set<Integer>> holders = new HashMap<>();
   final Map<Integer, List<NodeRef>> voters = new HashMap<>();
@@ -71,7 +72,7 @@ public final class StorageModel {
             live.getFirst(),
             group.initialRanges().stream().map(range -> new OwnedRange(range, 0)).toList(),
             witness,
-            List.copyOf(current));
+            fenceSets.getOrDefault(group.id(), List.copyOf(current)));
     for (NodeRef replica : live) {
       groupReports
           .computeIfAbsent(replica.id(), _ -> new ArrayList<>())

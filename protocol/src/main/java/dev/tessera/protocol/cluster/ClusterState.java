@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * so that requests need no coordinator.
  *
  * @param clusterId a random number drawn by the first coordinator leader; 0 before that
+ * @param version rises with each change, usually to the leader's wall clock in milliseconds
  * @param map the placement, with each list in ID order. It is the same object until it changes.
  * @param accessKeys by key ID
  * @param buckets by name

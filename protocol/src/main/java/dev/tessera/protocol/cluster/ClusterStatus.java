@@ -3,6 +3,7 @@ package dev.tessera.protocol.cluster;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator leader's view of the cluster. Reports are up to one heartbeat period old.
@@ -10,10 +11,11 @@ import java.util.List;
  * @param propagatedVersion the newest state version that a majority of every group has saved
  * @param coordinators the voters of the coordinator group
  * @param groups the report of each group's leader; a group without a live leader is absent
- * @param degradedGroupCount groups with fewer than three live, confirming voters, or without a
- *     leader
+ * @param degradedGroupCount groups without a leader, three live and confirming voters, or a fence
+ *     set that is all live
  * @param replacementSuspended whether so many storage nodes are down that none is replaced
  * @param stalledGroupIds groups that have a leader, but a sealed epoch or no confirming majority
+ * @param waitReason why the leader publishes no change, and the next step; null if it does
  */
 public record ClusterStatus(
     long clusterId,
@@ -27,7 +29,8 @@ public record ClusterStatus(
     VolumeSummary volumes,
     boolean replacementSuspended,
     List<Integer> stalledGroupIds,
-    List<ClockSkew> clockSkews) {
+    List<ClockSkew> clockSkews,
+    @Nullable String waitReason) {
   /** A node whose wall clock is {@code offsetMillis} ahead of the coordinator leader's. */
   public record ClockSkew(String nodeName, long offsetMillis) {}
 

@@ -13,7 +13,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * The coordinator's interface for operator tools. Methods are callable from any thread. A rejected
- * command fails with {@link RpcException.Code#INVALID} and a message for the operator.
+ * command fails with {@link RpcException.Code#INVALID} and a message for the operator, and a call
+ * to a leader that waits with {@link RpcException.Code#OVERLOADED}.
  */
 public final class CoordinatorAdmin {
   private static final long TIMEOUT_MILLIS = 5_000;
@@ -46,6 +47,16 @@ public final class CoordinatorAdmin {
   public CompletableFuture<ClusterState> fetchState() {
     SyncRequest request = new SyncRequest(StateVersion.of(ClusterState.EMPTY), true);
     return callLeader(CoordinatorRpc.SYNC, request).thenApply(ClusterState.EMPTY::apply);
+  }
+
+  /** See {@link CoordinatorRpc#RESTORE}. */
+  public CompletableFuture<Empty> restoreState(StateDelta snapshot) {
+    return callLeader(CoordinatorRpc.RESTORE, snapshot);
+  }
+
+  /** See {@link CoordinatorRpc#RESUME}. */
+  public CompletableFuture<Empty> resumeWithoutQuorum(boolean force) {
+    return callLeader(CoordinatorRpc.RESUME, new CoordinatorRpc.ResumeRequest(force));
   }
 
   private <Q, R> CompletableFuture<R> callLeader(RpcMethod<Q, R> method, Q request) {

@@ -70,6 +70,7 @@ public final class CoordinatorClient {
   private Supplier<? extends @Nullable BlobReport> blobReports = () -> null;
   private long lastResponseMillis;
   private boolean inOutage;
+  private boolean startedWithGroups;
   private volatile long keyLeaseEndMillis = Long.MIN_VALUE;
 
   public CoordinatorClient(
@@ -94,44 +95,29 @@ public final class CoordinatorClient {
     this.storageSync = new SharedRound(() -> renewKeyLease(storage::syncState));
   }
 
-  /** Loads the state from {@code store}, which blocks, and saves every later state there. */
-  public void persistTo(RecordStore<StateDelta> store, Executor blockingExecutor) {
-    local.persistTo(store, blockingExecutor);
-  }
-
-  /** Serves this storage node's copy of the state to gateways and to the coordinator leader. */
-  public void serveState(RpcServer server) {
-    server.register(
-        CoordinatorRpc.SYNC_FROM_STORAGE,
-        scheduler,
-        caller -> {
-          ClusterState state = local.getState();
-          caller.checkSameCluster(state);
-          return completedFuture(
-              state.version() > caller.version() ? state.toSnapshot() : state.toEmptyDelta());
-        });
-    server.register(CoordinatorRpc.SAVE_ON_STORAGE, scheduler, this::saveVersion);
-  }
-
-  private CompletableFuture<Empty> saveVersion(StateVersion required) {
-    required.checkSameCluster(local.getState());
-    if (local.getSavedVersion().version() >= required.version()) {
-      return completedFuture(Empty.INSTANCE);
-    }
-    return download
-        .joinNextRound()
-        .thenApply(_ -> {
-          if (local.getSavedVersion().version() < required.version()) {
-            throw new RpcException(
-                RpcException.Code.UNAVAILABLE, "Cannot save stateVersion=" + required.version());
-          }
-          return Empty.INSTANCE;
-        });
+  /**
+   * Loads this storage node's copies of the state, which blocks, saves every later state, and
+   * serves both copies. See {@link StateCopyService}.
+   */
+  public void serveState(
+      RpcServer server,
+      RecordStore<StateDelta> publishedStore,
+      RecordStore<StateDelta> recoveryStore,
+      Executor blockingExecutor) {
+    local.persistTo(publishedStore, blockingExecutor);
+    LocalState recovery = new LocalState(scheduler);
+    recovery.persistTo(recoveryStore, blockingExecutor);
+    new StateCopyService(local, recovery).registerHandlers(server, scheduler);
   }
 
   /** Offers this node for metadata groups. {@code reports} runs on the client's scheduler. */
   public void reportGroups(Supplier<List<GroupStatus>> reports) {
     groupReports = reports;
+  }
+
+  /** Keeps empty coordinators from forming a new cluster on this node's replicas. */
+  public void setStartedWithGroups(boolean startedWithGroups) {
+    this.startedWithGroups = startedWithGroups;
   }
 
   /** Offers this node for volumes. {@code reports} runs on the client's scheduler. */
@@ -224,8 +210,20 @@ public final class CoordinatorClient {
   private <T> CompletableFuture<T> callFrom(Executor loop, Supplier<CompletableFuture<T>> call) {
     CompletableFuture<T> result = new CompletableFuture<>();
     scheduler.execute(() ->
-        Futures.onCompleteAsync(call.get(), loop, result::complete, result::completeExceptionally));
+        Futures.onCompleteAsync(
+            call.get(),
+            loop,
+            result::complete,
+            failure -> result.completeExceptionally(toRequestFailure(failure))));
     return result;
+  }
+
+  /** A leader that waits responds {@code OVERLOADED}, which a lower request rate does not end. */
+  private static Throwable toRequestFailure(Throwable failure) {
+    return RpcException.hasCode(failure, RpcException.Code.OVERLOADED)
+        ? new RpcException(
+            RpcException.Code.UNAVAILABLE, String.valueOf(Futures.unwrap(failure).getMessage()))
+        : failure;
   }
 
   /** The next heartbeat is the retry, so an outage costs one call per coordinator and period. */
@@ -236,7 +234,8 @@ public final class CoordinatorClient {
             self,
             local.getSavedVersion(),
             new NodeReport(groupReports.get(), blobReports.get()),
-            wallClock.millis());
+            wallClock.millis(),
+            startedWithGroups);
     Futures.onComplete(
         connection.callOnce(CoordinatorRpc.HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_MILLIS),
         leaderVersion -> {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the coordinator leader. A <i>round</i> tries each address once, starting with the last
@@ -81,6 +82,7 @@ final class CoordinatorConnection {
     private long attemptTimeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS;
     private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
     private int roundAttemptCount;
+    private @Nullable Throwable leaderFailure;
 
     Call(RpcMethod<Q, R> method, Q request, long timeoutMillis, boolean repeatsRounds) {
       this.method = method;
@@ -109,6 +111,9 @@ final class CoordinatorConnection {
         attemptTimeoutMillis *= 2;
       }
       boolean isLeader = RpcException.hasCode(failure, Code.OVERLOADED);
+      if (isLeader) {
+        leaderFailure = failure;
+      }
       // Concurrent calls fail together; only the first of them moves on to the next address.
       if (!isLeader && address.equals(leaderAddress)) {
         leaderAddress = addresses.get((addresses.indexOf(address) + 1) % addresses.size());
@@ -133,6 +138,10 @@ final class CoordinatorConnection {
     }
 
     private void failCall(Throwable lastFailure) {
+      if (leaderFailure != null) {
+        result.completeExceptionally(leaderFailure);
+        return;
+      }
       result.completeExceptionally(
           new RpcException(
               Code.UNAVAILABLE,

@@ -33,14 +33,29 @@ public final class CoordinatorRpc {
   public static final RpcMethod<Empty, Deadline> ISSUE_DEADLINE =
       RpcMethod.of(107, "coordinator.issueDeadline", Empty.class, Deadline.class);
 
-  /** Served by storage nodes: responds once their saved copy has at least the given version. */
-  public static final RpcMethod<StateVersion, Empty> SAVE_ON_STORAGE =
-      RpcMethod.of(119, "storage.saveState", StateVersion.class, Empty.class);
+  /** Offers a snapshot to a leader that waits for storage nodes. Returns once it is the state. */
+  public static final RpcMethod<StateDelta, Empty> RESTORE =
+      RpcMethod.of(116, "coordinator.restore", StateDelta.class, Empty.class);
+
+  /** Ends a leader's wait for storage nodes whose copies of the state are lost. */
+  public static final RpcMethod<ResumeRequest, Empty> RESUME =
+      RpcMethod.of(117, "coordinator.resume", ResumeRequest.class, Empty.class);
+
+  /** Like {@link #SYNC_FROM_STORAGE}, but includes a version that is not published yet. */
+  public static final RpcMethod<StateVersion, StateDelta> READ_RECOVERY_COPY =
+      RpcMethod.of(118, "storage.readRecoveryCopy", StateVersion.class, StateDelta.class);
+
+  /** Served by storage nodes: saves the delta if they have its base. Returns the saved version. */
+  public static final RpcMethod<StateDelta, StateVersion> WRITE_RECOVERY_COPY =
+      RpcMethod.of(119, "storage.writeRecoveryCopy", StateDelta.class, StateVersion.class);
 
   private CoordinatorRpc() {}
 
   /** A time on the leader's wall clock. */
   public record Deadline(long epochMillis) {}
+
+  /** Without {@code force}, a leader that waits responds with a rejection that states the risk. */
+  public record ResumeRequest(boolean force) {}
 
   /** Identifies a {@link ClusterState}. */
   public record StateVersion(long clusterId, long version) {
@@ -63,9 +78,14 @@ public final class CoordinatorRpc {
    * A node's periodic report.
    *
    * @param state the newest state that the node would still have after a restart
+   * @param startedWithGroups whether the node found group replicas on its disk at its start
    */
   public record Heartbeat(
-      NodeInfo node, StateVersion state, NodeReport report, long wallClockMillis) {}
+      NodeInfo node,
+      StateVersion state,
+      NodeReport report,
+      long wallClockMillis,
+      boolean startedWithGroups) {}
 
   /**
    * A request for the changes after {@code state}.
