@@ -31,6 +31,7 @@ starts no further change of the group, and does not count the node as drained, b
 | The same on JRaft | copy started, learner caught up, old voter removed, promotion started, promoted | stop, wipe | `RepeatedFailureTest` |
 | The same with real processes | new fence set | wipe | `RepeatedDiskLossIT` |
 | Decommissioning | placement, learner caught up, promotion, seal, new fence set, old voter removed, replica destroyed | kill, pause, wipe | `RecoveryTest` |
+| Volume repair and decommissioning ([details](lost-blobs.md)) | every second of the procedure | kill, pause, wipe, wipe with a new address | `VolumeRecoveryTest` |
 | Range move | start, import begun, chunk, seal, handoff, adoption | kill, pause, wipe | `RecoveryTest` |
 | Bucket deletion | first range closed, all closed, first range reopened | kill, pause, wipe of a storage node | `RecoveryTest` |
 | Coordinator replacement | every 250 ms for 6 s; the promotion, at the same and at another address | wipe | `MembershipTest` |

@@ -60,6 +60,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "At least half of the storage nodes are down, so none is replaced. Check the network."
+      - alert: TesseraLostBlobs
+        expr: max(tessera_cluster_blobs_lost) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No live replica has an intact copy of {{ $value }} blobs. Run 'tessera status' for the next step, and 'tessera bucket lost-objects' for their keys."
       - alert: TesseraVolumesBlocked
         expr: max(tessera_cluster_volumes_blocked) > 0
         for: 15m

@@ -151,7 +151,9 @@ public final class BlobService implements AutoCloseable {
         OrphanRpc.ADVANCE_GENERATION,
         indexPool,
         request -> completedFuture(generation.persistGeneration(request.value())));
-    new OrphanSweeper(peers, index, leases, workers.createPool("sweep", 1), metrics).start(server);
+    new OrphanSweeper(
+            peers, index, leases, repair::checkReferences, workers.createPool("sweep", 1), metrics)
+        .start(server);
     OrphanCollector collector = new OrphanCollector(peers, settings.graceMillis(), metrics);
     long intervalMillis = settings.orphanIntervalMillis();
     workers.startPeriodic("orphans", intervalMillis, intervalMillis, collector::collectOrphans);
@@ -189,7 +191,7 @@ public final class BlobService implements AutoCloseable {
         store.getSpace().getFreeBytes(),
         store.getIndex().getDiskBytes(),
         repair.getRepairedBytes(),
-        store.getCorruptBlobs().size(),
+        repair.countCorruptBlobs(),
         repair.describeVolumes());
   }
 

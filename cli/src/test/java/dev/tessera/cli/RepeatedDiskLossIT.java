@@ -20,8 +20,8 @@ class RepeatedDiskLossIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @Test
-  void servesAndRepairsItsGroups(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
-      throws IOException {
+  void servesAndRepairsItsGroupsAndVolumes(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
     try (LocalCluster cluster = LocalCluster.start(directory, "--gateways=1", "--witnesses=1");
         S3Client client = cluster.createClient(0)) {
       client.createBucket(request -> request.bucket(CheckedWriter.BUCKET));
@@ -44,6 +44,7 @@ class RepeatedDiskLossIT {
 
       awaitDegradedGroupCount(cluster, "0");
       assertThat(writer.stopAndGetFailure()).isNull();
+      await().atMost(TIMEOUT).until(() -> cluster.runCommand("status").exitStatus() == 0);
       writer.verifyContents(client);
     }
   }

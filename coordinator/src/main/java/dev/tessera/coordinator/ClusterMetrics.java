@@ -35,6 +35,7 @@ final class ClusterMetrics {
         "cluster.replacement.suspended", cluster -> cluster.replacementSuspended() ? 1 : 0);
     registerNodeSum("cluster.capacity.bytes", NodeStatus::capacityBytes);
     registerNodeSum("cluster.free.bytes", NodeStatus::freeBytes);
+    registerGauge("cluster.blobs.lost", cluster -> cluster.volumes().lostBlobCount());
     registerNodeSum("cluster.blobs.corrupt", NodeStatus::corruptBlobCount);
     for (NodeInfo.Role role : NodeInfo.Role.values()) {
       String[] tags = {"node_role", role.name().toLowerCase(Locale.ROOT)};

@@ -261,7 +261,7 @@ final class CoordinatorLeader {
             "Cannot decommission %s: %s".formatted(node.info().name(), rejectionReason.get()));
       }
     }
-    return Edit.of(new StateChange.PutNode(node.info().withState(node.info().live(), draining)));
+    return Edit.of(new StateChange.PutNode(node.info().withDraining(draining)));
   }
 
   private Edit planChanges(ClusterState state) {

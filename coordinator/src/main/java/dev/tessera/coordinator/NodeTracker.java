@@ -167,26 +167,32 @@ final class NodeTracker {
     }
     boolean live = health == NodeHealth.LIVE || health == NodeHealth.UNKNOWN;
     if (received == null) {
-      return new ObservedNode(
-          registered.withState(live, registered.draining()), health, NodeReport.EMPTY, 0);
+      return new ObservedNode(registered.withState(live, registered), health, NodeReport.EMPTY, 0);
     }
     Heartbeat heartbeat = received.heartbeat;
     return new ObservedNode(
-        heartbeat.node().withState(live, registered.draining()),
+        heartbeat.node().withState(live, registered),
         health,
         heartbeat.report(),
         heartbeat.state().version());
   }
 
-  /** Such an outage is far more likely the network's than the disks', and copying cannot help. */
+  /**
+   * Such an outage is far more likely the network's than the disks', and copying cannot help. Nodes
+   * of a single zone are replaced, because they may be the former identities of one machine.
+   */
   private static boolean isMassOutage(List<ObservedNode> nodes) {
     List<ObservedNode> storage =
         nodes.stream()
             .filter(node -> node.info().role() == NodeInfo.Role.STORAGE)
             .filter(node -> node.health() != NodeHealth.SUPERSEDED && !node.info().draining())
             .toList();
-    long downCount = storage.stream().filter(node -> !node.info().live()).count();
-    return downCount > 0 && 2 * downCount >= storage.size();
+    List<String> downZones =
+        storage.stream()
+            .filter(node -> !node.info().live())
+            .map(node -> node.info().zone())
+            .toList();
+    return 2 * downZones.size() >= storage.size() && downZones.stream().distinct().count() > 1;
   }
 
   private static ObservedNode suspendReplacement(ObservedNode node) {

@@ -177,7 +177,7 @@ class MembershipTest {
     network.runFor(REPLACE_AFTER_MILLIS - 2_000);
     assertThat(getNodeStatus(failed).health()).isEqualTo(NodeHealth.DOWN);
     assertThat(cluster.getStatus().volumes())
-        .isEqualTo(new ClusterStatus.VolumeSummary(12, 0, 0, 0));
+        .isEqualTo(new ClusterStatus.VolumeSummary(12, 0, 0, 0, 0));
 
     network.runFor(30_000);
     assertReplaced(failed);

@@ -68,7 +68,7 @@ final class SimulatedCoordinator {
   private void observeNodes() {
     observations.replaceAll((_, old) ->
         new ObservedNode(
-            old.info().withState(false, false), NodeHealth.SUPERSEDED, NodeReport.EMPTY, 0));
+            old.info().withState(false, old.info()), NodeHealth.SUPERSEDED, NodeReport.EMPTY, 0));
     for (StorageNode node : cluster.getStorageNodes()) {
       NodeRef self = node.getSelf();
       boolean live = node.getProcess().isRunning();

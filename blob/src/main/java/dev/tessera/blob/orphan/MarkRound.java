@@ -30,6 +30,7 @@ final class MarkRound {
   private final int minGeneration;
   private final Map<Integer, Volume> volumes = new HashMap<>();
   private final Map<NodeRef, LongStream.Builder> hashesByNode = new HashMap<>();
+  private final Map<NodeRef, List<BlobRef>> checkedBlobsByNode = new HashMap<>();
   private int bufferedCount;
   private int sequence;
 
@@ -53,6 +54,11 @@ final class MarkRound {
           bufferedCount++;
         }
       }
+      // One lookup finds a blob that all replicas lack. The replica changes from round to round.
+      NodeRef checker =
+          volume.replicas().get(Math.floorMod(roundId + volume.id(), volume.replicas().size()));
+      checkedBlobsByNode.computeIfAbsent(checker, _ -> new ArrayList<>()).add(blob);
+      bufferedCount += Math.ceilDiv(BlobRef.ENCODED_BYTES, Long.BYTES);
       if (bufferedCount >= MAX_BUFFERED_HASHES) {
         sendMarks();
       }
@@ -70,9 +76,11 @@ final class MarkRound {
                         node.id(),
                         roundId,
                         sequence,
-                        requireNonNull(hashesByNode.get(node)).build().toArray()))
+                        requireNonNull(hashesByNode.get(node)).build().toArray(),
+                        checkedBlobsByNode.getOrDefault(node, List.of())))
             .keySet();
     hashesByNode.clear();
+    checkedBlobsByNode.clear();
     acknowledged.forEach(node -> hashesByNode.put(node, LongStream.builder()));
     bufferedCount = 0;
     sequence++;

@@ -1,5 +1,6 @@
 package dev.tessera.blob.orphan;
 
+import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcMethod;
 import java.util.List;
@@ -32,8 +33,10 @@ public final class OrphanRpc {
    *     node's requests, or they would replace its own marks
    * @param sequence counts the requests of a round to one node; 0 starts the round
    * @param hashes {@link BlobRef#computeHash} of each blob, with {@code roundId} as the seed
+   * @param checkedBlobs those of the blobs that the node looks up, to find any that no index has
    */
-  public record MarkRequest(int nodeId, long roundId, int sequence, long[] hashes) {}
+  public record MarkRequest(
+      int nodeId, long roundId, int sequence, long[] hashes, List<BlobRef> checkedBlobs) {}
 
   /**
    * Ends a round.

@@ -19,18 +19,25 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part in a round of orphan collection. Confined to one thread, on which it blocks. */
 public final class OrphanSweeper {
   private static final int BATCHES_PER_PAGE = 1024;
+  private static final int BLOBS_PER_CHECK = 64;
+
+  /** Keeps a slow index from making a marking request time out, which would cancel the sweep. */
+  private static final long MAX_CHECK_MILLIS = 2_000;
 
   private final Peers peers;
   private final BlobIndex index;
   private final Leases leases;
+  private final Consumer<List<BlobRef>> referenceChecker;
   private final Executor thread;
   private final Counter orphanCounter;
   private @Nullable MarkSet marks;
@@ -38,10 +45,16 @@ public final class OrphanSweeper {
   private int nextSequence;
 
   public OrphanSweeper(
-      Peers peers, BlobIndex index, Leases leases, Executor thread, MeterRegistry metrics) {
+      Peers peers,
+      BlobIndex index,
+      Leases leases,
+      Consumer<List<BlobRef>> referenceChecker,
+      Executor thread,
+      MeterRegistry metrics) {
     this.peers = peers;
     this.index = index;
     this.leases = leases;
+    this.referenceChecker = referenceChecker;
     this.thread = thread;
     orphanCounter = metrics.counter("tessera.blob.orphans");
   }
@@ -60,7 +73,21 @@ public final class OrphanSweeper {
     }
     MarkSet current = advanceRound(request.roundId(), request.sequence());
     Arrays.stream(request.hashes()).forEach(current::addHash);
+    checkReferences(request);
     return completedFuture(Empty.INSTANCE);
+  }
+
+  /** Starts at another blob in each round, so that later rounds check what this one skips. */
+  private void checkReferences(MarkRequest request) {
+    List<BlobRef> blobs = new ArrayList<>(request.checkedBlobs());
+    Collections.rotate(blobs, (int) request.roundId());
+    long deadlineMillis = peers.getMillis() + MAX_CHECK_MILLIS;
+    for (int start = 0;
+        start < blobs.size() && peers.getMillis() < deadlineMillis;
+        start += BLOBS_PER_CHECK) {
+      referenceChecker.accept(
+          blobs.subList(start, Math.min(blobs.size(), start + BLOBS_PER_CHECK)));
+    }
   }
 
   private CompletableFuture<Empty> startSweep(SweepRequest request) {

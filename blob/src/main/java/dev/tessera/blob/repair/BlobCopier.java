@@ -16,11 +16,27 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Copies blobs from another replica into this node's store, at a limited rate. Blocks. */
 final class BlobCopier {
+  /** The blobs that one call did not copy. */
+  static final class Result {
+    /** The peer has no intact copy of these. */
+    final Set<BlobRef> missingBlobs = new HashSet<>();
+
+    final List<BlobRef> deletedBlobs = new ArrayList<>();
+    boolean diskFull;
+
+    /** Returns whether each blob is now durable here or deleted at the peer. */
+    boolean isComplete() {
+      return missingBlobs.isEmpty() && !diskFull;
+    }
+  }
+
   private static final int MAX_BLOBS_PER_REQUEST = 512;
   private static final int MAX_BYTES_PER_REQUEST = 2 << 20;
 
@@ -41,13 +57,13 @@ final class BlobCopier {
   }
 
   /**
-   * Returns whether each of {@code blobs} is now durable here or deleted at {@code peer}.
+   * Copies {@code blobs} from {@code peer} durably.
    *
    * @param replacedLocations the location of the corrupt record of each blob that has one
    */
-  boolean copyBlobs(NodeRef peer, List<BlobRef> blobs, Map<BlobRef, BlobLocation> replacedLocations)
+  Result copyBlobs(NodeRef peer, List<BlobRef> blobs, Map<BlobRef, BlobLocation> replacedLocations)
       throws InterruptedException {
-    boolean complete = true;
+    Result outcome = new Result();
     int next = 0;
     while (next < blobs.size()) {
       List<BlobRange> ranges = new ArrayList<>();
@@ -59,22 +75,25 @@ final class BlobCopier {
           && ranges.size() < MAX_BLOBS_PER_REQUEST
           && byteCount + blobs.get(next).length() <= MAX_BYTES_PER_REQUEST);
       if (replacedLocations.isEmpty() && store.getSpace().getFreeBytes() == 0) {
-        return false;
+        outcome.diskFull = true;
+        return outcome;
       }
       throttle.acquireBytes(byteCount);
       ReadResult result = peers.callNode(peer, BlobRpc.READ_LARGE_BLOBS, new ReadBlobs(ranges));
       try {
-        complete &= storeBlobs(ranges, result, replacedLocations);
+        storeBlobs(ranges, result, replacedLocations, outcome);
       } finally {
         result.payload().release();
       }
     }
-    return complete;
+    return outcome;
   }
 
-  private boolean storeBlobs(
-      List<BlobRange> ranges, ReadResult result, Map<BlobRef, BlobLocation> replacedLocations) {
-    boolean complete = true;
+  private void storeBlobs(
+      List<BlobRange> ranges,
+      ReadResult result,
+      Map<BlobRef, BlobLocation> replacedLocations,
+      Result outcome) {
     long byteCount = 0;
     List<SegmentLog.Entry> entries = new ArrayList<>();
     for (int index = 0; index < ranges.size(); index++) {
@@ -85,14 +104,16 @@ final class BlobCopier {
         entries.add(
             new SegmentLog.Entry(range.blob(), encoded, replacedLocations.get(range.blob())));
         byteCount += range.blob().length();
+      } else if (status == ReadStatus.DELETED) {
+        outcome.deletedBlobs.add(range.blob());
       } else {
-        complete &= status == ReadStatus.DELETED;
+        outcome.missingBlobs.add(range.blob());
       }
     }
     if (!entries.isEmpty() && !store.getCopyLog().appendEntries(entries).join()) {
-      return false;
+      outcome.diskFull = true;
+    } else {
+      byteCounter.increment((double) byteCount);
     }
-    byteCounter.increment((double) byteCount);
-    return complete;
   }
 }

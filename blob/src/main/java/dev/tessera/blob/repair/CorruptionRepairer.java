@@ -1,80 +1,121 @@
 package dev.tessera.blob.repair;
 
+import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
+import dev.tessera.blob.store.BatchKey;
 import dev.tessera.blob.store.BlobLocation;
 import dev.tessera.blob.store.BlobStore;
+import dev.tessera.blob.store.CorruptRecords;
 import dev.tessera.blob.store.LocatedBlob;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobRpc.ListLostBlobs;
+import dev.tessera.protocol.blob.BlobRpc.LostBlobPage;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Replaces the records that a read or the scrubber found corrupt with copies from peers. */
+/** Replaces corrupt records with intact copies, and marks those that have none as lost. */
 final class CorruptionRepairer {
+  private static final int BATCHES_PER_PAGE = 1024;
+  private static final long LOST_RETRY_MILLIS = 10_000;
   private static final Logger LOG = LoggerFactory.getLogger(CorruptionRepairer.class);
 
   private final Peers peers;
   private final BlobStore store;
+  private final CorruptRecords records;
+  private final Leases leases;
   private final SyncSchedule schedule;
   private final BlobCopier copier;
+  private long nextLostRetryMillis = Long.MIN_VALUE;
 
-  CorruptionRepairer(Peers peers, BlobStore store, SyncSchedule schedule, BlobCopier copier) {
+  CorruptionRepairer(
+      Peers peers, BlobStore store, Leases leases, SyncSchedule schedule, BlobCopier copier) {
     this.peers = peers;
     this.store = store;
+    this.leases = leases;
     this.schedule = schedule;
     this.copier = copier;
+    records = store.getCorruptRecords();
   }
 
+  /** Makes one attempt for each corrupt record. Call it from one thread. */
   void repairBlobs() throws InterruptedException {
-    Map<Integer, List<LocatedBlob>> recordsByVolume =
-        store.getCorruptBlobs().stream()
-            .collect(Collectors.groupingBy(record -> record.blob().volumeId()));
-    Set<NodeRef> unavailablePeers = new HashSet<>();
-    for (Map.Entry<Integer, List<LocatedBlob>> entry : recordsByVolume.entrySet()) {
-      List<LocatedBlob> records = entry.getValue();
-      Volume volume = schedule.findVolume(entry.getKey());
-      for (NodeRef peer : volume == null ? List.<NodeRef>of() : peers.listPeers(volume)) {
-        records = removeRepaired(records);
-        if (!unavailablePeers.contains(peer) && !copyRecords(peer, records)) {
-          unavailablePeers.add(peer);
+    boolean retriesLost = peers.getMillis() >= nextLostRetryMillis;
+    if (records.countCorrupt() == (retriesLost ? 0 : records.countLost())) {
+      return;
+    }
+    Set<NodeRef> unavailableNodes = new HashSet<>();
+    List<CorruptRecords.Entry> page = records.listRecords(BatchKey.MIN, BATCHES_PER_PAGE);
+    while (!page.isEmpty()) {
+      Map<Integer, Map<BlobRef, BlobLocation>> locationsByVolume = new HashMap<>();
+      for (CorruptRecords.Entry entry : page) {
+        if (retriesLost || !entry.lost()) {
+          locationsByVolume
+              .computeIfAbsent(entry.blob().volumeId(), _ -> new HashMap<>())
+              .put(entry.blob(), entry.location());
         }
       }
-      removeRepaired(records);
+      for (var entry : locationsByVolume.entrySet()) {
+        Volume volume = schedule.findVolume(entry.getKey());
+        if (volume != null) {
+          repairRecords(volume, entry.getValue(), unavailableNodes);
+        }
+      }
+      page =
+          records.listRecords(BatchKey.of(page.getLast().blob()).getSuccessor(), BATCHES_PER_PAGE);
+    }
+    store.getIndex().indexQueuedCommits();
+    if (retriesLost) {
+      nextLostRetryMillis = peers.getMillis() + LOST_RETRY_MILLIS;
     }
   }
 
-  /** Returns whether {@code peer} answered. */
-  private boolean copyRecords(NodeRef peer, List<LocatedBlob> records) throws InterruptedException {
-    Map<BlobRef, BlobLocation> locations = new HashMap<>();
-    records.forEach(record -> locations.put(record.blob(), record.location()));
-    try {
-      copier.copyBlobs(peer, List.copyOf(locations.keySet()), locations);
-      return true;
-    } catch (RpcException failure) {
-      LOG.debug("Cannot repair blobs from peer={}: {}", peer, failure.getMessage());
-      return false;
-    }
-  }
-
-  /** Forgets the records to which the index no longer points, and returns the others. */
-  private List<LocatedBlob> removeRepaired(List<LocatedBlob> records) {
-    List<LocatedBlob> remaining = new ArrayList<>();
-    for (LocatedBlob record : records) {
-      if (record.location().equals(store.getIndex().findLocation(record.blob()))) {
-        remaining.add(record);
-      } else {
-        store.getCorruptBlobs().remove(record);
+  private void repairRecords(
+      Volume volume, Map<BlobRef, BlobLocation> locations, Set<NodeRef> unavailableNodes)
+      throws InterruptedException {
+    List<NodeRef> liveNodes = peers.listLiveReplicas();
+    // This node is a source too: its read error may have passed, or its file been restored.
+    List<NodeRef> sources = new ArrayList<>(peers.listPeers(volume));
+    sources.add(peers.self());
+    sources.sort(Comparator.comparing(node -> !liveNodes.contains(node)));
+    for (NodeRef source : sources) {
+      if (locations.isEmpty() || unavailableNodes.contains(source)) {
+        continue;
+      }
+      try {
+        BlobCopier.Result result =
+            copier.copyBlobs(source, List.copyOf(locations.keySet()), locations);
+        store.getIndex().deleteBlobs(result.deletedBlobs, leases::isRetained);
+        locations.keySet().retainAll(result.missingBlobs);
+      } catch (RpcException failure) {
+        LOG.debug("Cannot repair blobs from node={}: {}", source, failure.getMessage());
+        unavailableNodes.add(source);
       }
     }
-    return remaining;
+    if (sources.stream().filter(liveNodes::contains).noneMatch(unavailableNodes::contains)) {
+      records.markLost(
+          locations.entrySet().stream()
+              .map(entry -> new LocatedBlob(entry.getKey(), entry.getValue()))
+              .toList());
+    }
+  }
+
+  /** Serves one page of this node's lost blobs. Thread-safe. */
+  LostBlobPage listLostBlobs(ListLostBlobs request) {
+    BatchKey start =
+        request.after() == null ? BatchKey.MIN : BatchKey.of(request.after()).getSuccessor();
+    List<CorruptRecords.Entry> page = records.listRecords(start, BATCHES_PER_PAGE);
+    return new LostBlobPage(
+        page.stream().filter(CorruptRecords.Entry::lost).map(CorruptRecords.Entry::blob).toList(),
+        page.isEmpty() ? null : page.getLast().blob());
   }
 }

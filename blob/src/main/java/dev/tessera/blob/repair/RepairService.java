@@ -6,12 +6,16 @@ import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.node.Workers;
 import dev.tessera.blob.store.BlobStore;
+import dev.tessera.blob.store.SegmentChecker;
+import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
+import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcServer;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 
 /** Starts the threads and handlers that keep this node's replicas complete. */
 public final class RepairService {
@@ -19,6 +23,7 @@ public final class RepairService {
   private static final long POLL_MILLIS = 250;
   private static final long NOTIFY_INTERVAL_MILLIS = 1_000;
   private static final long REPAIR_INTERVAL_MILLIS = 1_000;
+  private static final long SEGMENT_CHECK_INTERVAL_MILLIS = 30_000;
 
   private final Peers peers;
   private final BlobStore store;
@@ -26,6 +31,8 @@ public final class RepairService {
   private final SyncSchedule schedule;
   private final BlobCopier copier;
   private final VolumeSynchronizer synchronizer;
+  private final CorruptionRepairer repairer;
+  private final SegmentChecker checker;
 
   public RepairService(
       Peers peers,
@@ -40,15 +47,22 @@ public final class RepairService {
     schedule = new SyncSchedule(peers);
     copier = new BlobCopier(peers, store, bytesPerSecond, metrics);
     synchronizer = new VolumeSynchronizer(peers, store.getIndex(), leases, copier);
+    repairer = new CorruptionRepairer(peers, store, leases, schedule, copier);
+    checker = new SegmentChecker(store);
     metrics.gauge("tessera.blob.pending.syncs", schedule, SyncSchedule::getPassCount);
-    metrics.gauge("tessera.blob.corrupt.blobs", store.getCorruptBlobs(), Set::size);
+    metrics.gauge("tessera.blob.corrupt.blobs", this, RepairService::countCorruptBlobs);
   }
 
   public void start(RpcServer server, Workers workers) {
+    Executor listPool = workers.createPool("list", 2);
     server.register(
         RepairRpc.LIST_BATCHES,
-        workers.createPool("list", 2),
+        listPool,
         request -> completedFuture(synchronizer.listBatches(request)));
+    server.register(
+        BlobRpc.LIST_LOST_BLOBS,
+        listPool,
+        request -> completedFuture(repairer.listLostBlobs(request)));
     server.register(
         RepairRpc.REQUEST_SYNC,
         request -> {
@@ -72,7 +86,7 @@ public final class RepairService {
     for (int index = 0; index < SYNC_THREAD_COUNT; index++) {
       workers.startPeriodic("sync-" + index, 0, POLL_MILLIS, this::runDuePasses);
     }
-    CorruptionRepairer repairer = new CorruptionRepairer(peers, store, schedule, copier);
+    workers.startPeriodic("check", 0, SEGMENT_CHECK_INTERVAL_MILLIS, checker::checkSegments);
     workers.startPeriodic(
         "repair", REPAIR_INTERVAL_MILLIS, REPAIR_INTERVAL_MILLIS, repairer::repairBlobs);
   }
@@ -84,7 +98,25 @@ public final class RepairService {
   }
 
   public List<VolumeReport> describeVolumes() {
-    return schedule.describeVolumes(store.getIndex());
+    return schedule.describeVolumes(store.getIndex(), checker.getUnverifiedCount());
+  }
+
+  public int countCorruptBlobs() {
+    // In this order, a segment that is verified meanwhile is counted at least once.
+    long count = checker.getUnverifiedCount() + store.getCorruptRecords().countCorrupt();
+    return Math.clamp(count, 0, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Queues those of {@code referencedBlobs} for repair that this node lacks although it has merged
+   * the index of every peer.
+   */
+  public void checkReferences(List<BlobRef> referencedBlobs) {
+    Set<Integer> volumeIds = schedule.collectSyncedVolumeIds();
+    store
+        .getCorruptRecords()
+        .markAbsent(
+            referencedBlobs.stream().filter(blob -> volumeIds.contains(blob.volumeId())).toList());
   }
 
   public long getRepairedBytes() {

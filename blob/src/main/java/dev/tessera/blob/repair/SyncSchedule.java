@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.store.BlobIndex;
+import dev.tessera.blob.store.VolumeState;
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -194,11 +196,19 @@ final class SyncSchedule {
     return nodes;
   }
 
+  /** Returns the volumes that need no comparison with any peer. */
+  synchronized Set<Integer> collectSyncedVolumeIds() {
+    Set<Integer> ids = new HashSet<>(volumes.keySet());
+    ids.removeAll(runningByVolume.keySet());
+    pending.keySet().forEach(key -> ids.remove(key.volumeId()));
+    return ids;
+  }
+
   synchronized int getPassCount() {
     return pending.size() + runningByVolume.size();
   }
 
-  synchronized List<VolumeReport> describeVolumes(BlobIndex index) {
+  synchronized List<VolumeReport> describeVolumes(BlobIndex index, int unverifiedSegmentCount) {
     List<VolumeReport> reports = new ArrayList<>();
     for (Volume volume : volumes.values()) {
       Pass running = runningByVolume.get(volume.id());
@@ -209,12 +219,15 @@ final class SyncSchedule {
                   pending.containsKey(new PeerKey(volume.id(), id))
                       || (running != null && running.peer().id() == id))
               .toList();
+      VolumeState state = index.getVolume(volume.id());
       reports.add(
           new VolumeReport(
               volume.id(),
               volume.membershipVersion(),
-              index.getVolume(volume.id()).liveBytes(),
-              unsyncedPeers));
+              state.liveBytes(),
+              unsyncedPeers,
+              state.corruptCount() + unverifiedSegmentCount,
+              state.lostCount()));
     }
     return reports;
   }

@@ -92,6 +92,6 @@ final class VolumeSynchronizer {
           .forEach(absentBlobs::add);
     }
     index.deleteSlots(newTombstones, leases::isRetained);
-    return copier.copyBlobs(peer, absentBlobs, Map.of());
+    return copier.copyBlobs(peer, absentBlobs, Map.of()).isComplete();
   }
 }

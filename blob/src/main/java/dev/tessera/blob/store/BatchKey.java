@@ -4,6 +4,8 @@ import dev.tessera.protocol.blob.BlobRef;
 
 /** The name of up to {@link BlobRef#SLOTS_PER_BATCH} blobs that share an index row. */
 public record BatchKey(int volumeId, int generation, long batchId) implements Comparable<BatchKey> {
+  public static final BatchKey MIN = new BatchKey(0, 0, 0);
+
   static final int ENCODED_LENGTH = 2 * Integer.BYTES + Long.BYTES;
 
   public static BatchKey of(BlobRef blob) {

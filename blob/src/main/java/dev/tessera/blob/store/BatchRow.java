@@ -13,17 +13,20 @@ final class BatchRow {
   private static final int FIELDS_PER_LOCATION = 4;
 
   /** The row on disk. Each location is a slot, a segment ID, an offset and a length. */
-  record Stored(long deletedSlots, int[] locations) {}
+  record Stored(long deletedSlots, int[] locations, long corruptSlots, long lostSlots) {}
 
   private final @Nullable BlobLocation[] locations = new BlobLocation[BlobRef.SLOTS_PER_BATCH];
   private long storedSlots;
   private long deletedSlots;
+  private long corruptSlots;
+  private long lostSlots;
 
   static BatchRow decode(byte @Nullable [] bytes) {
     BatchRow row = new BatchRow();
     if (bytes != null) {
       Stored stored = CODEC.decode(bytes);
       row.deletedSlots = stored.deletedSlots();
+      row.setCorruptSlots(stored.corruptSlots(), stored.lostSlots());
       int[] fields = stored.locations();
       for (int index = 0; index < fields.length; index += FIELDS_PER_LOCATION) {
         row.setLocation(
@@ -50,7 +53,7 @@ final class BatchRow {
         fields[index++] = location.length();
       }
     }
-    return CODEC.encode(new Stored(deletedSlots, fields));
+    return CODEC.encode(new Stored(deletedSlots, fields, corruptSlots, lostSlots));
   }
 
   @Nullable BlobLocation getLocation(int slot) {
@@ -72,6 +75,19 @@ final class BatchRow {
 
   void setDeletedSlots(long slots) {
     deletedSlots = slots;
+  }
+
+  long getCorruptSlots() {
+    return corruptSlots;
+  }
+
+  long getLostSlots() {
+    return lostSlots;
+  }
+
+  void setCorruptSlots(long corruptSlots, long lostSlots) {
+    this.corruptSlots = corruptSlots;
+    this.lostSlots = lostSlots;
   }
 
   boolean isDeleted(int slot) {

@@ -133,7 +133,7 @@ public final class BlobIndex implements AutoCloseable {
 
   public VolumeState getVolume(int id) {
     VolumeState volume = volumes.get(id);
-    return volume == null ? new VolumeState(id, 0, false, 0, 0) : volume;
+    return volume == null ? new VolumeState(id, 0, false, 0, 0, 0, 0) : volume;
   }
 
   public Collection<VolumeState> listVolumes() {
@@ -189,6 +189,16 @@ public final class BlobIndex implements AutoCloseable {
           return batches.size() < limit;
         });
     return batches;
+  }
+
+  /** Returns up to {@code limit} batch keys of {@code table}, from {@code start} on. */
+  List<BatchKey> listKeys(byte table, BatchKey start, int limit) {
+    List<BatchKey> keys = new ArrayList<>();
+    database.scan(
+        IndexKeys.encodeBatch(table, start),
+        1,
+        (key, _) -> keys.add(IndexKeys.decodeBatch(key)) && keys.size() < limit);
+    return keys;
   }
 
   /** Returns the blobs whose records are in a segment, in the order of their offsets. */
@@ -289,9 +299,7 @@ public final class BlobIndex implements AutoCloseable {
 
   /** Turns the deleted blobs that are no longer retained into garbage. */
   public void reclaimDeferred(Predicate<BatchKey> isRetained) {
-    List<BatchKey> keys = new ArrayList<>();
-    database.scan(
-        new byte[] {IndexKeys.DEFERRED}, 1, (key, _) -> keys.add(IndexKeys.decodeBatch(key)));
+    List<BatchKey> keys = listKeys(IndexKeys.DEFERRED, BatchKey.MIN, Integer.MAX_VALUE);
     keys.removeIf(isRetained);
     updateRows(
         keys,
@@ -336,10 +344,7 @@ public final class BlobIndex implements AutoCloseable {
     applyUpdate(update -> {
       VolumeState volume = getVolume(volumeId);
       if (membershipVersion > volume.membershipVersion()) {
-        update.volumes.put(
-            volumeId,
-            new VolumeState(
-                volumeId, membershipVersion, removed, volume.liveBytes(), volume.blobCount()));
+        update.volumes.put(volumeId, volume.withMembership(membershipVersion, removed));
       }
     });
   }
@@ -355,7 +360,7 @@ public final class BlobIndex implements AutoCloseable {
     database.close();
   }
 
-  private void updateRows(Collection<BatchKey> keys, BiConsumer<IndexUpdate, BatchKey> action) {
+  void updateRows(Collection<BatchKey> keys, BiConsumer<IndexUpdate, BatchKey> action) {
     if (keys.isEmpty()) {
       return;
     }

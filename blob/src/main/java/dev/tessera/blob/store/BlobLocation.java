@@ -7,6 +7,9 @@ package dev.tessera.blob.store;
  * @param length the length of the blob
  */
 public record BlobLocation(int segmentId, int offset, int length) {
+  /** The segment ID of a referenced blob of which this node has no record. No file has it. */
+  static final int NO_SEGMENT = 0;
+
   int getRecordLength() {
     return SegmentFormat.computeRecordLength(length);
   }

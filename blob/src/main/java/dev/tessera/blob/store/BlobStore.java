@@ -1,19 +1,14 @@
 package dev.tessera.blob.store;
 
-import dev.tessera.blob.store.BlobIndex.NewRecord;
 import dev.tessera.blob.store.SegmentLog.Purpose;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,9 +19,6 @@ import org.slf4j.LoggerFactory;
  * compaction do not share segments with short-lived ones. Thread-safe; reads block.
  */
 public final class BlobStore implements AutoCloseable {
-  /** The scrubber finds the remaining ones again once these are repaired. */
-  private static final int MAX_CORRUPT_BLOBS = 262_144;
-
   private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
 
   private final SegmentFiles files;
@@ -37,8 +29,7 @@ public final class BlobStore implements AutoCloseable {
   private final SegmentLog smallLog;
   private final SegmentLog largeLog;
   private final SegmentLog copyLog;
-  private final Counter corruptionCounter;
-  private final Set<LocatedBlob> corruptBlobs = ConcurrentHashMap.newKeySet();
+  private final CorruptRecords corruptRecords;
 
   /**
    * Opens the store, and indexes what a crash left unindexed.
@@ -56,11 +47,8 @@ public final class BlobStore implements AutoCloseable {
     this.files = files;
     channels = new ReadChannels(files);
     index = new BlobIndex(indexDirectory);
-    for (int segmentId : files.listSegmentIds()) {
-      if (!index.getSegment(segmentId).sealed()) {
-        recoverSegment(segmentId);
-      }
-    }
+    corruptRecords = new CorruptRecords(index, metrics);
+    new SegmentRecovery(this, segmentBytes).recoverSegments();
     space = new DiskSpace(files, index, maxDiskBytes);
     spares = new SpareFiles(files, space, segmentBytes);
     AtomicInteger nextId =
@@ -72,33 +60,6 @@ public final class BlobStore implements AutoCloseable {
         new SegmentLog(Purpose.LARGE, files, spares, index, space, nextId, segmentBytes, metrics);
     copyLog =
         new SegmentLog(Purpose.COPY, files, spares, index, space, nextId, segmentBytes, metrics);
-    corruptionCounter = metrics.counter("tessera.blob.corruptions");
-  }
-
-  /** Indexes the records after a segment's indexed length, and seals it with any torn tail. */
-  private void recoverSegment(int segmentId) throws IOException {
-    int indexedLength = index.getSegment(segmentId).length();
-    try (FileChannel segment = files.openCached(segmentId)) {
-      // A killed process may have written records without synchronizing them.
-      files.syncBlocks(segment);
-      ByteBuffer tail = ByteBuffer.allocate((int) Math.max(0, segment.size() - indexedLength));
-      for (int end = 0; end < tail.capacity(); end = tail.position()) {
-        // The JDK reads into the heap through a direct buffer of the same size, and keeps that.
-        tail.limit(Math.min(tail.capacity(), end + BlobRef.MAX_SMALL_LENGTH));
-        SegmentFiles.readFully(segment, tail, (long) indexedLength + end);
-      }
-      List<NewRecord> records =
-          SegmentFormat.parseRecords(
-                  segmentId, indexedLength, SegmentFormat.readSalt(segment), tail)
-              .stream()
-              .map(record -> new NewRecord(record.blob(), record.location(), null))
-              .toList();
-      index.addCommit(
-          new BlobIndex.Commit(
-              segmentId, indexedLength, indexedLength + tail.capacity(), true, records));
-      index.indexQueuedCommits();
-      LOG.info("Recovered segmentId={}: recordCount={}", segmentId, records.size());
-    }
   }
 
   public BlobIndex getIndex() {
@@ -143,7 +104,7 @@ public final class BlobStore implements AutoCloseable {
         return row.isDeleted(blob.getSlot()) ? ReadStatus.DELETED : ReadStatus.ABSENT;
       }
       if (location.equals(triedLocation)) {
-        reportCorruption(new LocatedBlob(blob, location));
+        corruptRecords.markCorrupt(List.of(new LocatedBlob(blob, location)));
         return ReadStatus.CORRUPT;
       }
       if (readRecord(range, location, output)) {
@@ -179,19 +140,8 @@ public final class BlobStore implements AutoCloseable {
     }
   }
 
-  /**
-   * Queues a record for repair. It stays indexed, because its other blocks may be the last copy.
-   */
-  void reportCorruption(LocatedBlob record) {
-    if (corruptBlobs.size() < MAX_CORRUPT_BLOBS && corruptBlobs.add(record)) {
-      corruptionCounter.increment();
-      LOG.warn("Blob record is corrupt or unreadable: {}", record);
-    }
-  }
-
-  /** Returns the corrupt records. Whoever repairs one removes it from this set. */
-  public Set<LocatedBlob> getCorruptBlobs() {
-    return corruptBlobs;
+  public CorruptRecords getCorruptRecords() {
+    return corruptRecords;
   }
 
   /** Makes sure that nothing more is appended to a segment, and that all of it is indexed. */

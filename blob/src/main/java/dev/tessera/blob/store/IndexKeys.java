@@ -28,6 +28,9 @@ final class IndexKeys {
   /** Volume ID to {@link VolumeState}. */
   static final byte VOLUME = 'V';
 
+  /** Batch key, for each row with a corrupt slot. */
+  static final byte CORRUPT = 'X';
+
   /** The length of a table's byte and its first number. */
   static final int ID_KEY_LENGTH = 1 + Integer.BYTES;
 

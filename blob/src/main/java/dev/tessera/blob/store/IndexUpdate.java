@@ -79,6 +79,29 @@ final class IndexUpdate {
       adjustCounters(key, location, 1);
     }
     row.setLocation(slot, location);
+    long otherSlots = ~(1L << slot);
+    setCorruptSlots(key, row, row.getCorruptSlots() & otherSlots, row.getLostSlots() & otherSlots);
+  }
+
+  /** Replaces the bit masks of {@code row}; {@code lostSlots} is a subset of the other. */
+  void setCorruptSlots(BatchKey key, BatchRow row, long corruptSlots, long lostSlots) {
+    if (corruptSlots == row.getCorruptSlots() && lostSlots == row.getLostSlots()) {
+      return;
+    }
+    if (corruptSlots == 0 || row.getCorruptSlots() == 0) {
+      otherChanges.add(
+          new Change(
+              IndexKeys.encodeBatch(IndexKeys.CORRUPT, key),
+              corruptSlots == 0 ? null : EMPTY_VALUE));
+    }
+    int corruptDelta = Long.bitCount(corruptSlots) - Long.bitCount(row.getCorruptSlots());
+    int lostDelta = Long.bitCount(lostSlots) - Long.bitCount(row.getLostSlots());
+    volumes.put(key.volumeId(), getVolume(key).addCounts(0, 0, corruptDelta, lostDelta));
+    row.setCorruptSlots(corruptSlots, lostSlots);
+  }
+
+  private VolumeState getVolume(BatchKey key) {
+    return volumes.computeIfAbsent(key.volumeId(), index::getVolume);
   }
 
   /** Removes the locations of the slots whose bits are set, which makes their records garbage. */
@@ -89,19 +112,15 @@ final class IndexUpdate {
   }
 
   private void adjustCounters(BatchKey key, BlobLocation location, int sign) {
+    volumes.put(
+        key.volumeId(), getVolume(key).addCounts((long) sign * location.length(), sign, 0, 0));
+    if (location.segmentId() == BlobLocation.NO_SEGMENT) {
+      return;
+    }
     SegmentState segment = getSegment(location.segmentId());
     int liveBytes = segment.liveBytes() + sign * location.getRecordLength();
     segments.put(
         segment.id(),
         new SegmentState(segment.id(), segment.length(), liveBytes, segment.sealed()));
-    VolumeState volume = volumes.computeIfAbsent(key.volumeId(), index::getVolume);
-    volumes.put(
-        volume.id(),
-        new VolumeState(
-            volume.id(),
-            volume.membershipVersion(),
-            volume.removed(),
-            volume.liveBytes() + (long) sign * location.length(),
-            volume.blobCount() + sign));
   }
 }

@@ -11,23 +11,48 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The directory of segment files. Every access to them passes through this class. */
 public class SegmentFiles {
   private static final String SUFFIX = ".segment";
   private static final String SPARE_SUFFIX = ".spare";
   private static final OpenOption DIRECT = loadDirectOption();
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
 
   /** Keeps the disk's queue short, so that small commits do not wait behind large transfers. */
   static final int MAX_BULK_TRANSFER_BYTES = 1 << 20;
 
   private final Path directory;
   private final FileStore fileSystem;
+  private final boolean usesDirectIo;
 
   public SegmentFiles(Path directory) throws IOException {
-    DurableFiles.createDirectories(directory);
+    this(directory, readBlockSize(directory));
+  }
+
+  /** The JDK refuses direct I/O that is not aligned to the file system's {@code blockSize}. */
+  SegmentFiles(Path directory, long blockSize) throws IOException {
     this.directory = directory.toAbsolutePath();
     fileSystem = Files.getFileStore(directory);
+    usesDirectIo = SegmentFormat.ALIGNMENT % blockSize == 0;
+    if (!usesDirectIo) {
+      LOG.info(
+          "Segments use the page cache, because blockSize={} of directory={} does not divide {}",
+          blockSize,
+          directory,
+          SegmentFormat.ALIGNMENT);
+    }
+  }
+
+  private static long readBlockSize(Path directory) throws IOException {
+    DurableFiles.createDirectories(directory);
+    return Files.getFileStore(directory).getBlockSize();
+  }
+
+  private FileChannel openDirect(Path path, StandardOpenOption mode) throws IOException {
+    return usesDirectIo ? FileChannel.open(path, mode, DIRECT) : FileChannel.open(path, mode);
   }
 
   public Path getPath(int segmentId) {
@@ -37,6 +62,11 @@ public class SegmentFiles {
   private Path getPath(int segmentId, String suffix) {
     String digits = Integer.toString(segmentId);
     return directory.resolve("0".repeat(10 - digits.length()) + digits + suffix);
+  }
+
+  /** Returns the length of a segment's file, or 0 if it is missing or inaccessible. */
+  long readLength(int segmentId) {
+    return getPath(segmentId).toFile().length();
   }
 
   List<Integer> listSegmentIds() throws IOException {
@@ -60,7 +90,7 @@ public class SegmentFiles {
   FileChannel createSegment(int segmentId) throws IOException {
     Files.createFile(getPath(segmentId));
     DurableFiles.syncPath(directory);
-    return FileChannel.open(getPath(segmentId), StandardOpenOption.WRITE, DIRECT);
+    return openDirect(getPath(segmentId), StandardOpenOption.WRITE);
   }
 
   /** Like {@link #createSegment}, but with the spare file of {@code formerSegmentId}. */
@@ -84,7 +114,7 @@ public class SegmentFiles {
 
   /** Opens a segment for aligned reads that neither use nor fill the page cache. */
   FileChannel openUncached(int segmentId) throws IOException {
-    return FileChannel.open(getPath(segmentId), StandardOpenOption.READ, DIRECT);
+    return openDirect(getPath(segmentId), StandardOpenOption.READ);
   }
 
   /** Fills the remaining bytes of {@code output}, or fails if the segment ends before. */
@@ -121,9 +151,9 @@ public class SegmentFiles {
     return renameAndOpen(getPath(segmentId), getPath(segmentId, SPARE_SUFFIX));
   }
 
-  private static FileChannel renameAndOpen(Path source, Path target) throws IOException {
+  private FileChannel renameAndOpen(Path source, Path target) throws IOException {
     DurableFiles.renamePath(source, target);
-    return FileChannel.open(target, StandardOpenOption.WRITE, DIRECT);
+    return openDirect(target, StandardOpenOption.WRITE);
   }
 
   void deleteSpare(int formerSegmentId) throws IOException {

@@ -78,7 +78,7 @@ final class SegmentFormat {
     List<LocatedBlob> records = new ArrayList<>();
     int start = 0;
     while (start + HEADER_LENGTH <= input.limit()) {
-      if (input.get(start) == PADDING_MARKER) {
+      if (isPadding(input, start, baseOffset + start == 0)) {
         start = alignUp(start + 1);
         continue;
       }
@@ -101,6 +101,23 @@ final class SegmentFormat {
       start += computeRecordLength(blob.length());
     }
     return records;
+  }
+
+  /**
+   * Returns whether the marker and zeros are at {@code start}. After the marker alone, which may be
+   * the corrupt first byte of a header, the next block could hold a client's bytes.
+   */
+  private static boolean isPadding(ByteBuffer input, int start, boolean hasSalt) {
+    if (input.get(start) != PADDING_MARKER) {
+      return false;
+    }
+    int end = Math.min(start + HEADER_LENGTH, alignUp(start + 1));
+    for (int offset = start + 1 + (hasSalt ? Integer.BYTES : 0); offset < end; offset++) {
+      if (input.get(offset) != 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static int computeHeaderChecksum(ByteBuffer buffer, int start) {

@@ -43,7 +43,7 @@ public final class SegmentLog implements AutoCloseable {
   /** What a log holds, and how it writes. */
   enum Purpose {
     /** Long commits with one write each keep up when the disk's latency rises. */
-    SMALL(16 << 20, 16 << 20),
+    SMALL(MAX_COMMIT_BYTES, MAX_COMMIT_BYTES),
     LARGE(MAX_APPEND_BYTES, SegmentFiles.MAX_BULK_TRANSFER_BYTES),
     COPY(MAX_APPEND_BYTES, SegmentFiles.MAX_BULK_TRANSFER_BYTES);
 
@@ -64,6 +64,8 @@ public final class SegmentLog implements AutoCloseable {
 
   private record Request(
       Kind kind, List<Entry> entries, int length, CompletableFuture<Boolean> result) {}
+
+  static final int MAX_COMMIT_BYTES = 16 << 20;
 
   /** The most bytes of records in one append. */
   static final int MAX_APPEND_BYTES = BlobRef.MAX_LENGTH + (64 << 10);

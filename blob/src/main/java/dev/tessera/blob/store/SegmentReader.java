@@ -72,16 +72,18 @@ final class SegmentReader {
 
   private List<SegmentLog.Entry> verifyRecords(List<LocatedBlob> records, int start) {
     List<SegmentLog.Entry> entries = new ArrayList<>();
+    List<LocatedBlob> corrupt = new ArrayList<>();
     for (LocatedBlob record : records) {
       BlobRange range = BlobRange.ofBlob(record.blob());
       int offset = record.location().offset() - start + SegmentFormat.HEADER_LENGTH;
       ByteBuffer encoded = buffer.slice(offset, range.getEncodedLength());
       if (getEnd(record) - start <= buffer.position() && range.verify(encoded)) {
         entries.add(new SegmentLog.Entry(record.blob(), encoded, record.location()));
-      } else if (record.location().equals(store.getIndex().findLocation(record.blob()))) {
-        store.reportCorruption(record);
+      } else {
+        corrupt.add(record);
       }
     }
+    store.getCorruptRecords().markCorrupt(corrupt);
     return entries;
   }
 

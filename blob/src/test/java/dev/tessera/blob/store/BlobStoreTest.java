@@ -173,6 +173,12 @@ class BlobStoreTest {
         .allSatisfy(blob -> assertThat(readBlob(blob)).isEqualTo(expected));
   }
 
+  private List<BlobRef> listCorruptBlobs() {
+    return store.getCorruptRecords().listRecords(BatchKey.MIN, 100).stream()
+        .map(CorruptRecords.Entry::blob)
+        .toList();
+  }
+
   private static void copyFiles(Path source, Path target) throws IOException {
     Files.createDirectories(target);
     try (Stream<Path> paths = Files.list(source)) {
@@ -317,7 +323,7 @@ class BlobStoreTest {
       assertThat(store.readRange(range, ByteBuffer.allocate(range.getEncodedLength())))
           .isEqualTo(block == 1 ? ReadStatus.CORRUPT : ReadStatus.FOUND);
     }
-    assertThat(store.getCorruptBlobs()).extracting(LocatedBlob::blob).containsExactly(blob);
+    assertThat(listCorruptBlobs()).containsExactly(blob);
   }
 
   @Test
@@ -479,7 +485,7 @@ class BlobStoreTest {
     assertThat(files.readChannels).hasSize(1);
     files.readChannels.element().close();
     assertStatus(blobs, ReadStatus.FOUND);
-    assertThat(store.getCorruptBlobs()).isEmpty();
+    assertThat(listCorruptBlobs()).isEmpty();
   }
 
   @Test
@@ -491,7 +497,7 @@ class BlobStoreTest {
     }
     compactSegments();
     assertThat(files.getPath(1)).exists();
-    assertThat(store.getCorruptBlobs()).extracting(LocatedBlob::blob).containsExactly(blobs.get(0));
+    assertThat(listCorruptBlobs()).containsExactly(blobs.get(0));
     assertStatus(blobs.subList(1, 2), ReadStatus.FOUND);
   }
 
@@ -503,7 +509,7 @@ class BlobStoreTest {
     Thread.currentThread().interrupt();
     assertThatThrownBy(scrubber::scrubSegments).isInstanceOf(InterruptedException.class);
     assertThat(Thread.interrupted()).isFalse();
-    assertThat(store.getCorruptBlobs()).isEmpty();
+    assertThat(listCorruptBlobs()).isEmpty();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.tessera.cli.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tessera.cli.admin.ClusterOptions.Connection;
 import dev.tessera.cli.support.CommandException;
 import dev.tessera.cli.support.Json;
@@ -21,8 +23,12 @@ import picocli.CommandLine.Parameters;
 /** The commands that inspect buckets. S3 clients create and delete them. */
 @Command(
     name = "bucket",
-    description = "Show buckets and their sizes.",
-    subcommands = {BucketCommand.ListBuckets.class, BucketCommand.Info.class})
+    description = "Show buckets, their sizes and their lost objects.",
+    subcommands = {
+      BucketCommand.ListBuckets.class,
+      BucketCommand.Info.class,
+      BucketCommand.LostObjects.class
+    })
 public final class BucketCommand {
   private static String formatCreationTime(Bucket bucket) {
     return Instant.ofEpochMilli(bucket.createdMillis()).truncatedTo(ChronoUnit.SECONDS).toString();
@@ -49,6 +55,28 @@ public final class BucketCommand {
             usage == null ? null : Sizes.format(usage.objectBytes()));
       }
       table.print(output);
+    }
+  }
+
+  @Command(
+      name = "lost-objects",
+      description = "List the objects with a blob of which no live replica has an intact copy.")
+  static final class LostObjects extends AdminCommand {
+    @Override
+    protected void runCommand(Connection connection, PrintWriter output)
+        throws InterruptedException {
+      int unreferencedCount =
+          new LostObjectFinder(connection)
+              .findObjects(
+                  connection.admin().getStatus().join(),
+                  object -> output.println(object.formatLine()),
+                  () -> false);
+      if (unreferencedCount > 0) {
+        requireNonNull(spec)
+            .commandLine()
+            .getErr()
+            .println(unreferencedCount + " lost blobs belong to no object, and will be collected.");
+      }
     }
   }
 

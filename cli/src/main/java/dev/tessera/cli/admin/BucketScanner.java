@@ -16,9 +16,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 
 /**
- * Counts a bucket's objects, page by page. Each key is counted at most once, also while ranges
+ * Reads a bucket's metadata, page by page. Each key is visited at most once, also while ranges
  * move; the total is not a snapshot if the bucket changes meanwhile.
  */
 final class BucketScanner {
@@ -38,30 +39,40 @@ final class BucketScanner {
   }
 
   Usage measureBucket(Bucket bucket) throws InterruptedException {
+    return scanBucket(bucket, false, _ -> true);
+  }
+
+  /** Passes pages to {@code visitor} until it returns false, and returns their totals. */
+  Usage scanBucket(Bucket bucket, boolean includeBlobs, Predicate<ScanPage> visitor)
+      throws InterruptedException {
     long objectCount = 0;
     long objectBytes = 0;
     Set<Integer> groupIds = new TreeSet<>();
     KeyRange remaining = KeyRange.ofBucket(bucket.id());
     while (!remaining.isEmpty()) {
-      GroupPage next = scanPageWithRetries(remaining);
+      GroupPage next = scanPageWithRetries(remaining, includeBlobs);
       objectCount += next.page.objectCount();
       objectBytes += next.page.objectBytes();
       groupIds.add(next.groupId);
       remaining = new KeyRange(next.page.end(), remaining.end());
+      if (!visitor.test(next.page)) {
+        break;
+      }
     }
     return new Usage(objectCount, objectBytes, groupIds);
   }
 
-  private GroupPage scanPageWithRetries(KeyRange remaining) throws InterruptedException {
+  private GroupPage scanPageWithRetries(KeyRange remaining, boolean includeBlobs)
+      throws InterruptedException {
     for (int attempt = 1; ; attempt++) {
       if (groups.isEmpty()) {
         groups = connection.admin().getStatus().join().groups();
       }
       try {
-        return scanPage(remaining).join();
+        return scanPage(remaining, includeBlobs).join();
       } catch (CompletionException failure) {
         if (attempt == MAX_ATTEMPTS_PER_PAGE) {
-          throw new CommandException("Cannot count the objects: " + Failures.describe(failure));
+          throw new CommandException("Cannot scan the objects: " + Failures.describe(failure));
         }
         groups = List.of();
         Thread.sleep(RETRY_DELAY_MILLIS);
@@ -69,12 +80,12 @@ final class BucketScanner {
     }
   }
 
-  private CompletableFuture<GroupPage> scanPage(KeyRange remaining) {
+  private CompletableFuture<GroupPage> scanPage(KeyRange remaining, boolean includeBlobs) {
     for (GroupStatus group : groups) {
       for (OwnedRange owned : group.record().ranges()) {
         if (owned.range().contains(remaining.start())) {
           ScanRequest request =
-              new ScanRequest(group.groupId(), owned.range().intersect(remaining), false);
+              new ScanRequest(group.groupId(), owned.range().intersect(remaining), includeBlobs);
           return connection
               .loop()
               .call(

@@ -57,6 +57,11 @@ public record Diagnosis(Health health, List<String> advice) {
               + status.stalledGroupIds()
               + " have a leader but cannot serve: the epoch is sealed, or no majority of the replicas confirms it. If this lasts, start the storage nodes that are down, and read the logs of the others.");
     }
+    if (status.volumes().lostBlobCount() > 0) {
+      advice.add(
+          status.volumes().lostBlobCount()
+              + " blobs are lost: no live replica has an intact copy. 'tessera bucket lost-objects' lists their objects. First start any storage node that is down, or restore its segment files; otherwise upload those objects again, or delete them.");
+    }
     if (countLive(status, Role.GATEWAY) == 0) {
       advice.add("No gateway is running. Start one.");
     }
@@ -70,6 +75,11 @@ public record Diagnosis(Health health, List<String> advice) {
       boolean holdsReplicas =
           (role == Role.STORAGE || role == Role.COORDINATOR)
               && node.groupCount() + node.volumeCount() > 0;
+      if (node.health() == NodeHealth.LIVE && node.corruptBlobCount() > 0) {
+        advice.add(
+            "%s has %d corrupt or missing blobs, which it copies from other replicas. Check its disk."
+                .formatted(node.info().name(), node.corruptBlobCount()));
+      }
       if (holdsReplicas && node.health() != NodeHealth.LIVE) {
         advice.add(
             node.info().name()
@@ -89,7 +99,7 @@ public record Diagnosis(Health health, List<String> advice) {
     if (status.volumes().blockedCount() > 0) {
       advice.add(
           status.volumes().blockedCount()
-              + " volumes wait for two unreachable replicas, which may hold the only copies of some objects. Start one of those nodes.");
+              + " volumes wait for two unreachable replicas, which may hold the only copies of some objects. Start one of those nodes, or run 'tessera node decommission' on it to give up its copies.");
     }
     for (ClusterStatus.ClockSkew skew : status.clockSkews()) {
       advice.add(
@@ -118,10 +128,6 @@ public record Diagnosis(Health health, List<String> advice) {
                 + " has only "
                 + Sizes.format(node.freeBytes())
                 + " free. Add storage nodes or delete objects.");
-      }
-      if (node.corruptBlobCount() > 0) {
-        advice.add(
-            name + " has " + node.corruptBlobCount() + " corrupt blobs to repair. Check its disk.");
       }
     }
     return advice;

@@ -2,6 +2,7 @@ package dev.tessera.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.cli.admin.LostObjectFinder.LostObject;
 import dev.tessera.cli.support.CommandException;
 import dev.tessera.cli.support.Failures;
 import dev.tessera.cli.support.Json;
@@ -13,6 +14,7 @@ import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.rpc.RpcException;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -31,6 +33,9 @@ import picocli.CommandLine.Spec;
     description =
         "Show health, redundancy, capacity and repair progress. Exits with 1 unless the cluster is healthy.")
 public final class StatusCommand implements Callable<Integer> {
+  private static final int MAX_LOST_OBJECT_COUNT = 10;
+  private static final long MAX_SCAN_NANOS = 3_000_000_000L;
+
   @Spec @Nullable CommandSpec spec;
 
   @Mixin ClusterOptions cluster = new ClusterOptions();
@@ -44,11 +49,14 @@ public final class StatusCommand implements Callable<Integer> {
       List<String> advice,
       int degradedGroupCount,
       ClusterStatus.VolumeSummary volumes,
-      List<ClusterStatus.NodeStatus> nodes) {}
+      List<ClusterStatus.NodeStatus> nodes,
+      List<LostObject> lostObjects) {}
 
   @Override
-  public Integer call() throws IOException {
-    ClusterStatus status = fetchStatus();
+  public Integer call() throws IOException, InterruptedException {
+    ClusterOptions.Connection connection = cluster.connect();
+    ClusterStatus status = fetchStatus(connection);
+    List<LostObject> lostObjects = findLostObjects(connection, status);
     Diagnosis diagnosis = Diagnosis.of(status);
     PrintWriter output = requireNonNull(spec).commandLine().getOut();
     if (printsJson) {
@@ -59,18 +67,44 @@ public final class StatusCommand implements Callable<Integer> {
                   diagnosis.advice(),
                   status.degradedGroupCount(),
                   status.volumes(),
-                  status.nodes())));
+                  status.nodes(),
+                  lostObjects)));
     } else {
       printSummary(status, diagnosis, output);
       printNodes(status, output);
       diagnosis.advice().forEach(advice -> output.println("\n* " + advice));
+      if (!lostObjects.isEmpty()) {
+        output.println("\nThe lost objects include:");
+        lostObjects.forEach(object -> output.println("  " + object.formatLine()));
+      }
     }
     return diagnosis.health() == Diagnosis.Health.HEALTHY ? 0 : 1;
   }
 
-  private ClusterStatus fetchStatus() throws IOException {
+  /** Returns the first lost objects, as far as a short scan finds them. */
+  private List<LostObject> findLostObjects(
+      ClusterOptions.Connection connection, ClusterStatus status) throws InterruptedException {
+    List<LostObject> objects = new ArrayList<>();
+    if (status.volumes().lostBlobCount() > 0) {
+      long startNanos = System.nanoTime();
+      try {
+        new LostObjectFinder(connection)
+            .findObjects(
+                status,
+                objects::add,
+                () ->
+                    objects.size() >= MAX_LOST_OBJECT_COUNT
+                        || System.nanoTime() - startNanos > MAX_SCAN_NANOS);
+      } catch (CommandException | CompletionException failure) {
+        requireNonNull(spec).commandLine().getErr().println(Failures.describe(failure));
+      }
+    }
+    return objects.subList(0, Math.min(objects.size(), MAX_LOST_OBJECT_COUNT));
+  }
+
+  private static ClusterStatus fetchStatus(ClusterOptions.Connection connection) {
     try {
-      return cluster.connect().admin().getStatus().join();
+      return connection.admin().getStatus().join();
     } catch (CompletionException exception) {
       if (RpcException.hasCode(exception, RpcException.Code.OVERLOADED)) {
         throw exception; // A leader responded, and its message has the next step.

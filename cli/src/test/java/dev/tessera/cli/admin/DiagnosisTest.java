@@ -62,7 +62,7 @@ class DiagnosisTest {
             List.of(nodes),
             hasLeader ? List.of(group) : List.of(),
             0,
-            new VolumeSummary(degradedVolumeCount, 0, 0, 0),
+            new VolumeSummary(degradedVolumeCount, 0, 0, 0, 0),
             false,
             stalledGroupIds,
             clockSkews,
@@ -121,6 +121,15 @@ class DiagnosisTest {
     assertThat(diagnoseCluster(false, 0, GATEWAY, WITNESS).health())
         .isEqualTo(Diagnosis.Health.UNAVAILABLE);
     assertThat(diagnoseCluster(true, 0, WITNESS).health()).isEqualTo(Diagnosis.Health.UNAVAILABLE);
+  }
+
+  @Test
+  void isDegradedUntilCorruptBlobsAreRepaired() {
+    NodeInfo info = new NodeInfo(NODE, "disk-7", Role.STORAGE, "zone", "", true, false);
+    NodeStatus storage = new NodeStatus(info, NodeHealth.LIVE, 1, 1, 100, 50, 0, 0, 3);
+    Diagnosis diagnosis = diagnoseCluster(true, 0, GATEWAY, WITNESS, storage);
+    assertThat(diagnosis.health()).isEqualTo(Diagnosis.Health.DEGRADED);
+    assertThat(diagnosis.advice()).singleElement().asString().startsWith("disk-7 has 3 corrupt");
   }
 
   @Test

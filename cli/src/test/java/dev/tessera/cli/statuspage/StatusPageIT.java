@@ -64,7 +64,7 @@ class StatusPageIT {
         new Diagnosis(Diagnosis.Health.HEALTHY, List.of()),
         List.of(
             new ClusterStatus.NodeStatus(node, NodeHealth.LIVE, 1, 12, 2_000, 1_000, 1_000, 0, 0)),
-        new ClusterStatus.VolumeSummary(0, 0, 0, 0),
+        new ClusterStatus.VolumeSummary(0, 0, 0, 0, 0),
         List.of(new Group(1, "open", epoch, "storage-1", "witness-" + epoch, 2_000, 0, 0)),
         List.of(
             new TrafficReporter.Report(

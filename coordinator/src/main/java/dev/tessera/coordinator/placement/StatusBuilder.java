@@ -100,6 +100,7 @@ public final class StatusBuilder {
         (int) volumes.stream().filter(VolumeView::isDegraded).count(),
         moving.size(),
         (int) changing.stream().filter(VolumeView::isBlocked).count(),
-        moving.stream().mapToLong(VolumeView::getBytesToCopy).sum());
+        moving.stream().mapToLong(VolumeView::getBytesToCopy).sum(),
+        volumes.stream().mapToLong(VolumeView::getLostBlobCount).sum());
   }
 }

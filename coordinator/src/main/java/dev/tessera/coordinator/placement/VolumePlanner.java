@@ -71,7 +71,8 @@ final class VolumePlanner {
     for (VolumeView volume : view.getVolumes()) {
       volume.getTarget().forEach(node -> loads.merge(node.getId(), getWeight(volume), Double::sum));
       volume.getTarget().forEach(node -> counts.merge(node.getId(), 1.0, Double::sum));
-      if (volume.hasOutgoing() && !volume.isTargetComplete()) {
+      // A copy that a lost blob keeps from finishing must not delay the repair of other volumes.
+      if (volume.hasOutgoing() && !volume.isTargetComplete() && volume.getLostBlobCount() == 0) {
         countCopy(volume, volume.getMembers());
       }
     }
@@ -255,6 +256,10 @@ final class VolumePlanner {
 
   /** Returns whether the volume takes blobs, or will when its repair or move has finished. */
   private static boolean offersSpace(VolumeView volume) {
+    if (volume.getLostBlobCount() > 0) {
+      // Its next move would not finish.
+      return false;
+    }
     if (volume.hasOutgoing()
         ? volume.isBlocked() || volume.getLiveBytes() >= MAX_VOLUME_BYTES
         : !volume.getVolume().writable()) {
@@ -289,8 +294,17 @@ final class VolumePlanner {
     target.forEach(node -> addReplicas(node, state, 1));
     countCopy(state, members);
     Volume volume = state.getVolume();
+    List<Integer> incomingIds = new ArrayList<>(volume.incomingIds());
+    target.stream()
+        .filter(node -> !volume.replicas().contains(node.info().ref()))
+        .forEach(node -> incomingIds.add(node.getId()));
     putVolume(
-        new Volume(volume.id(), volume.membershipVersion() + 1, NodePool.toRefs(members), false));
+        new Volume(
+            volume.id(),
+            volume.membershipVersion() + 1,
+            NodePool.toRefs(members),
+            false,
+            incomingIds));
   }
 
   private void addReplicas(ObservedNode node, VolumeView volume, int replicaCount) {

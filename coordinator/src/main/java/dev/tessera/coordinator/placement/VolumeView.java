@@ -15,6 +15,7 @@ final class VolumeView {
   private final List<ObservedNode> members;
   private final @Nullable VolumeReport[] reports;
   private long liveBytes;
+  private long lostBlobCount;
 
   VolumeView(Volume volume, List<ObservedNode> members) {
     this.volume = volume;
@@ -28,6 +29,7 @@ final class VolumeView {
         liveBytes = Math.max(liveBytes, report.liveBytes());
         if (node.isLive()) {
           reports[index] = report;
+          lostBlobCount = Math.max(lostBlobCount, report.lostCount());
         }
       }
     }
@@ -39,6 +41,10 @@ final class VolumeView {
 
   long getLiveBytes() {
     return liveBytes;
+  }
+
+  long getLostBlobCount() {
+    return lostBlobCount;
   }
 
   List<ObservedNode> getMembers() {
@@ -57,11 +63,16 @@ final class VolumeView {
     return getOutgoingCount() > 0;
   }
 
-  /** Returns whether each target replica is live, and has every blob of every reachable member. */
+  /**
+   * Returns whether each target replica is live, and has every blob of every reachable member
+   * intact.
+   */
   boolean isTargetComplete() {
     for (int index = getOutgoingCount(); index < reports.length; index++) {
       VolumeReport report = reports[index];
-      if (report == null || report.membershipVersion() != volume.membershipVersion()) {
+      if (report == null
+          || report.membershipVersion() != volume.membershipVersion()
+          || report.corruptCount() > 0) {
         return false;
       }
       for (int peerId : report.unsyncedPeers()) {
@@ -74,19 +85,25 @@ final class VolumeView {
   }
 
   /**
-   * Returns whether dropping the outgoing replicas could lose a blob. Every acknowledged blob has
-   * two copies, so one unreachable replica holds nothing alone; two might. A node that an operator
-   * decommissioned after it failed does not count.
+   * Returns whether dropping the outgoing replicas could lose a blob. Every acknowledged blob was
+   * written to two machines, so one unreachable machine holds nothing alone; two might. Replicas
+   * that have acknowledged no write do not count, nor those that an operator has abandoned.
    */
   boolean isBlocked() {
     return getOutgoing().stream()
-            .filter(node -> !node.isLive() && !(node.info().draining() && node.health().isGone()))
+            .filter(node -> !node.isLive() && !volume.incomingIds().contains(node.getId()))
+            .filter(node -> !(node.info().abandoned() && node.health().isGone()))
+            .map(node -> node.info().ref().address())
+            .distinct()
             .count()
         > 1;
   }
 
   /** Returns whether fewer than three live replicas are known to hold every blob. */
   boolean isDegraded() {
+    if (Arrays.stream(reports).anyMatch(report -> report != null && report.corruptCount() > 0)) {
+      return true;
+    }
     boolean allLive = members.stream().allMatch(ObservedNode::isLive);
     if (hasOutgoing()) {
       // A planned move keeps three complete replicas while the fourth is being filled.

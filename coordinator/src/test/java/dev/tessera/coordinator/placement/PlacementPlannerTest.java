@@ -139,7 +139,7 @@ class PlacementPlannerTest {
     cluster.runUntilSteady();
 
     assertThat(cluster.getStatus().volumes())
-        .isEqualTo(new ClusterStatus.VolumeSummary(0, 0, 12, 0));
+        .isEqualTo(new ClusterStatus.VolumeSummary(0, 0, 12, 0, 0));
     assertThat(cluster.getMap().volumes().stream().filter(Volume::writable)).hasSize(12);
     assertThat(cluster.getMap().groups())
         .allMatch(group -> group.replicas().equals(group.initialVoters()));
@@ -419,7 +419,7 @@ class PlacementPlannerTest {
   private static void assertRedundant(PlannedCluster cluster) {
     ClusterStatus status = cluster.getStatus();
     assertThat(status.degradedGroupCount()).isZero();
-    assertThat(status.volumes()).isEqualTo(new ClusterStatus.VolumeSummary(0, 0, 0, 0));
+    assertThat(status.volumes()).isEqualTo(new ClusterStatus.VolumeSummary(0, 0, 0, 0, 0));
     assertThat(status.map().volumes()).allMatch(volume -> volume.replicas().size() == 3);
   }
 }

@@ -60,7 +60,8 @@ final class PlannedCluster {
   }
 
   void startDraining(int nodeId) {
-    nodes.computeIfPresent(nodeId, (_, node) -> node.withState(node.live(), true));
+    nodes.computeIfPresent(
+        nodeId, (_, node) -> node.withState(isLive(nodeId), node).withDraining(true));
   }
 
   void fillVolumes(LongSupplier bytes) {

@@ -114,7 +114,9 @@ public final class StorageModel {
       long bytes = holder ? volumeBytes.getOrDefault(volume.id(), 0L) : 0;
       volumeReports
           .computeIfAbsent(nodeId, _ -> new ArrayList<>())
-          .add(new VolumeReport(volume.id(), volume.membershipVersion(), bytes, unsyncedPeers));
+          .add(
+              new VolumeReport(
+                  volume.id(), volume.membershipVersion(), bytes, unsyncedPeers, 0, 0));
       if (hasSource) {
         complete.add(nodeId);
       }

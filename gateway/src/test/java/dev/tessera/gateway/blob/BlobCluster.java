@@ -216,6 +216,10 @@ final class BlobCluster implements AutoCloseable {
       }
     }
 
+    List<BlobRef> listLostBlobs(FaultyNode node) {
+      return callNode(node, BlobRpc.LIST_LOST_BLOBS, new BlobRpc.ListLostBlobs(null)).blobs();
+    }
+
     double getTwoCopyCount() {
       return metrics.counter("tessera.blob.two.copy.writes").count();
     }

@@ -78,13 +78,14 @@ class BlobCollectionTest extends BlobClusterFixture {
 
     private ScanPage scanPage(KeyRange range) {
       if (range.start().isBefore(BOUNDARY)) {
-        return new ScanPage(BOUNDARY, minGeneration.get(), 0, 0, List.of());
+        return new ScanPage(BOUNDARY, minGeneration.get(), 0, 0, List.of(), List.of());
       }
       if (failing) {
         failedScanCount.incrementAndGet();
         throw new RpcException(RpcException.Code.UNAVAILABLE, "Injected scan failure");
       }
-      return new ScanPage(range.end(), minGeneration.get(), 0, 0, List.copyOf(references));
+      return new ScanPage(
+          range.end(), minGeneration.get(), 0, 0, List.copyOf(references), List.of());
     }
 
     synchronized boolean commitBlobs(Set<BlobRef> blobs) {
@@ -116,6 +117,24 @@ class BlobCollectionTest extends BlobClusterFixture {
             100,
             graceMillis));
     return new FakeGroup();
+  }
+
+  @Test
+  void referencedBlobsThatNoIndexHasAreReportedLost() throws IOException {
+    FakeGroup group = startClusterWithCollector(200);
+    var contents = group.uploadMix(20);
+    BlobRef stored = contents.keySet().iterator().next();
+    BlobRef absent = new BlobRef(1, stored.generation(), stored.id() ^ 1L << 20, 100);
+    group.references.add(absent);
+
+    waitUntil(() -> cluster.nodes.stream().anyMatch(node -> node.countLostBlobs() == 1));
+    assertThat(cluster.nodes.stream().flatMap(node -> client.listLostBlobs(node).stream()))
+        .containsOnly(absent);
+
+    group.references.remove(absent);
+    waitUntil(
+        () -> cluster.nodes.stream().allMatch(node -> node.getReport().corruptBlobCount() == 0));
+    client.assertReadable(contents);
   }
 
   @Test
@@ -199,8 +218,8 @@ class BlobCollectionTest extends BlobClusterFixture {
     IntFunction<SweepRequest> createSweep =
         nodeId -> new SweepRequest(nodeId, roundId, 1, 1, List.of(new SweptVolume(1, false)));
 
-    client.callNode(node, OrphanRpc.MARK_BLOBS, new MarkRequest(1, roundId, 0, hashes));
-    MarkRequest noMarks = new MarkRequest(previousId, roundId, 0, new long[0]);
+    client.callNode(node, OrphanRpc.MARK_BLOBS, new MarkRequest(1, roundId, 0, hashes, List.of()));
+    MarkRequest noMarks = new MarkRequest(previousId, roundId, 0, new long[0], List.of());
     assertThatThrownBy(() -> client.callNode(node, OrphanRpc.MARK_BLOBS, noMarks))
         .hasMessageContaining("reached nodeId=1");
     assertThatThrownBy(

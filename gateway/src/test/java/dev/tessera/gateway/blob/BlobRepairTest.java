@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -24,6 +25,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Replicas become complete again after missed writes, membership changes and corruption. */
 class BlobRepairTest extends BlobClusterFixture {
@@ -196,6 +199,71 @@ class BlobRepairTest extends BlobClusterFixture {
     waitUntil(() -> node.getReport().repairedBytes() >= sumLengths(contents.keySet()));
     waitUntil(() -> node.getReport().corruptBlobCount() == 0);
     cluster.assertStoredOn(node, contents);
+  }
+
+  enum SegmentFault {
+    DELETED,
+    TRUNCATED,
+    /** An earlier copy of an open segment has preallocated zeros where the later commits are. */
+    OLD_COPY
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void incompleteSegmentsAreRepairedAtStartWithoutScrubberOrRead(SegmentFault fault)
+      throws IOException {
+    startCluster(3);
+    var contents = client.writeMix(300);
+    cluster.nodes.forEach(FaultyNode::stop);
+    FaultyNode node = cluster.getNode(1);
+    for (Path segment : node.listSegments()) {
+      byte[] content = Files.readAllBytes(segment);
+      byte[] prefix = Arrays.copyOf(content, content.length / 2);
+      switch (fault) {
+        case DELETED -> Files.delete(segment);
+        case TRUNCATED -> Files.write(segment, prefix);
+        case OLD_COPY -> Files.write(segment, Arrays.copyOf(prefix, content.length + 4096));
+      }
+    }
+    node.start();
+    assertThat(node.getReport().corruptBlobCount()).isPositive();
+
+    cluster.getNode(2).start();
+    cluster.getNode(3).start();
+    waitUntil(() -> node.isSynced(1) && node.getReport().corruptBlobCount() == 0);
+    cluster.assertStoredOn(node, contents);
+  }
+
+  @Test
+  void lostBlobsAreReportedAcrossRestartsUntilRestoredOrDeleted() throws IOException {
+    startCluster(3);
+    var small = client.writeBlobs(10_000, 10_000);
+    var large = client.writeBlobs(700_000);
+    waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.isSynced(1)));
+    cluster.nodes.forEach(FaultyNode::stop);
+    FaultyNode first = cluster.getNode(1);
+    Path smallSegment = first.listSegments().getFirst();
+    byte[] backup = Files.readAllBytes(smallSegment);
+    for (FaultyNode node : cluster.nodes) {
+      for (Path segment : node.listSegments()) {
+        Files.delete(segment);
+      }
+      node.start();
+    }
+    waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.countLostBlobs() == 3));
+    first.stop();
+    first.start();
+    assertThat(client.listLostBlobs(first))
+        .hasSize(3)
+        .containsAll(small.keySet())
+        .containsAll(large.keySet());
+
+    Files.write(smallSegment, backup);
+    client.deleteBlobs(large.keySet(), 1);
+    waitUntil(
+        () -> cluster.nodes.stream().allMatch(node -> node.getReport().corruptBlobCount() == 0));
+    assertThat(cluster.nodes).allMatch(node -> node.countLostBlobs() == 0);
+    cluster.nodes.forEach(node -> cluster.assertStoredOn(node, small));
   }
 
   private static List<Integer> listUnsyncedPeers(FaultyNode node) {

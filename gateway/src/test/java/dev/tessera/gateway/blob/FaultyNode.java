@@ -88,6 +88,10 @@ final class FaultyNode {
     return service.getReport();
   }
 
+  long countLostBlobs() {
+    return getReport().volumes().stream().mapToLong(BlobReport.VolumeReport::lostCount).sum();
+  }
+
   long getLiveBytes() {
     return (long) metrics.get("tessera.blob.live.bytes").gauge().value();
   }

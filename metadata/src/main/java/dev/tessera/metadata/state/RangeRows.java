@@ -5,6 +5,7 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.MetadataRpc.BlobOwner;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.ObjectRecord;
@@ -78,20 +79,31 @@ public final class RangeRows {
     List<Row> objectRows = new ArrayList<>();
     KeyRange page = readObjectRows(view, range, objectRows);
     List<BlobRef> blobs = new ArrayList<>();
+    List<BlobOwner> owners = new ArrayList<>();
     long objectBytes = 0;
     for (Row row : objectRows) {
       ObjectRecord object = ObjectRecord.CODEC.decode(row.value());
       objectBytes += object.summary().size();
-      blobs.addAll(object.content().blobs());
+      if (blobs.addAll(object.content().blobs())) {
+        owners.add(
+            new BlobOwner(RowKeys.getObjectKey(row.key()), object.content().blobs().size(), false));
+      }
     }
     RowKeys.getPartRows(page)
-        .forEachRow(view, (_, value) -> blobs.addAll(RowCodecs.PART.decode(value).blobs()));
+        .forEachRow(
+            view,
+            (row, value) -> {
+              List<BlobRef> partBlobs = RowCodecs.PART.decode(value).blobs();
+              blobs.addAll(partBlobs);
+              owners.add(new BlobOwner(RowKeys.getPartKey(row), partBlobs.size(), true));
+            });
     return new ScanPage(
         page.end(),
         minGeneration,
         objectRows.size(),
         objectBytes,
-        includeBlobs ? blobs : List.of());
+        includeBlobs ? blobs : List.of(),
+        includeBlobs ? owners : List.of());
   }
 
   public static long estimateSize(KeyValueStore store, EpochRecord record) {

@@ -106,6 +106,16 @@ final class RowKeys {
     return row.toByteArray();
   }
 
+  static ObjectKey getPartKey(byte[] partRow) {
+    ByteArrayOutputStream key = new ByteArrayOutputStream(partRow.length);
+    for (int index = 1;
+        partRow[index] != 0 || partRow[index + 1] != 0;
+        index += partRow[index] == 0 ? 2 : 1) {
+      key.write(partRow[index]);
+    }
+    return new ObjectKey(key.toByteArray());
+  }
+
   private static byte[] getBucketFenceBound(ObjectKey position) {
     byte[] bucketId = Arrays.copyOf(position.bytes(), ObjectKey.BUCKET_ID_LENGTH);
     return getNumberedRow(BUCKET_FENCES, ByteBuffer.wrap(bucketId).getLong());

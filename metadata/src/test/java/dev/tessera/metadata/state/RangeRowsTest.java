@@ -53,6 +53,14 @@ class RangeRowsTest {
         .allSatisfy(page ->
             assertThat(page.blobs().stream().map(blob -> blob.id() / 2).distinct())
                 .hasSize((int) page.objectCount()));
+    assertThat(pages.stream().flatMap(page -> page.owners().stream()))
+        .containsExactlyElementsOf(
+            pages.stream()
+                .flatMap(page -> page.blobs().stream())
+                .map(blob ->
+                    new MetadataRpc.BlobOwner(
+                        createKey("key%03d".formatted(blob.id() / 2)), 1, blob.id() % 2 == 1))
+                .toList());
   }
 
   @Test

@@ -8,7 +8,8 @@ import java.util.List;
  * @param freeBytes what new blobs may use, after the reserve; 0 when the node rejects writes
  * @param diskBytes the size of the segment files, garbage included
  * @param repairedBytes bytes copied from other replicas since the process started
- * @param corruptBlobCount blobs that failed verification and are not repaired yet
+ * @param corruptBlobCount blobs that failed verification and are not repaired yet. A missing or
+ *     incomplete segment counts as one until its records have been verified
  */
 public record BlobReport(
     long capacityBytes,
@@ -22,7 +23,14 @@ public record BlobReport(
    *
    * @param unsyncedPeers the node IDs of the other replicas of {@code membershipVersion} that may
    *     hold acknowledged blobs which this node has not copied yet
+   * @param corruptCount like {@link BlobReport#corruptBlobCount}, for this volume
+   * @param lostCount the corrupt blobs of which no live replica has an intact copy
    */
   public record VolumeReport(
-      int volumeId, int membershipVersion, long liveBytes, List<Integer> unsyncedPeers) {}
+      int volumeId,
+      int membershipVersion,
+      long liveBytes,
+      List<Integer> unsyncedPeers,
+      long corruptCount,
+      long lostCount) {}
 }

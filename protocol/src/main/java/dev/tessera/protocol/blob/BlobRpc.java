@@ -34,6 +34,10 @@ public final class BlobRpc {
   public static final RpcMethod<RetainBlobs, Empty> RETAIN_BLOBS =
       RpcMethod.of(76, "retainBlobs", RetainBlobs.class, Empty.class).onBulkLane();
 
+  /** Lists the node's corrupt blobs of which no live replica has an intact copy. */
+  public static final RpcMethod<ListLostBlobs, LostBlobPage> LIST_LOST_BLOBS =
+      RpcMethod.of(77, "listLostBlobs", ListLostBlobs.class, LostBlobPage.class).onBulkLane();
+
   public static final long LEASE_MILLIS = 40_000;
 
   /** A transfer's first lease, and each renewal, is sent within this time. */
@@ -79,6 +83,12 @@ public final class BlobRpc {
 
   /** A status, and the highest upload generation that the node knows. */
   public record WriteResult(WriteStatus status, int generation) {}
+
+  /** Asks for the page that follows {@link LostBlobPage#last}, or for the first one with null. */
+  public record ListLostBlobs(@Nullable BlobRef after) {}
+
+  /** Lost blobs, and the last blob that was examined; null at the end of the list. */
+  public record LostBlobPage(List<BlobRef> blobs, @Nullable BlobRef last) {}
 
   /** Ranges to read. */
   public record ReadBlobs(List<BlobRange> ranges) {}

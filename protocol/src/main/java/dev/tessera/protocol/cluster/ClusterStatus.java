@@ -63,7 +63,8 @@ public record ClusterStatus(
    * @param blockedCount volumes that keep two unreachable replicas until those return or are
    *     decommissioned, because only they may hold blobs that were written with two copies
    * @param bytesToCopy what the new replicas of the moving volumes still lack
+   * @param lostBlobCount blobs of which no live replica has an intact copy
    */
   public record VolumeSummary(
-      int degradedCount, int movingCount, int blockedCount, long bytesToCopy) {}
+      int degradedCount, int movingCount, int blockedCount, long bytesToCopy, long lostBlobCount) {}
 }

@@ -8,5 +8,16 @@ import java.util.List;
  *
  * @param membershipVersion rises with each change of {@code replicas}
  * @param writable whether gateways may add blobs
+ * @param incomingIds the nodes that have joined since the volume last had three replicas. They have
+ *     acknowledged no write, and so hold no blob alone
  */
-public record Volume(int id, int membershipVersion, List<NodeRef> replicas, boolean writable) {}
+public record Volume(
+    int id,
+    int membershipVersion,
+    List<NodeRef> replicas,
+    boolean writable,
+    List<Integer> incomingIds) {
+  public Volume(int id, int membershipVersion, List<NodeRef> replicas, boolean writable) {
+    this(id, membershipVersion, replicas, writable, List.of());
+  }
+}

@@ -107,7 +107,16 @@ public final class MetadataRpc {
    * The objects and parts from the start of the requested range up to {@code end}, in one snapshot.
    *
    * @param minGeneration the group's limit in that snapshot
+   * @param owners the key of each consecutive run of {@code blobs}
    */
   public record ScanPage(
-      ObjectKey end, int minGeneration, long objectCount, long objectBytes, List<BlobRef> blobs) {}
+      ObjectKey end,
+      int minGeneration,
+      long objectCount,
+      long objectBytes,
+      List<BlobRef> blobs,
+      List<BlobOwner> owners) {}
+
+  /** An object, or a part of an open upload, that references {@code blobCount} blobs. */
+  public record BlobOwner(ObjectKey key, int blobCount, boolean part) {}
 }

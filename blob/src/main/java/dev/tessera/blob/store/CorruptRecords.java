@@ -1,0 +1,133 @@
+package dev.tessera.blob.store;
+
+import dev.tessera.protocol.blob.BlobRef;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The records that await repair. They are bits in the index, so they survive a restart, and any
+ * update that replaces or removes a record clears its bits. A corrupt record stays indexed, because
+ * its other blocks may be the last copy. Thread-safe.
+ */
+public final class CorruptRecords {
+  /** A corrupt record, and whether no live replica had an intact copy at the last attempt. */
+  public record Entry(BlobRef blob, BlobLocation location, boolean lost) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(CorruptRecords.class);
+
+  private final BlobIndex index;
+  private final Counter corruptionCounter;
+
+  CorruptRecords(BlobIndex index, MeterRegistry metrics) {
+    this.index = index;
+    corruptionCounter = metrics.counter("tessera.blob.corruptions");
+  }
+
+  public long countCorrupt() {
+    return index.listVolumes().stream().mapToLong(VolumeState::corruptCount).sum();
+  }
+
+  public long countLost() {
+    return index.listVolumes().stream().mapToLong(VolumeState::lostCount).sum();
+  }
+
+  /** Returns the corrupt records of up to {@code batchCount} batches, from {@code start} on. */
+  public List<Entry> listRecords(BatchKey start, int batchCount) {
+    index.indexQueuedCommits();
+    List<Entry> entries = new ArrayList<>();
+    for (BatchKey key : index.listKeys(IndexKeys.CORRUPT, start, batchCount)) {
+      BatchRow row = index.readStoredRow(key);
+      for (long rest = row.getCorruptSlots(); rest != 0; rest &= rest - 1) {
+        int slot = Long.numberOfTrailingZeros(rest);
+        BlobLocation location = row.getLocation(slot);
+        if (location != null) {
+          boolean lost = (row.getLostSlots() >>> slot & 1) != 0;
+          entries.add(new Entry(key.getBlob(slot, location.length()), location, lost));
+        }
+      }
+    }
+    return entries;
+  }
+
+  /** Marks those of {@code records} as corrupt to which the index still points. */
+  void markCorrupt(List<LocatedBlob> records) {
+    countCorruptions(markRecords(records, false));
+  }
+
+  /** Marks those of {@code records} as lost to which the index still points. */
+  public void markLost(List<LocatedBlob> records) {
+    List<LocatedBlob> marked = markRecords(records, true);
+    if (!marked.isEmpty()) {
+      LOG.error(
+          "No live replica has an intact copy of blobCount={} blobs, the first being {}. 'tessera bucket lost-objects' lists their objects",
+          marked.size(),
+          marked.getFirst().blob());
+    }
+  }
+
+  /** Marks the referenced {@code blobs} that have neither a record nor a tombstone as corrupt. */
+  public void markAbsent(List<BlobRef> blobs) {
+    List<LocatedBlob> marked = new ArrayList<>();
+    for (BlobRef blob : blobs) {
+      if (!isAbsent(index.readStoredRow(BatchKey.of(blob)), blob)) {
+        continue;
+      }
+      index.updateRows(
+          List.of(BatchKey.of(blob)),
+          (update, key) -> {
+            BatchRow row = update.editRow(key);
+            if (isAbsent(row, blob)) {
+              BlobLocation location = new BlobLocation(BlobLocation.NO_SEGMENT, 0, blob.length());
+              update.setLocation(key, row, blob.getSlot(), location);
+              update.setCorruptSlots(
+                  key, row, row.getCorruptSlots() | 1L << blob.getSlot(), row.getLostSlots());
+              marked.add(new LocatedBlob(blob, location));
+            }
+          });
+    }
+    countCorruptions(marked);
+  }
+
+  private static boolean isAbsent(BatchRow row, BlobRef blob) {
+    return row.getLocation(blob.getSlot()) == null && !row.isDeleted(blob.getSlot());
+  }
+
+  /** Returns the records whose bits have changed. */
+  private List<LocatedBlob> markRecords(List<LocatedBlob> records, boolean lost) {
+    Map<BatchKey, List<LocatedBlob>> recordsByBatch =
+        records.stream().collect(Collectors.groupingBy(record -> BatchKey.of(record.blob())));
+    List<LocatedBlob> marked = new ArrayList<>();
+    index.updateRows(
+        recordsByBatch.keySet(),
+        (update, key) -> {
+          BatchRow row = update.editRow(key);
+          for (LocatedBlob record : recordsByBatch.getOrDefault(key, List.of())) {
+            int slot = record.blob().getSlot();
+            long bit = 1L << slot;
+            if (record.location().equals(row.getLocation(slot))
+                && ((lost ? row.getLostSlots() : row.getCorruptSlots()) & bit) == 0) {
+              update.setCorruptSlots(
+                  key, row, row.getCorruptSlots() | bit, row.getLostSlots() | (lost ? bit : 0));
+              marked.add(record);
+            }
+          }
+        });
+    return marked;
+  }
+
+  private void countCorruptions(List<LocatedBlob> records) {
+    if (!records.isEmpty()) {
+      corruptionCounter.increment(records.size());
+      LOG.warn(
+          "recordCount={} blob records are corrupt or missing, the first being {}",
+          records.size(),
+          records.getFirst());
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package dev.tessera.blob.store;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the length of each segment file with the index, and verifies the records of a segment
+ * that differs. Unlike the scrubber, it reads no other segment.
+ */
+public final class SegmentChecker {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentChecker.class);
+
+  private final BlobStore store;
+  private final Set<Integer> unverifiedIds = ConcurrentHashMap.newKeySet();
+
+  /** The file length at which each differing segment was verified, by segment ID. */
+  private final Map<Integer, Long> verifiedLengths = new HashMap<>();
+
+  /** Compares the lengths, so that {@link #getUnverifiedCount} is valid from the first report. */
+  public SegmentChecker(BlobStore store) {
+    this.store = store;
+    compareLengths();
+  }
+
+  /** Returns the number of differing segments whose records are not verified yet. Thread-safe. */
+  public int getUnverifiedCount() {
+    return unverifiedIds.size();
+  }
+
+  /** Marks the corrupt records of all differing segments. Call it from one thread. */
+  public void checkSegments() throws InterruptedException {
+    compareLengths();
+    if (unverifiedIds.isEmpty()) {
+      return;
+    }
+    SegmentReader reader = new SegmentReader(store);
+    for (int segmentId : List.copyOf(unverifiedIds)) {
+      // A log must not keep appending to a file that has been deleted or replaced.
+      store.sealSegment(segmentId);
+      long fileLength = store.getFiles().readLength(segmentId);
+      LOG.warn(
+          "Verifying segmentId={}, which has fileLength={} and indexedLength={}",
+          segmentId,
+          fileLength,
+          store.getIndex().getSegment(segmentId).length());
+      reader.readSegment(segmentId, (_, _) -> true);
+      verifiedLengths.put(segmentId, fileLength);
+      unverifiedIds.remove(segmentId);
+    }
+  }
+
+  private void compareLengths() {
+    BlobIndex index = store.getIndex();
+    verifiedLengths.keySet().removeIf(id -> index.getSegment(id).liveBytes() == 0);
+    for (SegmentState segment : index.listSegments()) {
+      long fileLength = store.getFiles().readLength(segment.id());
+      boolean differs =
+          segment.sealed() ? fileLength != segment.length() : fileLength < segment.length();
+      // The live bytes are read again, because compaction may have removed the file meanwhile.
+      if (differs
+          && index.getSegment(segment.id()).liveBytes() > 0
+          && verifiedLengths.getOrDefault(segment.id(), -1L) != fileLength) {
+        unverifiedIds.add(segment.id());
+      }
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package dev.tessera.coordinator;
+
+import static dev.tessera.coordinator.ModeledBlobCluster.REPLACE_AFTER_STEPS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.protocol.cluster.Volume;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Volume repair and decommissioning finish without an operator, and every blob stays readable, when
+ * one machine fails repeatedly. {@code -Drecovery.seedCount} sets the number of seeds.
+ */
+class VolumeRecoveryTest {
+  private static final int FAULT_COUNT = 3;
+
+  /** A procedure, and the machine that fails during it. */
+  enum Procedure {
+    REPAIR_OF_WIPED_MACHINE,
+    DECOMMISSION_SOURCE,
+    DECOMMISSION_DESTINATION,
+    DECOMMISSION_PEER
+  }
+
+  enum Fault {
+    KILL,
+    PAUSE,
+    WIPE,
+    WIPE_WITH_NEW_ADDRESS
+  }
+
+  static Stream<Arguments> listCases() {
+    return Arrays.stream(Procedure.values())
+        .flatMap(procedure ->
+            Arrays.stream(Fault.values()).map(fault -> Arguments.of(procedure, fault)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void finishesAfterFaultAtEveryStep(Procedure procedure, Fault fault) {
+    for (int seed = 0; seed < Integer.getInteger("recovery.seedCount", 1); seed++) {
+      ModeledBlobCluster reference = new ModeledBlobCluster(seed);
+      startProcedure(reference, procedure);
+      int stepCount = runUntilFinished(reference);
+      assertThat(stepCount).isGreaterThan(10);
+      for (int step = 0; step <= stepCount; step++) {
+        try {
+          runScenario(new ModeledBlobCluster(seed), procedure, fault, step);
+        } catch (AssertionError failure) {
+          throw new AssertionError("seed=%d faultStep=%d".formatted(seed, step), failure);
+        }
+      }
+    }
+  }
+
+  private static void runScenario(
+      ModeledBlobCluster cluster, Procedure procedure, Fault fault, int faultStep) {
+    ModeledBlobNode victim = startProcedure(cluster, procedure);
+    cluster.runSteps(faultStep);
+    for (int count = 0; count < FAULT_COUNT; count++) {
+      if (fault == Fault.PAUSE) {
+        victim.running = false;
+      } else {
+        victim.kill();
+      }
+      cluster.runSteps(cluster.random.nextInt(2 * REPLACE_AFTER_STEPS));
+      switch (fault) {
+        case KILL, PAUSE -> victim.running = true;
+        case WIPE -> victim = cluster.wipeNode(victim, victim.info.ref().address());
+        case WIPE_WITH_NEW_ADDRESS -> victim = cluster.wipeNode(victim, "moved" + count);
+      }
+      cluster.runSteps(cluster.random.nextInt(1, 10));
+    }
+    runUntilFinished(cluster);
+  }
+
+  /** Starts to move all volumes off the first node, and returns the node that will fail. */
+  private static ModeledBlobNode startProcedure(ModeledBlobCluster cluster, Procedure procedure) {
+    ModeledBlobNode first = cluster.nodes.get(1);
+    if (procedure == Procedure.REPAIR_OF_WIPED_MACHINE) {
+      return cluster.wipeNode(first, first.info.ref().address());
+    }
+    ModeledBlobNode destination = cluster.addNode("host4", first.info.zone());
+    cluster.decommissionNode(first);
+    return switch (procedure) {
+      case DECOMMISSION_SOURCE -> first;
+      case DECOMMISSION_DESTINATION -> destination;
+      default -> cluster.nodes.get(2);
+    };
+  }
+
+  private static int runUntilFinished(ModeledBlobCluster cluster) {
+    // A drained node that the coordinator has forgotten rejoins as a new one if it is started.
+    return cluster.runUntil(() ->
+        (cluster.drainedIds.contains(1) || cluster.listVolumes(cluster.nodes.get(1)).isEmpty())
+            && cluster.isRedundant());
+  }
+
+  @Test
+  void keepsNodeThatFailedWhileDrainingUntilItIsDecommissionedAgain() {
+    ModeledBlobCluster cluster = new ModeledBlobCluster(1);
+    ModeledBlobNode draining = cluster.nodes.get(1);
+    cluster.addNode("host4", "zone1");
+    cluster.addNode("host5", "zone2");
+    cluster.decommissionNode(draining);
+    cluster.writesBlobs = false;
+    // These two may hold the only copies of a write.
+    draining.kill();
+    cluster.nodes.get(2).kill();
+    cluster.runSteps(10 * REPLACE_AFTER_STEPS);
+    assertThat(cluster.getSummary().blockedCount()).isEqualTo(12);
+
+    cluster.decommissionNode(draining);
+    runUntilFinished(cluster);
+  }
+
+  @Test
+  void keepsOutgoingReplicaWhileItMayHaveTheLastIntactCopy() {
+    ModeledBlobCluster cluster = new ModeledBlobCluster(1);
+    ModeledBlobNode outgoing = cluster.nodes.get(1);
+    ModeledBlobNode incoming = cluster.addNode("host4", "zone1");
+    cluster.decommissionNode(outgoing);
+    int volumeId = cluster.volumeIds.remove(1);
+    cluster.runUntil(() -> incoming.canRead(volumeId, 1));
+    cluster.writesBlobs = false;
+    outgoing.running = false;
+    for (int nodeId = 2; nodeId <= 4; nodeId++) {
+      cluster.nodes.get(nodeId).getReplica(volumeId).corruptBlobIds.add(1);
+    }
+    cluster.runSteps(10 * REPLACE_AFTER_STEPS);
+    assertThat(cluster.listVolumes(outgoing)).extracting(Volume::id).containsExactly(volumeId);
+    assertThat(cluster.getSummary().degradedCount()).isOne();
+    assertThat(cluster.getSummary().lostBlobCount()).isOne();
+
+    outgoing.running = true;
+    cluster.volumeIds.put(1, volumeId);
+    runUntilFinished(cluster);
+  }
+
+  @Test
+  void lostBlobsDelayNeitherTheRepairOfOtherBlobsNorWrites() {
+    ModeledBlobCluster cluster = new ModeledBlobCluster(1);
+    for (Volume volume : cluster.listVolumes()) {
+      int blobId = cluster.nodes.get(1).getReplica(volume.id()).blobIds.iterator().next();
+      cluster.volumeIds.remove(blobId);
+      cluster
+          .nodes
+          .values()
+          .forEach(node -> node.getReplica(volume.id()).corruptBlobIds.add(blobId));
+    }
+    List<Integer> intactBlobIds = List.copyOf(cluster.volumeIds.keySet());
+    cluster.wipeNode(cluster.nodes.get(1), "host1");
+    cluster.runUntil(() -> intactBlobIds.stream().allMatch(id -> cluster.countCopies(id) == 3));
+    assertThat(cluster.getSummary().lostBlobCount()).isEqualTo(12);
+  }
+}
