@@ -1,6 +1,7 @@
 package dev.tessera.coordinator;
 
 import dev.tessera.protocol.cluster.Command;
+import dev.tessera.rpc.RpcException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -49,7 +50,8 @@ final class BucketChangeFence {
     boolean isKnown = issuedDeadlines.contains(deadlineMillis);
     if (!edit.changes().isEmpty()
         && (!isKnown || passedDeadlines.getOrDefault(target, 0L) > deadlineMillis)) {
-      throw Edit.createRejection(
+      throw new RpcException(
+          RpcException.Code.ABORTED,
           "A later change of bucket=%s may have preceded this one".formatted(target.bucketName()));
     }
     passedDeadlines.values().removeIf(passed -> issuedDeadlines.floor(passed) == null);

@@ -10,6 +10,7 @@ import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.object.Attribute;
+import dev.tessera.rpc.RpcException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,7 +84,8 @@ class BucketRegistryTest {
     cluster.killNode(cluster.raft.getLeader().address());
 
     assertThatThrownBy(() -> network.await(first.createBucket("photos", deadlineMillis)))
-        .hasMessageContaining("A later change");
+        .hasMessageContaining("A later change")
+        .matches(failure -> RpcException.hasCode(failure, RpcException.Code.ABORTED));
   }
 
   @Test

@@ -15,7 +15,9 @@ public final class RpcException extends RuntimeException {
     /** The request is invalid, and repeating it cannot help. */
     INVALID,
     /** The handler failed unexpectedly. */
-    INTERNAL
+    INTERNAL,
+    /** The request had no effect, and repeating it cannot help, but a new one may succeed. */
+    ABORTED
   }
 
   private final Code code;

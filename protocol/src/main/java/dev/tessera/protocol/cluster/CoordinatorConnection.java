@@ -103,7 +103,8 @@ final class CoordinatorConnection {
     }
 
     private void handleFailure(String address, Throwable failure) {
-      if (RpcException.hasCode(failure, Code.INVALID)) {
+      if (RpcException.hasCode(failure, Code.INVALID)
+          || RpcException.hasCode(failure, Code.ABORTED)) {
         result.completeExceptionally(failure);
         return;
       }
