@@ -132,6 +132,13 @@ class ClientsIT {
 
   @ParameterizedTest
   @ValueSource(strings = {"http", "https"})
+  void isolatesUsersWithTemporaryCredentials(String scheme) throws Exception {
+    Programs.assumeWorking("python3", "-c", "import boto3");
+    run("python3", SCRIPTS.resolve("boto3_sessions.py"), getEndpoint(scheme), bucket);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "https"})
   void streamsWithTheJavaScriptSdk(String scheme) throws Exception {
     Programs.assumeWorking("node", "-e", "require('@aws-sdk/client-s3')");
     runWhileStorageFails(

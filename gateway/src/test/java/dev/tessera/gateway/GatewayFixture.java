@@ -33,6 +33,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -129,7 +130,7 @@ abstract class GatewayFixture {
     return URI.create("http://127.0.0.1:" + address.getPort());
   }
 
-  S3ClientBuilder createClient(AwsBasicCredentials credentials) {
+  S3ClientBuilder createClient(AwsCredentials credentials) {
     return S3Client.builder()
         .endpointOverride(getEndpoint())
         .region(Region.US_EAST_1)
@@ -175,7 +176,17 @@ abstract class GatewayFixture {
   }
 
   String sign(
-      Consumer<SignRequest.Builder<AwsBasicCredentials>> options,
+      Consumer<SignRequest.Builder<AwsCredentials>> options,
+      String method,
+      String target,
+      String body,
+      String... headers) {
+    return signAs(ADMIN, options, method, target, body, headers);
+  }
+
+  String signAs(
+      AwsCredentials credentials,
+      Consumer<SignRequest.Builder<AwsCredentials>> options,
       String method,
       String target,
       String body,
@@ -190,8 +201,8 @@ abstract class GatewayFixture {
     for (int index = 0; index < headers.length; index += 2) {
       unsigned.appendHeader(headers[index], headers[index + 1]);
     }
-    SignRequest.Builder<AwsBasicCredentials> request =
-        SignRequest.builder(ADMIN)
+    SignRequest.Builder<AwsCredentials> request =
+        SignRequest.builder(credentials)
             .request(unsigned.build())
             .payload(
                 ContentStreamProvider.fromByteArray(

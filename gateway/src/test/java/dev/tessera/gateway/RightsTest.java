@@ -27,7 +27,7 @@ class RightsTest extends GatewayFixture {
     "GetObjectVersion, GET, /photos/key?versionId=null, ''",
     "GetObjectTagging, GET, /photos/key?tagging, ''",
     "GetObjectVersionTagging, GET, /photos/key?tagging&versionId=null, ''",
-    "GetObjectAttributes, GET, /photos/key?attributes&x-amz-object-attributes=ETag, ''",
+    "GetObject GetObjectAttributes, GET, /photos/key?attributes&x-amz-object-attributes=ETag, ''",
     "ListBucket, GET, /photos?list-type=2, ''",
     "ListBucketVersions, GET, /photos?versions, ''",
     "ListBucketMultipartUploads, GET, /photos?uploads, ''",

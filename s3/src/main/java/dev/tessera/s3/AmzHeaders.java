@@ -23,6 +23,7 @@ public final class AmzHeaders {
   public static final AsciiString DECODED_CONTENT_LENGTH =
       AsciiString.cached("x-amz-decoded-content-length");
   public static final AsciiString REQUEST_ID = AsciiString.cached("x-amz-request-id");
+  public static final AsciiString SECURITY_TOKEN = AsciiString.cached("x-amz-security-token");
   public static final AsciiString TAGGING = AsciiString.cached("x-amz-tagging");
   public static final AsciiString TRAILER = AsciiString.cached("x-amz-trailer");
 

@@ -6,6 +6,7 @@ import java.util.Set;
 /** The supported S3 operations, each with the request shape that selects it. */
 public enum Operation {
   LIST_BUCKETS("GET", Target.SERVICE, "", "prefix max-buckets continuation-token bucket-region"),
+  ASSUME_ROLE("POST", Target.SERVICE, "", ""),
   CREATE_BUCKET("PUT", Target.BUCKET, "", ""),
   HEAD_BUCKET("HEAD", Target.BUCKET, "", ""),
   DELETE_BUCKET("DELETE", Target.BUCKET, "", ""),

@@ -1,6 +1,6 @@
 package dev.tessera.s3;
 
-/** The S3 error codes that this server returns. */
+/** The S3 and STS error codes that this server returns. */
 public enum S3Error {
   ACCESS_DENIED("AccessDenied", 403),
   ACCESS_FORBIDDEN("AccessForbidden", 403),
@@ -13,10 +13,12 @@ public enum S3Error {
   CONTENT_SHA256_MISMATCH("XAmzContentSHA256Mismatch", 400),
   ENTITY_TOO_LARGE("EntityTooLarge", 400),
   ENTITY_TOO_SMALL("EntityTooSmall", 400),
+  EXPIRED_TOKEN("ExpiredToken", 400),
   INCOMPLETE_BODY("IncompleteBody", 400),
   INSUFFICIENT_STORAGE("InsufficientStorage", 507),
   INTERNAL_ERROR("InternalError", 500),
   INVALID_ACCESS_KEY_ID("InvalidAccessKeyId", 403),
+  INVALID_ACTION("InvalidAction", 400),
   INVALID_ARGUMENT("InvalidArgument", 400),
   INVALID_BUCKET_NAME("InvalidBucketName", 400),
   INVALID_DIGEST("InvalidDigest", 400),
@@ -28,8 +30,10 @@ public enum S3Error {
   INVALID_REQUEST("InvalidRequest", 400),
   INVALID_STORAGE_CLASS("InvalidStorageClass", 400),
   INVALID_TAG("InvalidTag", 400),
+  INVALID_TOKEN("InvalidToken", 400),
   INVALID_URI("InvalidURI", 400),
   KEY_TOO_LONG("KeyTooLongError", 400),
+  MALFORMED_POLICY_DOCUMENT("MalformedPolicyDocument", 400),
   MALFORMED_POST_REQUEST("MalformedPOSTRequest", 400),
   MALFORMED_TRAILER("MalformedTrailerError", 400),
   MALFORMED_XML("MalformedXML", 400),
@@ -43,6 +47,7 @@ public enum S3Error {
   NO_SUCH_KEY("NoSuchKey", 404),
   NO_SUCH_UPLOAD("NoSuchUpload", 404),
   NOT_IMPLEMENTED("NotImplemented", 501),
+  PACKED_POLICY_TOO_LARGE("PackedPolicyTooLarge", 400),
   PRECONDITION_FAILED("PreconditionFailed", 412),
   REQUEST_HEADER_SECTION_TOO_LARGE("RequestHeaderSectionTooLarge", 400),
   REQUEST_TIME_TOO_SKEWED("RequestTimeTooSkewed", 403),
@@ -50,7 +55,8 @@ public enum S3Error {
   SERVICE_UNAVAILABLE("ServiceUnavailable", 503),
   SIGNATURE_DOES_NOT_MATCH("SignatureDoesNotMatch", 403),
   SLOW_DOWN("SlowDown", 503),
-  TOO_MANY_BUCKETS("TooManyBuckets", 400);
+  TOO_MANY_BUCKETS("TooManyBuckets", 400),
+  VALIDATION_ERROR("ValidationError", 400);
 
   private final String code;
   private final int status;

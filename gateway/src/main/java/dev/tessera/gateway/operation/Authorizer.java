@@ -1,5 +1,6 @@
 package dev.tessera.gateway.operation;
 
+import dev.tessera.gateway.session.Session;
 import dev.tessera.protocol.cluster.AccessKey.Grant;
 import dev.tessera.protocol.cluster.Action;
 import dev.tessera.s3.AmzHeaders;
@@ -11,7 +12,7 @@ import io.netty.util.AsciiString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Maps requests to actions, and denies every action that no grant allows. */
+/** Maps requests to actions, and allows only what both a grant and any session policy allow. */
 final class Authorizer {
   private static final AsciiString LOCK_MODE = AsciiString.cached("x-amz-object-lock-mode");
   private static final AsciiString RETAIN_UNTIL =
@@ -38,6 +39,8 @@ final class Authorizer {
         requireAction(request, action, head.bucket(), name);
         if (!operation.isReadOnly()) {
           authorizeHeaders(request, action, head, name);
+        } else if (operation == Operation.GET_OBJECT_ATTRIBUTES) {
+          requireAction(request, selectAction(Operation.GET_OBJECT, head), head.bucket(), name);
         }
       }
     }
@@ -69,6 +72,11 @@ final class Authorizer {
    * @param name the object's key, a listing's prefix, or empty for an action on a bucket
    */
   static boolean isAllowed(Request request, Action action, String bucket, String name) {
+    Session session = request.session;
+    S3Request listing = action.getScope() == Action.Scope.LISTING ? request.head : null;
+    if (session != null && !session.policy().allowsAction(action, bucket, name, listing)) {
+      return false;
+    }
     List<Grant> grants = request.getAccessKey().grants();
     for (int index = 0; index < grants.size(); index++) {
       if (grants.get(index).allowsAction(action, bucket, name)) {
@@ -84,8 +92,8 @@ final class Authorizer {
 
   static S3Exception createDenial(Request request, Action action, String bucket) {
     return S3Error.ACCESS_DENIED.withMessage(
-        "accessKeyId=%s is not allowed action=%s for this request on bucket=%s."
-            .formatted(request.getAccessKey().id(), action.getPolicyName(), bucket));
+        "%s is not allowed action=%s for this request on bucket=%s."
+            .formatted(request.describeCaller(), action.getPolicyName(), bucket));
   }
 
   private static Action selectAction(Operation operation, S3Request head) {
@@ -122,7 +130,7 @@ final class Authorizer {
       case GET_BUCKET_VERSIONING -> Action.GET_BUCKET_VERSIONING;
       case GET_BUCKET_CORS -> Action.GET_BUCKET_CORS;
       case PUT_BUCKET_CORS, DELETE_BUCKET_CORS -> Action.PUT_BUCKET_CORS;
-      case HEAD_BUCKET, DELETE_OBJECTS, PREFLIGHT ->
+      case HEAD_BUCKET, DELETE_OBJECTS, PREFLIGHT, ASSUME_ROLE ->
           throw S3Error.ACCESS_DENIED.withMessage(
               "No action allows operation=" + operation.getApiName() + " with this signature.");
     };
@@ -162,7 +170,10 @@ final class Authorizer {
   }
 
   private static void requireBucketAccess(Request request, String bucket) {
-    if (!hasAnyGrant(request, bucket)) {
+    Session session = request.session;
+    if (!hasAnyGrant(request, bucket)
+        || (session != null
+            && !session.policy().allowsAction(Action.LIST_BUCKET, bucket, "", null))) {
       throw createDenial(request, Action.LIST_BUCKET, bucket);
     }
   }
@@ -176,7 +187,8 @@ final class Authorizer {
   }
 
   private static boolean isAllowedOnAnyKey(Request request, Action action, String bucket) {
-    return request.getAccessKey().grants().stream()
-        .anyMatch(grant -> grant.allowsAction(action, bucket, grant.prefix()));
+    return (request.session == null || request.session.policy().namesAnyKey(action, bucket))
+        && request.getAccessKey().grants().stream()
+            .anyMatch(grant -> grant.allowsAction(action, bucket, grant.prefix()));
   }
 }

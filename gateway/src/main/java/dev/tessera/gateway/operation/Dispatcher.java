@@ -1,5 +1,6 @@
 package dev.tessera.gateway.operation;
 
+import dev.tessera.gateway.session.SessionTokens;
 import dev.tessera.gateway.transfer.TransferResources;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.rpc.Futures;
@@ -34,6 +35,7 @@ public final class Dispatcher implements RequestHandler {
   private final Tagging tagging;
   private final Cors cors;
   private final FormUploads forms;
+  private final TokenService tokenService;
 
   /**
    * What operations need to know of the gateway's settings.
@@ -66,6 +68,7 @@ public final class Dispatcher implements RequestHandler {
     tagging = new Tagging(store);
     cors = new Cors(store, backends.buckets());
     forms = new FormUploads(store, authenticator, writes);
+    tokenService = new TokenService(authenticator, new SessionTokens());
   }
 
   @Override
@@ -116,7 +119,8 @@ public final class Dispatcher implements RequestHandler {
           .getBody()
           .onLastByte(() -> request.deadline = store.metadata().createDeadline());
     }
-    // A preflight has no signature, and a form has its own. Neither can name another operation.
+    // A preflight has no signature, and a form or STS call has its own. None can name another
+    // operation.
     if (method.equals(HttpMethod.OPTIONS)
         || (method.equals(HttpMethod.POST) && head.key().isEmpty() && head.query().isEmpty())) {
       return executeOperation(request, routeRequest(request));
@@ -160,6 +164,7 @@ public final class Dispatcher implements RequestHandler {
       case GET_OBJECT_TAGGING -> tagging.getTags(request);
       case PUT_OBJECT_TAGGING -> tagging.putTags(request);
       case DELETE_OBJECT_TAGGING -> tagging.deleteTags(request);
+      case ASSUME_ROLE -> tokenService.assumeRole(request);
       case LIST_BUCKETS -> buckets.listBuckets(request);
       case CREATE_BUCKET -> buckets.createBucket(request);
       case HEAD_BUCKET -> buckets.headBucket(request);

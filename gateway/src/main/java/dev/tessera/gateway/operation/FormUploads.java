@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessera.gateway.operation.ObjectWrites.NewObject;
 import dev.tessera.gateway.transfer.ContentWriter;
-import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.Action;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.object.Attribute;
@@ -24,7 +23,6 @@ import dev.tessera.s3.xml.XmlElement;
 import dev.tessera.s3.xml.XmlWriter;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,14 +33,16 @@ record FormUploads(Store store, Authenticator authenticator, ObjectWrites object
   CompletableFuture<S3Response> postObject(Request request) {
     String contentType = request.head.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
     return MultipartForm.open(contentType, request.exchange.getBody())
-        .thenCompose(form ->
-            authenticator
-                .findKey(PostPolicy.getAccessKeyId(form.getFields()))
-                .thenCompose(key -> uploadFile(request, form, key)));
+        .thenCompose(form -> {
+          Map<String, String> fields = completeFields(request, form);
+          return authenticator
+              .authenticateForm(request, fields)
+              .thenCompose(policy -> uploadFile(request, form, fields, policy));
+        });
   }
 
-  private CompletableFuture<S3Response> uploadFile(
-      Request request, MultipartForm form, AccessKey key) {
+  /** Returns the form's fields with the bucket and the final key, as its policy sees them. */
+  private static Map<String, String> completeFields(Request request, MultipartForm form) {
     Map<String, String> fields = new HashMap<>(form.getFields());
     String name =
         Names.checkKeyLength(
@@ -52,8 +52,12 @@ record FormUploads(Store store, Authenticator authenticator, ObjectWrites object
     }
     fields.put("key", name);
     fields.put("bucket", request.head.bucket());
-    PostPolicy policy = PostPolicy.verifyForm(fields, key.secret(), Instant.now());
-    request.accessKey = key;
+    return fields;
+  }
+
+  private CompletableFuture<S3Response> uploadFile(
+      Request request, MultipartForm form, Map<String, String> fields, PostPolicy policy) {
+    String name = PostPolicy.getField(fields, "key");
     S3Request put = toPutRequest(request.head, name, fields);
     request.checkAuthorization(
         () -> Authorizer.authorizeRequest(request, Operation.POST_OBJECT, put));

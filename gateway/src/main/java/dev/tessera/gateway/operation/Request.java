@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteDeadline;
 import dev.tessera.gateway.metadata.WriteSource;
+import dev.tessera.gateway.session.Session;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.s3.Operation;
@@ -23,6 +24,10 @@ final class Request implements Requester {
   S3Request head;
   @Nullable Operation operation;
   @Nullable AccessKey accessKey;
+
+  /** Set if temporary credentials signed the request. {@link #accessKey} is then their parent. */
+  @Nullable Session session;
+
   PayloadSigning signing = PayloadSigning.UNSIGNED;
 
   /** Set when the last byte of a request that may write has been read. */
@@ -61,9 +66,22 @@ final class Request implements Requester {
           if (!current.secret().equals(previous.secret())) {
             throw S3Error.ACCESS_DENIED.withMessage("The secret key changed during the request.");
           }
+          checkSessionExpiration();
           accessKey = current;
           authorizationChecks.forEach(Runnable::run);
         });
+  }
+
+  void checkSessionExpiration() {
+    if (session != null) {
+      session.checkExpiration(System.currentTimeMillis() / 1000);
+    }
+  }
+
+  String describeCaller() {
+    return "accessKeyId="
+        + getAccessKey().id()
+        + (session == null ? "" : " session=" + session.name());
   }
 
   AccessKey getAccessKey() {

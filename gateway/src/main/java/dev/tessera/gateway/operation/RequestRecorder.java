@@ -65,7 +65,7 @@ public final class RequestRecorder {
     if (accessLog) {
       // The query is omitted, because a presigned URL is a credential.
       ACCESS_LOG.info(
-          "requestId={} client={} accessKeyId={} operation={} path={} status={} responseBytes={} micros={}",
+          "requestId={} client={} accessKeyId={} operation={} path={} status={} responseBytes={} micros={} session={}",
           exchange.getRequestId(),
           exchange.getRemoteAddress(),
           request == null || request.accessKey == null ? "-" : request.accessKey.id(),
@@ -75,7 +75,8 @@ public final class RequestRecorder {
               : PercentEncoding.encodePath("/" + request.head.bucket() + "/" + request.head.key()),
           response.getStatus(),
           response.getContentLength(),
-          elapsedNanos / 1000);
+          elapsedNanos / 1000,
+          request == null || request.session == null ? "-" : request.session.name());
     }
   }
 

@@ -22,8 +22,10 @@ final class ClaimParser {
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
 
   private final SignerCache signers;
+  private final String service;
 
-  ClaimParser(SignerCache signers) {
+  ClaimParser(SignerCache signers, String service) {
+    this.service = service;
     this.signers = signers;
   }
 
@@ -57,7 +59,7 @@ final class ClaimParser {
       signer =
           new Signer(
               cacheKey,
-              Credential.parse(getField(cacheKey, "Credential="), error),
+              Credential.parse(getField(cacheKey, "Credential="), service, error),
               SignedHeaders.parse(getField(cacheKey, "SignedHeaders=")));
     }
     String timestamp = getHeaderTimestamp(request);
@@ -105,7 +107,9 @@ final class ClaimParser {
     if (signer == null) {
       signer =
           new Signer(
-              cacheKey, Credential.parse(credential, error), SignedHeaders.parse(signedHeaders));
+              cacheKey,
+              Credential.parse(credential, service, error),
+              SignedHeaders.parse(signedHeaders));
     }
     checkScopeDate(signer, timestamp, error);
     String payloadHash = request.getHeader(AmzHeaders.CONTENT_SHA256);

@@ -1,5 +1,8 @@
 package dev.tessera.s3.auth;
 
+import dev.tessera.s3.Digests;
+import java.util.HexFormat;
+
 /** A well-formed signature within its validity period that is not verified yet. */
 public final class SignatureClaim {
   final Signer signer;
@@ -12,6 +15,14 @@ public final class SignatureClaim {
     this.timestamp = timestamp;
     this.signature = signature;
     this.payloadHash = payloadHash;
+  }
+
+  /**
+   * Returns this claim for a service that signs the digest of {@code body} without declaring it.
+   */
+  public SignatureClaim withPayload(byte[] body) {
+    String digest = HexFormat.of().formatHex(Digests.create("SHA-256").digest(body));
+    return new SignatureClaim(signer, timestamp, signature, digest);
   }
 
   public String getAccessKeyId() {

@@ -32,9 +32,18 @@ public final class SignatureVerifier {
           SIGNATURE_PARAMETER);
 
   private final SignerCache signers = new SignerCache();
-  private final ClaimParser parser = new ClaimParser(signers);
+  private final ClaimParser parser;
   private final MessageDigest sha256 = Digests.create("SHA-256");
   private final StringBuilder canonicalRequest = new StringBuilder(1024);
+
+  public SignatureVerifier() {
+    this("s3");
+  }
+
+  /** Accepts only signatures whose scope names {@code service}. */
+  public SignatureVerifier(String service) {
+    parser = new ClaimParser(signers, service);
+  }
 
   /** Reads the signature of {@code request} and checks its time against {@code nowSeconds}. */
   public SignatureClaim parseClaim(S3Request request, long nowSeconds) {
@@ -59,11 +68,11 @@ public final class SignatureVerifier {
     }
     signer.signedHeaders.checkCoverage(request.headers());
     signer.signedHeaders.normalizeValues(request.headers());
+    copyParametersToHeaders(request);
     if (!cached) {
       signer.key = key;
-      signers.addSigner(signer);
+      signers.addSigner(signer, request.headers().contains(AmzHeaders.SECURITY_TOKEN));
     }
-    copyParametersToHeaders(request);
     return PayloadSigning.ofClaim(claim, key);
   }
 

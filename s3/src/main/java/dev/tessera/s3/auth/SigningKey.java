@@ -20,12 +20,17 @@ public final class SigningKey {
 
   public SigningKey(Credential credential, String secret) {
     this.secret = secret;
-    this.scope = credential.date() + "/" + credential.region() + "/s3/aws4_request";
-    byte[] key = ("AWS4" + secret).getBytes(UTF_8);
+    this.scope =
+        credential.date()
+            + "/"
+            + credential.region()
+            + "/"
+            + credential.service()
+            + "/aws4_request";
+    this.mac = createMac(HMAC, ("AWS4" + secret).getBytes(UTF_8));
     for (String part : scope.split("/", -1)) {
-      key = createMac(HMAC, key).doFinal(part.getBytes(ISO_8859_1));
+      setKey(mac, mac.doFinal(part.getBytes(ISO_8859_1)));
     }
-    this.mac = createMac(HMAC, key);
   }
 
   /** Returns, in constant time, whether {@code signature} is that of {@code stringToSign}. */
@@ -50,11 +55,20 @@ public final class SigningKey {
     return secret.equals(currentSecret);
   }
 
-  static Mac createMac(String algorithm, byte[] key) {
+  public static Mac createMac(String algorithm, byte[] key) {
     try {
       Mac mac = Mac.getInstance(algorithm);
-      mac.init(new SecretKeySpec(key, algorithm));
+      setKey(mac, key);
       return mac;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Reuses {@code mac}, which costs less than creating one. */
+  public static void setKey(Mac mac, byte[] key) {
+    try {
+      mac.init(new SecretKeySpec(key, mac.getAlgorithm()));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }

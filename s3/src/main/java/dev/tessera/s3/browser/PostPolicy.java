@@ -39,7 +39,7 @@ public record PostPolicy(long minFileBytes, long maxFileBytes) {
     if (!getField(fields, "x-amz-algorithm").equals(SignatureVerifier.ALGORITHM)) {
       throw SignatureVerifier.createUnsupportedAlgorithm();
     }
-    return Credential.parse(getField(fields, "x-amz-credential"), S3Error.INVALID_ARGUMENT);
+    return Credential.parse(getField(fields, "x-amz-credential"), "s3", S3Error.INVALID_ARGUMENT);
   }
 
   public static String getField(Map<String, String> fields, String name) {

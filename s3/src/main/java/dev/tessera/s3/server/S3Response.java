@@ -103,7 +103,7 @@ public final class S3Response {
   }
 
   /** A message may quote a key, and XML 1.0 parsers reject references to control characters. */
-  private static String replaceControlCharacters(String text) {
+  public static String replaceControlCharacters(String text) {
     char[] characters = text.toCharArray();
     for (int index = 0; index < characters.length; index++) {
       if (characters[index] < ' ' || characters[index] >= 0xfffe) {

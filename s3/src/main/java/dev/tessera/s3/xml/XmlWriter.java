@@ -41,6 +41,10 @@ public final class XmlWriter {
     return new XmlWriter(root, 512, "");
   }
 
+  public static XmlWriter createInNamespace(String root, String namespace) {
+    return new XmlWriter(root, 512, " xmlns=\"" + namespace + '"');
+  }
+
   public XmlWriter openElement(String name) {
     return writeMarkup("<").writeMarkup(name).writeMarkup(">");
   }
