@@ -91,7 +91,7 @@ final class ModeledBlobCluster {
   }
 
   ClusterStatus.VolumeSummary getSummary() {
-    return StatusBuilder.buildStatus(buildView(), state, new NodeRef(0, ""), false, List.of())
+    return StatusBuilder.buildStatus(buildView(), state, new NodeRef(0, ""), false, List.of(), null)
         .volumes();
   }
 
@@ -133,7 +133,7 @@ final class ModeledBlobCluster {
       node.repairVolumes(nodes, random);
       NodeReport report = new NodeReport(null, node.createReport(nodes));
       tracker.recordHeartbeat(
-          new Heartbeat(node.info, StateVersion.of(state), report, 0),
+          new Heartbeat(node.info, StateVersion.of(state), report, 0, false),
           state.map(),
           stepCount * STEP_MILLIS,
           0);
