@@ -46,3 +46,8 @@ Thread CPU time to verify and authorize a GET, in µs; three runs of 200,000 req
 The first version kept sessions in the cache of signing keys. On a real gateway the live heap grew by 5.6 MB per 200,000 sessions, toward
 6.5 MB for each event loop, and each overflow also evicted the access keys. Sessions now have their own 256 entries per loop, and the
 key derivation reuses one `Mac`. A cache of decoded sessions could save at most 1.5 µs, and was not built.
+
+On a local cluster at 20,000 GETs/s over HTTP, in three rounds after a warm-up, the gateway used 64 to 81 µs of CPU per request with an
+access key, 74 to 87 with one session, 77 to 84 with 200,000 sessions in rotation, and 86 to 93 per `AssumeRole`. Other load on the machine
+moved these figures by more than the sessions did. After 1 million sessions the gateway's live heap held 5 MB of byte arrays and 41,000 strings;
+the first version had reached 16 MB and 181,000 after 800,000.

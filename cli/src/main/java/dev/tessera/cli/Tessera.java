@@ -1,5 +1,6 @@
 package dev.tessera.cli;
 
+import dev.tessera.cli.admin.AuditCommand;
 import dev.tessera.cli.admin.BucketCommand;
 import dev.tessera.cli.admin.CredentialsCommand;
 import dev.tessera.cli.admin.DecommissionCommand;
@@ -44,6 +45,7 @@ public final class Tessera {
           StatusPageCommand.class,
           KeyCommand.class,
           BucketCommand.class,
+          AuditCommand.class,
           DecommissionCommand.Parent.class,
           StateCommand.class,
           CredentialsCommand.class,

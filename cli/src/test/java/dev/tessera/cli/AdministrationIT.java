@@ -103,6 +103,25 @@ class AdministrationIT {
           .atMost(REVOCATION_BOUND)
           .untilAsserted(() -> assertForbidden(() -> readObject(client)));
     }
+    assertThat(cluster.runCommand("audit", "--category", "key").requireSuccess())
+        .containsPattern(
+            "Z +operator=\\S+@\\S+ +RevokeGrant +"
+                + key.get("id").asString()
+                + " +rights=read bucket=photos")
+        .doesNotContain("CreateBucket", key.get("secret").asString());
+    assertThat(
+            cluster
+                .runCommand("audit", "--json")
+                .requireSuccess()
+                .lines()
+                .map(Json.MAPPER::readTree))
+        .filteredOn(record -> record.get("target").asString().equals(BUCKET))
+        .extracting(
+            record -> record.get("action").asString() + " " + record.get("actor").asString())
+        .containsExactly(
+            "CreateBucket accessKeyId="
+                + cluster.readEnvironment().get("AWS_ACCESS_KEY_ID")
+                + " client=127.0.0.1");
   }
 
   @Test

@@ -12,6 +12,9 @@ import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.Command;
 import dev.tessera.protocol.cluster.CoordinatorClient;
+import dev.tessera.protocol.cluster.CoordinatorRpc.AuditAppend;
+import dev.tessera.protocol.cluster.CoordinatorRpc.AuditPage;
+import dev.tessera.protocol.cluster.CoordinatorRpc.AuditPageRequest;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandRequest;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
 import dev.tessera.protocol.cluster.CoordinatorRpc.Deadline;
@@ -116,7 +119,7 @@ final class CoordinatorLeader {
     if (!planning && nowMillis >= nextPlanMillis && hasLease()) {
       planning = true;
       writer
-          .submitEdit(0, this::planChanges)
+          .submitEdit(0, AuditEvents.COORDINATOR_ACTOR, this::planChanges)
           .whenComplete((_, _) -> {
             planning = false;
             publisher.startRound();
@@ -161,6 +164,7 @@ final class CoordinatorLeader {
     return writer
         .submitEdit(
             request.requestId(),
+            request.actor(),
             state -> {
               Edit edit = decideCommand(state, request.command());
               needsQuorum.set(!edit.changesOnlyPlacement());
@@ -173,6 +177,19 @@ final class CoordinatorLeader {
             needsQuorum.get()
                 ? publisher.publishBucketsAndKeys().thenApply(_ -> result)
                 : completedFuture(result));
+  }
+
+  CompletableFuture<Empty> handleAuditAppend(AuditAppend request) {
+    checkRecovered();
+    return writer
+        .submitEdit(request.requestId(), "", _ -> new Edit(List.of(), null, request.events()))
+        .thenApply(_ -> Empty.INSTANCE);
+  }
+
+  CompletableFuture<AuditPage> handleAuditRead(AuditPageRequest request) {
+    return leadershipCheck
+        .joinNextRound()
+        .thenApply(_ -> machine.getAuditLog().readPage(request.afterSequence()));
   }
 
   CompletableFuture<Empty> handleRestore(StateDelta snapshot) {

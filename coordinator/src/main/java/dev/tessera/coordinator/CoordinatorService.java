@@ -62,6 +62,10 @@ public final class CoordinatorService {
         server, CoordinatorRpc.ISSUE_DEADLINE, CoordinatorLeader::handleIssueDeadline);
     service.registerLeaderHandler(server, CoordinatorRpc.RESTORE, CoordinatorLeader::handleRestore);
     service.registerLeaderHandler(server, CoordinatorRpc.RESUME, CoordinatorLeader::handleResume);
+    service.registerLeaderHandler(
+        server, CoordinatorRpc.READ_AUDIT_LOG, CoordinatorLeader::handleAuditRead);
+    service.registerLeaderHandler(
+        server, CoordinatorRpc.APPEND_AUDIT_EVENTS, CoordinatorLeader::handleAuditAppend);
     scheduler.scheduleRepeating(CoordinatorLeader.TICK_MILLIS, service::runTick);
     scheduler.execute(() ->
         Futures.onComplete(

@@ -47,7 +47,8 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
    *
    * @param requestId 0 for an entry of the leader's own
    */
-  record Entry(long requestId, StateDelta delta, @Nullable Bucket result) {}
+  record Entry(
+      long requestId, StateDelta delta, @Nullable Bucket result, AuditLog.@Nullable Batch audit) {}
 
   record Header(int formatVersion, long clusterId, long version) {}
 
@@ -59,6 +60,7 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
   private final Runnable leaderStopListener;
   private final Map<Integer, Long> requestIdsBySlot = new HashMap<>();
   private final Map<Long, CommandResult> results = new ConcurrentHashMap<>();
+  private final AuditLog auditLog = new AuditLog();
   private volatile Applied applied = new Applied(ClusterState.EMPTY, List.of());
   private @Nullable KeyValueStore store;
 
@@ -69,6 +71,10 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
 
   ClusterState getState() {
     return applied.state;
+  }
+
+  AuditLog getAuditLog() {
+    return auditLog;
   }
 
   /** Returns the result of a request. It is visible before the state that includes the request. */
@@ -98,6 +104,7 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
     this.store = store;
     requestIdsBySlot.clear();
     results.clear();
+    auditLog.restoreRecords(readRows(store, AuditLog.ROW_PREFIX, AuditLog.CODEC));
     ClusterState state = ClusterState.EMPTY;
     byte[] headerRow = store.get(HEADER_KEY);
     if (headerRow != null) {
@@ -132,6 +139,9 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
           new Receipt(slot, entry.requestId, new CommandResult(delta.version(), entry.result));
       rows.put((RECEIPT_PREFIX + slot).getBytes(UTF_8), RECEIPT_CODEC.encode(receipt));
       addReceipt(receipt);
+    }
+    if (entry.audit != null) {
+      auditLog.appendBatch(entry.audit, rows);
     }
     requireNonNull(store).write(rows, index);
     if (delta.version() > delta.baseVersion()) {

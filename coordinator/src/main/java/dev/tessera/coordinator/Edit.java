@@ -1,5 +1,6 @@
 package dev.tessera.coordinator;
 
+import dev.tessera.protocol.cluster.AuditEvent;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.rpc.RpcException;
@@ -10,9 +11,14 @@ import org.jspecify.annotations.Nullable;
  * What a command or a plan does to the state.
  *
  * @param bucket the result of a bucket command
+ * @param events for the audit log, besides those that {@code changes} imply
  */
-record Edit(List<StateChange> changes, @Nullable Bucket bucket) {
+record Edit(List<StateChange> changes, @Nullable Bucket bucket, List<AuditEvent> events) {
   static final Edit NONE = new Edit(List.of(), null);
+
+  Edit(List<StateChange> changes, @Nullable Bucket bucket) {
+    this(changes, bucket, List.of());
+  }
 
   static Edit of(StateChange change) {
     return new Edit(List.of(change), null);

@@ -2,6 +2,7 @@ package dev.tessera.coordinator;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.protocol.cluster.AuditEvent;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
 import dev.tessera.protocol.cluster.StateDelta;
@@ -11,6 +12,7 @@ import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,7 @@ final class StateWriter {
 
   private record Pending(
       long requestId,
+      String actor,
       Function<ClusterState, Edit> decide,
       CompletableFuture<CommandResult> result) {}
 
@@ -52,14 +55,15 @@ final class StateWriter {
    * Commits the edit that {@code decide} returns, unless {@code requestId} was committed before.
    * {@code decide} may reject with an {@link RpcException}.
    */
-  CompletableFuture<CommandResult> submitEdit(long requestId, Function<ClusterState, Edit> decide) {
+  CompletableFuture<CommandResult> submitEdit(
+      long requestId, String actor, Function<ClusterState, Edit> decide) {
     if (queue.size() >= MAX_QUEUE_LENGTH) {
       return failedFuture(
           new RpcException(
               RpcException.Code.OVERLOADED,
               "The command queue has its maximum length=" + queue.size()));
     }
-    Pending pending = new Pending(requestId, decide, new CompletableFuture<>());
+    Pending pending = new Pending(requestId, actor, decide, new CompletableFuture<>());
     queue.add(pending);
     drainQueue();
     return pending.result;
@@ -70,7 +74,8 @@ final class StateWriter {
     ClusterState state = machine.getState();
     return proposeDelta(
         new StateDelta(
-            newer.clusterId(), state.version(), newer.version(), state.listChangesTo(newer)));
+            newer.clusterId(), state.version(), newer.version(), state.listChangesTo(newer)),
+        List.of(AuditEvents.describeRecovery(state, newer)));
   }
 
   /**
@@ -79,7 +84,8 @@ final class StateWriter {
   CompletableFuture<Boolean> advanceVersion() {
     ClusterState state = machine.getState();
     return proposeDelta(
-        new StateDelta(state.clusterId(), state.version(), getNextVersion(state), List.of()));
+        new StateDelta(state.clusterId(), state.version(), getNextVersion(state), List.of()),
+        List.of());
   }
 
   /**
@@ -90,13 +96,17 @@ final class StateWriter {
     return Math.max(state.version() + 1, wallClock.millis());
   }
 
-  private CompletableFuture<Boolean> proposeDelta(StateDelta delta) {
-    return proposeEntry(new CoordinatorStateMachine.Entry(0, delta, null))
+  private CompletableFuture<Boolean> proposeDelta(StateDelta delta, List<AuditEvent> events) {
+    return proposeEntry(new CoordinatorStateMachine.Entry(0, delta, null, createAuditBatch(events)))
         .whenCompleteAsync((_, _) -> {}, scheduler);
   }
 
   private CompletableFuture<Boolean> proposeEntry(CoordinatorStateMachine.Entry entry) {
     return log.propose(CoordinatorStateMachine.ENTRY_CODEC.encode(entry), term);
+  }
+
+  private AuditLog.@Nullable Batch createAuditBatch(List<AuditEvent> events) {
+    return events.isEmpty() ? null : new AuditLog.Batch(wallClock.millis(), events);
   }
 
   private void drainQueue() {
@@ -127,9 +137,13 @@ final class StateWriter {
     }
     long clusterId = state.clusterId() == 0 ? newClusterId : state.clusterId();
     StateDelta delta = new StateDelta(clusterId, state.version(), version, edit.changes());
+    List<AuditEvent> events = new ArrayList<>(edit.events());
+    events.addAll(AuditEvents.describeChanges(state, edit.changes(), pending.actor));
     proposing = true;
     Futures.onCompleteAsync(
-        proposeEntry(new CoordinatorStateMachine.Entry(pending.requestId, delta, edit.bucket())),
+        proposeEntry(
+            new CoordinatorStateMachine.Entry(
+                pending.requestId, delta, edit.bucket(), createAuditBatch(events))),
         scheduler,
         applied -> finishProposal(pending, applied ? result : null),
         _ -> finishProposal(pending, null));

@@ -52,7 +52,7 @@ final class SimulatedCluster {
     this.random = new Random(seed);
     this.directory = directory;
     SimulatedNetwork.Host host = network.startHost("admin");
-    admin = new CoordinatorAdmin(host, host, random, ADDRESSES);
+    admin = new CoordinatorAdmin(host, host, random, ADDRESSES, "operator=test");
     host.scheduleRepeating(1_000, () -> storage.followMap(getNewestMap(), this::isRunning));
   }
 

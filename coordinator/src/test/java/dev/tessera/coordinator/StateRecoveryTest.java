@@ -47,6 +47,9 @@ class StateRecoveryTest {
   void restoredCoordinatorsAdoptNewerState() {
     restoreCoordinators();
     assertRecovered();
+    assertThat(network.await(cluster.admin.readAuditLog(0)).records())
+        .extracting(record -> record.event().action())
+        .containsSubsequence("CreateKey", "RecoverClusterState");
   }
 
   @Test

@@ -28,6 +28,11 @@ final class FakeRegistry implements BucketRegistry {
   private final AtomicLong nextId = new AtomicLong();
 
   @Override
+  public BucketRegistry withActor(String actor) {
+    return this;
+  }
+
+  @Override
   public Bucket getCachedBucket(String name) {
     return cached.get(name);
   }

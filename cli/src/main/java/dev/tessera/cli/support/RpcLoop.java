@@ -8,6 +8,9 @@ import dev.tessera.rpc.netty.EventLoops;
 import dev.tessera.rpc.netty.NettyRpcClient;
 import dev.tessera.rpc.netty.NettyScheduler;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -37,6 +40,19 @@ public record RpcLoop(NettyScheduler scheduler, NettyRpcClient client, RandomGen
   }
 
   public CoordinatorAdmin createAdmin(List<String> coordinatorAddresses) {
-    return new CoordinatorAdmin(scheduler, client, random, coordinatorAddresses);
+    return new CoordinatorAdmin(
+        scheduler, client, random, coordinatorAddresses, describeOperator());
+  }
+
+  /** Names the user behind {@code sudo}, and reads the host name without a DNS lookup. */
+  private static String describeOperator() {
+    String hostName;
+    try {
+      hostName = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+    } catch (IOException e) {
+      hostName = "unknown";
+    }
+    String user = System.getenv().getOrDefault("SUDO_USER", System.getProperty("user.name"));
+    return "operator=" + user + "@" + hostName;
   }
 }

@@ -144,8 +144,10 @@ record BucketOperations(Store store, BucketRegistry registry, String region) {
     return store
         .buckets()
         .fetchDeadline(request)
-        .thenCompose(
-            deadlineMillis -> registry.createBucket(request.head.bucket(), deadlineMillis));
+        .thenCompose(deadlineMillis ->
+            registry
+                .withActor(request.describeActor())
+                .createBucket(request.head.bucket(), deadlineMillis));
   }
 
   /** Proves that the bucket exists, without a coordinator if it is cached. */

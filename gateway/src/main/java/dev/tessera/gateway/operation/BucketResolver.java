@@ -80,7 +80,8 @@ final class BucketResolver {
   /** Deletes a bucket, or fails with the reason why it remains. */
   CompletableFuture<?> deleteBucket(Request request, Bucket bucket) {
     return fetchDeadline(request)
-        .thenCompose(deadlineMillis -> registry.startDeletion(bucket, deadlineMillis))
+        .thenCompose(deadlineMillis ->
+            registry.withActor(request.describeActor()).startDeletion(bucket, deadlineMillis))
         .thenCompose(started -> decideDeletion(started.orElseThrow(Failures::createNoSuchBucket)))
         .thenAccept(Failures::checkStatus);
   }

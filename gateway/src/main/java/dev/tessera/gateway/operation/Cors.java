@@ -115,7 +115,9 @@ final class Cors {
                 .buckets()
                 .fetchDeadline(request)
                 .thenCompose(deadlineMillis ->
-                    registry.configureBucket(bucket, CONFIGURATION_NAME, document, deadlineMillis)))
+                    registry
+                        .withActor(request.describeActor())
+                        .configureBucket(bucket, CONFIGURATION_NAME, document, deadlineMillis)))
         .exceptionallyCompose(failure ->
             failedFuture(
                 RpcException.hasCode(failure, RpcException.Code.INVALID)

@@ -13,6 +13,7 @@ import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
 import dev.tessera.s3.auth.PayloadSigning;
 import dev.tessera.s3.server.Exchange;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +83,15 @@ final class Request implements Requester {
     return "accessKeyId="
         + getAccessKey().id()
         + (session == null ? "" : " session=" + session.name());
+  }
+
+  /** Returns the caller and its address, for the audit log. */
+  String describeActor() {
+    return describeCaller()
+        + " client="
+        + (exchange.getRemoteAddress() instanceof InetSocketAddress address
+            ? address.getHostString()
+            : "-");
   }
 
   AccessKey getAccessKey() {

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * methods that change a bucket return it without its configuration.
  */
 public interface BucketRegistry {
+  /** Returns a view whose changes the audit log attributes to {@code actor}, not to this node. */
+  BucketRegistry withActor(String actor);
+
   /** Returns the locally known bucket, which may have been deleted since. Null proves nothing. */
   @Nullable Bucket getCachedBucket(String name);
 

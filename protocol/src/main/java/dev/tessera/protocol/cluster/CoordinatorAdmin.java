@@ -21,9 +21,16 @@ public final class CoordinatorAdmin {
 
   private final Scheduler scheduler;
   private final CoordinatorConnection connection;
+  private final String actor;
 
+  /** {@code actor} names the caller in the audit log. */
   public CoordinatorAdmin(
-      Scheduler scheduler, RpcClient client, RandomGenerator random, List<String> addresses) {
+      Scheduler scheduler,
+      RpcClient client,
+      RandomGenerator random,
+      List<String> addresses,
+      String actor) {
+    this.actor = actor;
     this.scheduler = scheduler;
     this.connection = new CoordinatorConnection(scheduler, client, random, addresses);
   }
@@ -35,12 +42,19 @@ public final class CoordinatorAdmin {
 
   /** Executes {@code command}, and returns the first state version that includes it. */
   public CompletableFuture<Long> executeCommand(Command command) {
-    return Futures.composeAsync(() -> connection.executeCommand(command, TIMEOUT_MILLIS), scheduler)
+    return Futures.composeAsync(
+            () -> connection.executeCommand(command, actor, TIMEOUT_MILLIS), scheduler)
         .thenApply(CoordinatorRpc.CommandResult::version);
   }
 
   public CompletableFuture<ClusterStatus> getStatus() {
     return callLeader(CoordinatorRpc.GET_STATUS, Empty.INSTANCE);
+  }
+
+  /** See {@link CoordinatorRpc#READ_AUDIT_LOG}. */
+  public CompletableFuture<CoordinatorRpc.AuditPage> readAuditLog(long afterSequence) {
+    return callLeader(
+        CoordinatorRpc.READ_AUDIT_LOG, new CoordinatorRpc.AuditPageRequest(afterSequence));
   }
 
   /** Returns the current map, buckets and access keys. */

@@ -172,7 +172,12 @@ public final class CoordinatorClient {
 
   /** Returns a registry whose futures complete on {@code loop}. All share this client's copy. */
   public BucketRegistry createBucketRegistry(Executor loop) {
-    return new RemoteBucketRegistry(this, loop);
+    return new RemoteBucketRegistry(this, loop, "node=" + self.name());
+  }
+
+  /** Completes on {@code loop} once a majority of the coordinators has saved {@code events}. */
+  public CompletableFuture<?> appendAuditEvents(Executor loop, List<AuditEvent> events) {
+    return callFrom(loop, () -> connection.appendAuditEvents(events, COMMAND_TIMEOUT_MILLIS));
   }
 
   ClusterState getState() {
@@ -195,12 +200,12 @@ public final class CoordinatorClient {
   }
 
   /** Executes {@code command}, then tries to bring the local copy up to its result. */
-  CompletableFuture<CommandResult> executeCommand(Executor loop, Command command) {
+  CompletableFuture<CommandResult> executeCommand(Executor loop, Command command, String actor) {
     return callFrom(
         loop,
         () ->
             connection
-                .executeCommand(command, COMMAND_TIMEOUT_MILLIS)
+                .executeCommand(command, actor, COMMAND_TIMEOUT_MILLIS)
                 .thenCompose(result ->
                     result.version() <= getState().version()
                         ? completedFuture(result)

@@ -56,10 +56,19 @@ final class CoordinatorConnection {
   }
 
   /** Executes {@code command} exactly once. After a failure other than INVALID, at most once. */
-  CompletableFuture<CommandResult> executeCommand(Command command, long timeoutMillis) {
+  CompletableFuture<CommandResult> executeCommand(
+      Command command, String actor, long timeoutMillis) {
     return call(
         CoordinatorRpc.EXECUTE,
-        new CommandRequest(random.nextLong(1, Long.MAX_VALUE), command),
+        new CommandRequest(random.nextLong(1, Long.MAX_VALUE), command, actor),
+        timeoutMillis);
+  }
+
+  /** Appends {@code events} to the audit log exactly once. After a failure, at most once. */
+  CompletableFuture<?> appendAuditEvents(List<AuditEvent> events, long timeoutMillis) {
+    return call(
+        CoordinatorRpc.APPEND_AUDIT_EVENTS,
+        new CoordinatorRpc.AuditAppend(random.nextLong(1, Long.MAX_VALUE), events),
         timeoutMillis);
   }
 

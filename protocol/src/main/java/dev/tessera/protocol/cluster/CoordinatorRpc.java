@@ -3,6 +3,7 @@ package dev.tessera.protocol.cluster;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinator's procedures. Only the leader serves them; others answer {@code UNAVAILABLE}. */
@@ -49,7 +50,25 @@ public final class CoordinatorRpc {
   public static final RpcMethod<StateDelta, StateVersion> WRITE_RECOVERY_COPY =
       RpcMethod.of(119, "storage.writeRecoveryCopy", StateDelta.class, StateVersion.class);
 
+  /** Returns the next records of the audit log. It is linearizable. */
+  public static final RpcMethod<AuditPageRequest, AuditPage> READ_AUDIT_LOG =
+      RpcMethod.of(108, "coordinator.readAuditLog", AuditPageRequest.class, AuditPage.class)
+          .onBulkLane();
+
+  /** Appends events to the audit log once, however often the request ID is sent. */
+  public static final RpcMethod<AuditAppend, Empty> APPEND_AUDIT_EVENTS =
+      RpcMethod.of(109, "coordinator.appendAuditEvents", AuditAppend.class, Empty.class);
+
   private CoordinatorRpc() {}
+
+  /** A request for the records after {@code afterSequence}. */
+  public record AuditPageRequest(long afterSequence) {}
+
+  /** Some records in sequence order, and the sequence number of the newest one in the log. */
+  public record AuditPage(List<AuditRecord> records, long lastSequence) {}
+
+  /** Events of changes outside the cluster state, with a random, nonzero {@code requestId}. */
+  public record AuditAppend(long requestId, List<AuditEvent> events) {}
 
   /** A time on the leader's wall clock. */
   public record Deadline(long epochMillis) {}
@@ -94,8 +113,10 @@ public final class CoordinatorRpc {
    */
   public record SyncRequest(StateVersion state, boolean linearizable) {}
 
-  /** A command with a random, nonzero {@code requestId}. */
-  public record CommandRequest(long requestId, Command command) {}
+  /**
+   * A command with a random, nonzero {@code requestId}, and its {@code actor} for the audit log.
+   */
+  public record CommandRequest(long requestId, Command command, String actor) {}
 
   /**
    * The outcome of a command.

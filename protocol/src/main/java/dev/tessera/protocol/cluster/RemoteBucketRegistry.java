@@ -10,10 +10,17 @@ import org.jspecify.annotations.Nullable;
 final class RemoteBucketRegistry implements BucketRegistry {
   private final CoordinatorClient client;
   private final Executor loop;
+  private final String actor;
 
-  RemoteBucketRegistry(CoordinatorClient client, Executor loop) {
+  RemoteBucketRegistry(CoordinatorClient client, Executor loop, String actor) {
     this.client = client;
     this.loop = loop;
+    this.actor = actor;
+  }
+
+  @Override
+  public BucketRegistry withActor(String newActor) {
+    return new RemoteBucketRegistry(client, loop, newActor);
   }
 
   @Override
@@ -63,7 +70,7 @@ final class RemoteBucketRegistry implements BucketRegistry {
 
   private CompletableFuture<Optional<Bucket>> executeCommand(Command command) {
     return client
-        .executeCommand(loop, command)
+        .executeCommand(loop, command, actor)
         .thenApply(result -> Optional.ofNullable(result.bucket()));
   }
 }

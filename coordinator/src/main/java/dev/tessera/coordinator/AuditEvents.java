@@ -1,0 +1,157 @@
+package dev.tessera.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.cluster.AccessKey.Grant;
+import dev.tessera.protocol.cluster.AuditEvent;
+import dev.tessera.protocol.cluster.AuditEvent.Category;
+import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.ClusterState;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.cluster.StateChange;
+import dev.tessera.protocol.object.Attribute;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Derives audit events from state changes, so that no command or plan can omit its event. */
+final class AuditEvents {
+  /** The actor of the changes that the leader decides by itself. */
+  static final String COORDINATOR_ACTOR = "coordinator";
+
+  private final ClusterState state;
+  private final String actor;
+  private final List<AuditEvent> events = new ArrayList<>();
+
+  private AuditEvents(ClusterState state, String actor) {
+    this.state = state;
+    this.actor = actor;
+  }
+
+  /** Returns the events of applying {@code changes} to {@code state}. */
+  static List<AuditEvent> describeChanges(
+      ClusterState state, List<StateChange> changes, String actor) {
+    AuditEvents builder = new AuditEvents(state, actor);
+    changes.forEach(builder::describeChange);
+    return builder.events;
+  }
+
+  /** Returns the event that marks a gap: the records between the two states are lost. */
+  static AuditEvent describeRecovery(ClusterState state, ClusterState newer) {
+    return new AuditEvent(
+        Category.NODE,
+        COORDINATOR_ACTOR,
+        "RecoverClusterState",
+        "coordinators",
+        "fromVersion=%d toVersion=%d".formatted(state.version(), newer.version()));
+  }
+
+  private void describeChange(StateChange change) {
+    switch (change) {
+      case StateChange.PutAccessKey(AccessKey key) ->
+          describeKey(state.accessKeys().get(key.id()), key);
+      case StateChange.RemoveAccessKey(String keyId) ->
+          addEvent(
+              Category.KEY,
+              "DeleteKey",
+              keyId,
+              "name=" + requireNonNull(state.accessKeys().get(keyId)).name());
+      case StateChange.PutBucket(Bucket bucket) ->
+          describeBucket(state.buckets().get(bucket.name()), bucket);
+      case StateChange.RemoveBucket(String name) ->
+          addEvent(Category.BUCKET, "FinishBucketDeletion", name, "");
+      case StateChange.PutNode(NodeInfo node) -> describeNode(node);
+      case StateChange.RemoveNode(int nodeId) ->
+          findNode(nodeId).ifPresent(node -> addNodeEvent("RemoveNode", node));
+      case StateChange.PutGroup _, StateChange.PutVolume _ -> {}
+    }
+  }
+
+  private void describeKey(@Nullable AccessKey previous, AccessKey key) {
+    if (previous == null) {
+      addEvent(Category.KEY, "CreateKey", key.id(), "name=" + key.name());
+    }
+    List<Grant> previousGrants = previous == null ? List.of() : previous.grants();
+    subtractList(previousGrants, key.grants())
+        .forEach(grant -> addGrantEvent("RevokeGrant", key, grant));
+    subtractList(key.grants(), previousGrants)
+        .forEach(grant -> addGrantEvent("AddGrant", key, grant));
+  }
+
+  private void addGrantEvent(String action, AccessKey key, Grant grant) {
+    addEvent(
+        Category.KEY,
+        action,
+        key.id(),
+        "rights=%s bucket=%s prefix=%s"
+            .formatted(grant.describeRights(), grant.bucket(), grant.prefix()));
+  }
+
+  private void describeBucket(@Nullable Bucket previous, Bucket bucket) {
+    if (previous == null) {
+      addEvent(Category.BUCKET, "CreateBucket", bucket.name(), "");
+      return;
+    }
+    // A request that joins an undecided attempt extends its deadline.
+    if (bucket.deletionDeadlineMillis() > previous.deletionDeadlineMillis()) {
+      addEvent(Category.BUCKET, "StartBucketDeletion", bucket.name(), "");
+    } else if (previous.deleting() && !bucket.deleting()) {
+      addEvent(Category.BUCKET, "AbortBucketDeletion", bucket.name(), "");
+    }
+    for (Attribute document : subtractList(bucket.configuration(), previous.configuration())) {
+      addEvent(
+          Category.BUCKET,
+          "PutBucketConfiguration",
+          bucket.name(),
+          document.name() + "=" + document.value());
+    }
+    subtractList(listDocumentNames(previous), listDocumentNames(bucket))
+        .forEach(
+            name -> addEvent(Category.BUCKET, "DeleteBucketConfiguration", bucket.name(), name));
+  }
+
+  private void describeNode(NodeInfo node) {
+    NodeInfo previous = findNode(node.ref().id()).orElse(null);
+    if (previous == null) {
+      addNodeEvent("AddNode", node);
+    } else if (node.abandoned() && !previous.abandoned()) {
+      addNodeEvent("AbandonNode", node);
+    } else if (previous.draining() != node.draining()) {
+      addNodeEvent(node.draining() ? "StartDecommission" : "CancelDecommission", node);
+    } else if (!previous.ref().equals(node.ref()) || !previous.zone().equals(node.zone())) {
+      addNodeEvent("ChangeNode", node);
+    }
+  }
+
+  private void addNodeEvent(String action, NodeInfo node) {
+    addEvent(
+        Category.NODE,
+        action,
+        node.name(),
+        "nodeId=%d role=%s address=%s zone=%s"
+            .formatted(
+                node.ref().id(),
+                node.role().name().toLowerCase(Locale.ROOT),
+                node.ref().address(),
+                node.zone()));
+  }
+
+  private void addEvent(Category category, String action, String target, String detail) {
+    events.add(new AuditEvent(category, actor, action, target, detail));
+  }
+
+  private Optional<NodeInfo> findNode(int nodeId) {
+    return state.map().nodes().stream().filter(node -> node.ref().id() == nodeId).findAny();
+  }
+
+  private static List<String> listDocumentNames(Bucket bucket) {
+    return bucket.configuration().stream().map(Attribute::name).toList();
+  }
+
+  private static <T> List<T> subtractList(List<T> elements, List<T> excluded) {
+    return elements.stream().filter(element -> !excluded.contains(element)).toList();
+  }
+}

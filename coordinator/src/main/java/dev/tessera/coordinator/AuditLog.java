@@ -1,0 +1,90 @@
+package dev.tessera.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.protocol.cluster.AuditEvent;
+import dev.tessera.protocol.cluster.AuditRecord;
+import dev.tessera.protocol.cluster.CoordinatorRpc.AuditPage;
+import dev.tessera.raft.WriteSet;
+import dev.tessera.rpc.Codec;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The newest audit records of each category. They are rows of the coordinators' state machine, but
+ * no part of the cluster state, which every node holds. Thread-safe.
+ */
+final class AuditLog {
+  /** Bounds the encoded records, which are also on the heap. A usual record has about 150 bytes. */
+  static final int MAX_CATEGORY_BYTES = 2 << 20;
+
+  static final String ROW_PREFIX = "a";
+  static final Codec<AuditRecord> CODEC = Codec.of(AuditRecord.class);
+  private static final int MAX_PAGE_RECORDS = 500;
+
+  /** The events of one log entry. */
+  record Batch(long timeMillis, List<AuditEvent> events) {}
+
+  private static final class CategoryIndex {
+    final Deque<Long> sequences = new ArrayDeque<>();
+    int encodedBytes;
+  }
+
+  private final NavigableMap<Long, byte[]> encodedRecords = new TreeMap<>();
+  private final Map<AuditEvent.Category, CategoryIndex> indexes =
+      new EnumMap<>(AuditEvent.Category.class);
+
+  /** Replaces the content with {@code storedRecords}, which are in sequence order. */
+  synchronized void restoreRecords(List<AuditRecord> storedRecords) {
+    encodedRecords.clear();
+    indexes.clear();
+    storedRecords.forEach(record -> addRecord(record, CODEC.encode(record)));
+  }
+
+  /** Appends {@code batch}, and adds the resulting changes of the store to {@code rows}. */
+  synchronized void appendBatch(Batch batch, WriteSet rows) {
+    for (AuditEvent event : batch.events) {
+      AuditRecord record = new AuditRecord(getLastSequence() + 1, batch.timeMillis, event);
+      byte[] encoded = CODEC.encode(record);
+      rows.put(createRowKey(record.sequence()), encoded);
+      CategoryIndex index = addRecord(record, encoded);
+      while (index.encodedBytes > MAX_CATEGORY_BYTES) {
+        long oldest = index.sequences.removeFirst();
+        index.encodedBytes -= requireNonNull(encodedRecords.remove(oldest)).length;
+        rows.delete(createRowKey(oldest));
+      }
+    }
+  }
+
+  synchronized AuditPage readPage(long afterSequence) {
+    List<AuditRecord> records =
+        encodedRecords.tailMap(afterSequence, false).values().stream()
+            .limit(MAX_PAGE_RECORDS)
+            .map(CODEC::decode)
+            .toList();
+    return new AuditPage(records, getLastSequence());
+  }
+
+  private long getLastSequence() {
+    return encodedRecords.isEmpty() ? 0 : encodedRecords.lastKey();
+  }
+
+  private CategoryIndex addRecord(AuditRecord record, byte[] encoded) {
+    encodedRecords.put(record.sequence(), encoded);
+    CategoryIndex index =
+        indexes.computeIfAbsent(record.event().category(), _ -> new CategoryIndex());
+    index.sequences.add(record.sequence());
+    index.encodedBytes += encoded.length;
+    return index;
+  }
+
+  private static byte[] createRowKey(long sequence) {
+    return (ROW_PREFIX + "%016x".formatted(sequence)).getBytes(UTF_8);
+  }
+}
