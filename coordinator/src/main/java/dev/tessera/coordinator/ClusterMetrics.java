@@ -18,9 +18,7 @@ final class ClusterMetrics {
   ClusterMetrics(MeterRegistry meters) {
     this.meters = meters;
     registerGauge("coordinator.leader", _ -> 1);
-    Gauge.builder("tessera.coordinator.waiting", () -> waiting ? 1 : 0)
-        .description("1 on a coordinator leader that waits for storage nodes")
-        .register(meters);
+    Gauge.builder("tessera.coordinator.waiting", () -> waiting ? 1 : 0).register(meters);
     registerGauge("cluster.groups.stalled", cluster -> cluster.stalledGroupIds().size());
     registerGauge("cluster.clocks.skewed", cluster -> cluster.clockSkews().size());
     registerGauge("cluster.groups.degraded", ClusterStatus::degradedGroupCount);

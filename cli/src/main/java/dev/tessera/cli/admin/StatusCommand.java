@@ -111,6 +111,7 @@ public final class StatusCommand implements Callable<Integer> {
       }
       throw new CommandException(
           Failures.describe(exception)
+              + "\nIf that names a wrong address or setting, correct it. Otherwise:"
               + "\nA majority of the coordinators must run. Object requests continue without them."
               + "\nIf a majority of their disks is lost, stop all coordinators and start them with empty data directories: see docs/recovery.md."
               + "\nA node that restarted while a peer is down waits for confirmation that its disk is current:"

@@ -96,7 +96,8 @@ public record ClusterLayout(
       int startPort = extended.isEmpty() ? firstPort : extended.getLast().firstPort();
       Set<Integer> ownPorts = extended.stream().map(Member::firstPort).collect(Collectors.toSet());
       extended.add(
-          new Member(name, role, PortAllocator.create().findFreeBlock(startPort, ownPorts)));
+          new Member(
+              name, role, PortAllocator.create().findFreeBlock(startPort, firstPort, ownPorts)));
     }
     return new ClusterLayout(
         formatVersion, groupCount, extended, removedNames, adminKey, keyInstalled);

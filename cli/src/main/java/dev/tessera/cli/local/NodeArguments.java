@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,9 @@ import picocli.CommandLine.ParameterException;
 /** Builds each local node's command line, dividing the machine's cores and memory among them. */
 final class NodeArguments {
   private static final long MIB = 1 << 20;
+  private static final long MIN_CACHE_MIB = 64;
+  private static final long MAX_CACHE_MIB = 8192;
+  private static final Pattern MAX_HEAP_FLAG = Pattern.compile("-xmx(\\d{1,9})([mg])");
   private static final long MIN_PRE_TOUCH_SHARE_MIB = 8192;
 
   /**
@@ -177,8 +182,8 @@ final class NodeArguments {
         "--cache-size="
             + Math.clamp(
                 getMemoryShareMib(layout, member.role()) / (member.role() == Role.GATEWAY ? 8 : 16),
-                64,
-                8192)
+                MIN_CACHE_MIB,
+                getMaxCacheMib(member.role()))
             + "MiB";
     flags.addAll(
         switch (member.role()) {
@@ -188,6 +193,19 @@ final class NodeArguments {
           case GATEWAY -> List.of("--s3-listen=" + member.formatS3Address(), threads, cacheSize);
         });
     return flags;
+  }
+
+  /** A node refuses a cache whose index does not fit the heap that the user chose. */
+  private long getMaxCacheMib(Role role) {
+    long maxMib = MAX_CACHE_MIB;
+    for (String flag : selectFlags(jvmFlags, role)) {
+      Matcher heap = MAX_HEAP_FLAG.matcher(flag.toLowerCase(Locale.ROOT));
+      if (heap.matches()) {
+        long heapMib = Long.parseLong(heap.group(1)) * (heap.group(2).equals("g") ? 1024 : 1);
+        maxMib = Math.clamp(8 * heapMib, MIN_CACHE_MIB, MAX_CACHE_MIB);
+      }
+    }
+    return maxMib;
   }
 
   /** Few busy event loops cost less per request than many that sleep between requests. */

@@ -63,18 +63,22 @@ public final class PortAllocator {
   /**
    * Returns the first port of a free block, which is ephemeral only if no other block is free.
    *
-   * @param startPort a port of the first block to try, or 0 to start at a random one
+   * @param startPort the first port of the first block to try, or 0 to start at a random one
+   * @param minPort the lowest port that the user allows, or 0
    * @param ownBlocks the cluster's blocks, which may be unbound now
    */
-  int findFreeBlock(int startPort, Set<Integer> ownBlocks) {
+  int findFreeBlock(int startPort, int minPort, Set<Integer> ownBlocks) {
     int port =
         Stream.concat(listBlocks(startPort, false).stream(), listBlocks(startPort, true).stream())
             .filter(block ->
-                !ownBlocks.contains(block)
+                block >= minPort
+                    && !ownBlocks.contains(block)
                     && IntStream.range(block, block + BLOCK_SIZE).allMatch(PortAllocator::isFree))
             .findFirst()
-            .orElseThrow(
-                () -> new CommandException("No free loopback port from " + FIRST_PORT + " on"));
+            .orElseThrow(() ->
+                new CommandException(
+                    "Too few loopback ports are free from %d to %d; see --first-port"
+                        .formatted(Math.max(minPort, FIRST_PORT), END_PORT - 1)));
     if (ownBlocks.isEmpty() && hasEphemeralPort(port, BLOCK_SIZE)) {
       LOG.warn(
           "The cluster's ports from {} on are in net.ipv4.ip_local_port_range={}-{}. Add them to net.ipv4.ip_local_reserved_ports, or a restarted node may find its port in use.",
@@ -88,7 +92,10 @@ public final class PortAllocator {
   /** Returns the first ports of the ephemeral blocks or of the others, in the order of search. */
   private List<Integer> listBlocks(int startPort, boolean isEphemeral) {
     List<Integer> blocks =
-        IntStream.iterate(FIRST_PORT, block -> block < END_PORT, block -> block + BLOCK_SIZE)
+        IntStream.iterate(
+                FIRST_PORT + Math.floorMod(startPort - FIRST_PORT, BLOCK_SIZE),
+                block -> block + BLOCK_SIZE <= END_PORT,
+                block -> block + BLOCK_SIZE)
             .filter(block -> hasEphemeralPort(block, BLOCK_SIZE) == isEphemeral)
             .boxed()
             .collect(Collectors.toCollection(ArrayList::new));

@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -75,6 +76,8 @@ final class Node {
     credentials.prepareTls(Addresses.resolve(description.listenAddress()));
     serverLoops = EventLoops.createGroup("rpc", serverThreadCount);
     server = new NettyRpcServer(serverLoops, description.listenAddress(), credentials);
+    server.setRoleName(description.role().name().toLowerCase(Locale.ROOT));
+    meters.config().meterFilter(new MetricDescriptions());
     MonitoringServer.start(description.metricsAddress(), meters, lifecycle::isReady);
     List.of(
             new JvmMemoryMetrics(),
@@ -140,7 +143,6 @@ final class Node {
         loop.client());
     awaitedAddresses = identity.getVerification()::getAwaitedAddresses;
     Gauge.builder("tessera.disk.awaited.peers", () -> awaitedAddresses.get().size())
-        .description("Peers that must confirm that this node's disk is current before it votes")
         .register(meters);
     identity
         .getRetirement()

@@ -82,7 +82,6 @@ public final class RequestRecorder {
 
   private Timer createTimer(TimerKey key) {
     return Timer.builder("tessera.s3.requests")
-        .description("Time from the head of a request to the first byte of its response")
         .tag("operation", getOperationName(key))
         .tag("status", Integer.toString(key.status))
         .serviceLevelObjectives(LATENCY_BUCKETS)

@@ -142,7 +142,7 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
     }
     // Netty's message would include the received bytes.
     return cause instanceof NotSslRecordException
-        ? "the peer does not use TLS"
+        ? "the peer is not Tessera's internal port, or " + PeerRejectedException.TLS_MISMATCH
         : String.valueOf(cause.getMessage());
   }
 

@@ -56,6 +56,9 @@ final class Handshake extends ByteToMessageDecoder {
   static void install(
       Channel channel, InetSocketAddress peer, ClusterCredentials credentials, boolean isClient) {
     boolean usesTls = credentials.requiresTls(peer);
+    if (usesTls && !isClient) {
+      channel.pipeline().addLast(new PlaintextDetector());
+    }
     if (usesTls) {
       channel.pipeline().addLast(credentials.createTlsHandler(isClient));
     }
@@ -100,7 +103,9 @@ final class Handshake extends ByteToMessageDecoder {
     if (isFinished) {
       input.skipBytes(input.readableBytes());
     } else if (peerHello == null) {
-      if (input.readableBytes() >= HELLO_BYTES) {
+      if (PlaintextDetector.isTlsRecord(input)) {
+        rejectPeer(context, PeerRejectedException.TLS_MISMATCH);
+      } else if (input.readableBytes() >= HELLO_BYTES) {
         receiveHello(context, ByteBufUtil.getBytes(input.readSlice(HELLO_BYTES)));
       }
     } else if (input.readableBytes() >= PROOF_BYTES) {
@@ -128,7 +133,7 @@ final class Handshake extends ByteToMessageDecoder {
     if (magic != MAGIC) {
       rejectPeer(
           context,
-          "the peer does not speak Tessera's internal protocol, or only one side uses TLS");
+          "the peer does not speak Tessera's internal protocol; is this an S3 or metrics port?");
     } else if (version != WIRE_VERSION) {
       rejectPeer(
           context,

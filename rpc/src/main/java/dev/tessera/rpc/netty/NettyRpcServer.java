@@ -43,6 +43,7 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
   private final ThrottledLog log = new ThrottledLog(NettyRpcServer.class);
   private final Map<EventLoop, HandshakeQueue> handshakeQueues = new ConcurrentHashMap<>();
   private final InetSocketAddress localAddress;
+  private volatile String roleName = "unknown";
 
   /** Netty's epoll transport accepts one connection per pass, which is slow on a busy loop. */
   private final EventLoopGroup acceptor = EventLoops.createGroup("rpc-accept", 1);
@@ -85,6 +86,11 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
     localAddress = (InetSocketAddress) bound.channel().localAddress();
   }
 
+  /** Sets the role that the error for a method without a handler names. */
+  public void setRoleName(String name) {
+    roleName = name;
+  }
+
   /** Returns the bound {@code host:port}. */
   public String getAddress() {
     return Addresses.format(localAddress);
@@ -101,7 +107,9 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
 
   private void startHandshake(SocketChannel channel, ClusterCredentials credentials) {
     Handshake.install(channel, channel.remoteAddress(), credentials, false);
-    channel.pipeline().addLast(new ServerConnection(channel, this::findRegistration, log));
+    channel
+        .pipeline()
+        .addLast(new ServerConnection(channel, this::findRegistration, log, roleName));
     channel.config().setAutoRead(true);
   }
 

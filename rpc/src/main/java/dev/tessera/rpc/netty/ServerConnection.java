@@ -13,6 +13,7 @@ import dev.tessera.rpc.netty.NettyRpcServer.Registration;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntFunction;
@@ -30,6 +31,7 @@ final class ServerConnection extends FrameReader {
   private final Channel channel;
   private final IntFunction<@Nullable Registration<?, ?>> registrations;
   private final ThrottledLog throttledLog;
+  private final String roleName;
   private final NettyScheduler scheduler;
   private final FrameWriter writer;
   private int runningRequestCount;
@@ -38,7 +40,9 @@ final class ServerConnection extends FrameReader {
   ServerConnection(
       Channel channel,
       IntFunction<@Nullable Registration<?, ?>> registrations,
-      ThrottledLog throttledLog) {
+      ThrottledLog throttledLog,
+      String roleName) {
+    this.roleName = roleName;
     this.channel = channel;
     this.registrations = registrations;
     this.throttledLog = throttledLog;
@@ -74,7 +78,14 @@ final class ServerConnection extends FrameReader {
     if (methodId == FrameWriter.PING_METHOD_ID) {
       writer.write(callId, FrameWriter.STATUS_OK, EMPTY_CODEC, Empty.INSTANCE);
     } else if (registration == null) {
-      writeError(callId, Code.UNAVAILABLE, "This node does not serve methodId=" + methodId);
+      writeError(
+          callId,
+          Code.UNAVAILABLE,
+          "The node at %s has role=%s and does not serve methodId=%d"
+              .formatted(
+                  Addresses.format((InetSocketAddress) channel.localAddress()),
+                  roleName,
+                  methodId));
     } else if (runningRequestCount >= MAX_RUNNING_REQUESTS
         || runningRequestBytes >= MAX_RUNNING_REQUEST_BYTES) {
       writeError(

@@ -38,7 +38,10 @@ final class LossyServer implements AutoCloseable {
                         .pipeline()
                         .addLast(
                             new ServerConnection(
-                                channel, _ -> registration, new ThrottledLog(LossyServer.class)));
+                                channel,
+                                _ -> registration,
+                                new ThrottledLog(LossyServer.class),
+                                "test"));
                   }
                 })
             .bind(InetAddress.getLoopbackAddress(), 0)

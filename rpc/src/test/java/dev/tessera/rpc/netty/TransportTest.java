@@ -275,10 +275,24 @@ class TransportTest {
     assertThat(getFailure(call(ECHO, HELLO))).hasMessageContaining("another cluster");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsTlsOnOneSideOnly(boolean serverUsesTls) throws IOException {
+    ClusterCredentials encrypting = credentials.withLoopbackEncryption();
+    start(
+        serverUsesTls ? encrypting : credentials,
+        serverUsesTls ? credentials : encrypting,
+        "127.0.0.1:0");
+    assertThat(getFailure(call(ECHO, HELLO)))
+        .hasMessageContaining("encrypt-loopback")
+        .extracting("code")
+        .isEqualTo(Code.DISCONNECTED);
+  }
+
   @Test
-  void rejectsPlaintextWhereTlsIsRequired() throws IOException {
-    start(credentials.withLoopbackEncryption(), credentials, "127.0.0.1:0");
-    assertThat(getFailure(call(ECHO, HELLO)).getCode()).isEqualTo(Code.DISCONNECTED);
+  void namesTheRoleOfANodeThatLacksTheMethod() throws IOException {
+    server.setRoleName("storage");
+    assertThat(getFailure(call(CUSTOM, HELLO))).hasMessageContaining("has role=storage");
   }
 
   @Test

@@ -78,7 +78,8 @@ final class CertificateLoader implements AutoCloseable {
   private SslContext createContext() throws IOException, GeneralSecurityException {
     SslContext created =
         SslContextBuilder.forServer(
-                new ByteArrayInputStream(certificate), new ByteArrayInputStream(privateKey))
+                new ByteArrayInputStream(certificate),
+                new ByteArrayInputStream(PrivateKeys.toPkcs8(privateKey, certificate)))
             .protocols("TLSv1.3", "TLSv1.2")
             .build();
     checkKeyPair(created);
