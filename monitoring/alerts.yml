@@ -19,7 +19,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} metadata groups have no leader, so their keys are unavailable. Start the storage nodes that are down."
+          summary: "{{ $value }} metadata groups have no leader, so their keys are unavailable. Start the storage nodes that are down. If their disks are lost, run 'tessera group restart'."
       - alert: TesseraGroupStalled
         expr: max(tessera_cluster_groups_stalled) > 0
         for: 1m

@@ -4,6 +4,7 @@ import dev.tessera.cli.admin.AuditCommand;
 import dev.tessera.cli.admin.BucketCommand;
 import dev.tessera.cli.admin.CredentialsCommand;
 import dev.tessera.cli.admin.DecommissionCommand;
+import dev.tessera.cli.admin.GroupRestartCommand;
 import dev.tessera.cli.admin.KeyCommand;
 import dev.tessera.cli.admin.StateCommand;
 import dev.tessera.cli.admin.StatusCommand;
@@ -48,6 +49,7 @@ public final class Tessera {
           AuditCommand.class,
           DecommissionCommand.Parent.class,
           StateCommand.class,
+          GroupRestartCommand.Parent.class,
           CredentialsCommand.class,
           GatewayNode.class,
           WitnessNode.class,

@@ -66,14 +66,18 @@ class UnverifiedDiskIT {
     await()
         .atMost(TIMEOUT)
         .until(() -> LocalCluster.readMetric(restored, "tessera_disk_awaited_peers") == 1);
-    Launcher.Result status = cluster.runCommand("cluster", "status");
-    assertThat(status.exitStatus()).isEqualTo(1);
-    assertThat(status.output()).containsPattern("storage-2 waits .* Start storage-1, or");
+    for (Launcher.Result status :
+        List.of(cluster.runCommand("cluster", "status"), cluster.runCommand("status"))) {
+      assertThat(status.exitStatus()).isEqualTo(1);
+      assertThat(status.output() + status.errors())
+          .containsPattern("storage-2 waits .* Start storage-1, or");
+    }
 
     startNodes("storage-1");
     awaitState("storage-2", "stopped");
     cluster.startMissingNodes();
     writer.verifyContents(client);
+    cluster.runCommand("cluster", "status").requireSuccess();
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.tessera.coordinator.placement.ClusterView;
 import dev.tessera.coordinator.placement.DecommissionRules;
 import dev.tessera.coordinator.placement.ObservedNode;
 import dev.tessera.coordinator.placement.PlacementPlanner;
+import dev.tessera.coordinator.placement.RestartPlanner;
 import dev.tessera.coordinator.placement.StatusBuilder;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.ClusterStatus;
@@ -259,6 +260,8 @@ final class CoordinatorLeader {
       case Command.DeleteAccessKey delete -> AccessKeyCommands.deleteKey(state, delete.keyId());
       case Command.SetDraining(int nodeId, boolean draining) ->
           setDraining(state, nodeId, draining);
+      case Command.RestartGroups restart ->
+          new Edit(RestartPlanner.planRestarts(buildView(state), restart, context.random()), null);
     };
   }
 

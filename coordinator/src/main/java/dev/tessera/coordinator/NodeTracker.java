@@ -133,6 +133,9 @@ final class NodeTracker {
     }
     List<ObservedNode> observed = new ArrayList<>();
     nodes.values().forEach(node -> observed.add(observeNode(node, lastMillisByAddress, nowMillis)));
+    List<NodeRef> lostNodes =
+        map.groups().stream().flatMap(group -> group.getLostNodes().stream()).toList();
+    observed.replaceAll(node -> failIfLost(node, lostNodes));
     replacementSuspended = isMassOutage(observed);
     if (replacementSuspended) {
       // Nodes return from such an outage one by one, so the last ones get a full timeout again.
@@ -193,6 +196,13 @@ final class NodeTracker {
             .map(node -> node.info().zone())
             .toList();
     return 2 * downZones.size() >= storage.size() && downZones.stream().distinct().count() > 1;
+  }
+
+  /** A node that a group restart has declared lost cannot return, so it needs no timeout. */
+  private static ObservedNode failIfLost(ObservedNode node, List<NodeRef> lostNodes) {
+    return node.health() == NodeHealth.DOWN && lostNodes.contains(node.info().ref())
+        ? new ObservedNode(node.info(), NodeHealth.FAILED, node.report(), node.stateVersion())
+        : node;
   }
 
   private static ObservedNode suspendReplacement(ObservedNode node) {

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /** Opens the Raft replicas that a storage node should host, and destroys those that have left. */
 public final class GroupHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupHost.class);
-  private static final String NAME_PREFIX = "metadata-";
+  static final String NAME_PREFIX = "metadata-";
   private static final long CHECK_PERIOD_MILLIS = 1_000;
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 1_000;
 

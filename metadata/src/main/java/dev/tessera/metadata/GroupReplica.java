@@ -75,6 +75,10 @@ public final class GroupReplica {
         });
   }
 
+  GroupState getState() {
+    return stateMachine.getState();
+  }
+
   EpochRecord getRecord() {
     return stateMachine.getState().record();
   }

@@ -154,6 +154,10 @@ public final class MetadataService {
     return replicas.values().stream().map(GroupReplica::getStatus).toList();
   }
 
+  Map<Integer, GroupReplica> getReplicas() {
+    return Map.copyOf(replicas);
+  }
+
   NodeContext getNode() {
     return node;
   }

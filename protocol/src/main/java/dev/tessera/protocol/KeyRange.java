@@ -1,5 +1,8 @@
 package dev.tessera.protocol;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /** The positions from {@code start}, inclusive, to {@code end}, exclusive. */
 public record KeyRange(ObjectKey start, ObjectKey end) {
   public static final KeyRange ALL = new KeyRange(ObjectKey.MIN, ObjectKey.MAX);
@@ -34,5 +37,23 @@ public record KeyRange(ObjectKey start, ObjectKey end) {
     return new KeyRange(
         start.isBefore(other.start) ? other.start : start,
         end.isBefore(other.end) ? end : other.end);
+  }
+
+  /** Returns the parts of this range before and after {@code removed}. */
+  public List<KeyRange> subtract(KeyRange removed) {
+    return Stream.of(
+            new KeyRange(ObjectKey.MIN, removed.start), new KeyRange(removed.end, ObjectKey.MAX))
+        .map(this::intersect)
+        .filter(part -> !part.isEmpty())
+        .toList();
+  }
+
+  /** Returns the parts of {@code ranges} that none of {@code removed} contains, in their order. */
+  public static List<KeyRange> subtractAll(List<KeyRange> ranges, List<KeyRange> removed) {
+    List<KeyRange> remaining = ranges;
+    for (KeyRange other : removed) {
+      remaining = remaining.stream().flatMap(range -> range.subtract(other).stream()).toList();
+    }
+    return remaining;
   }
 }

@@ -2,11 +2,13 @@ package dev.tessera.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.cli.admin.WaitingNodes.Contact;
 import dev.tessera.cli.config.ConfigOption;
 import dev.tessera.cli.config.MembershipOptions;
 import dev.tessera.cli.local.ClusterDirectory;
 import dev.tessera.cli.support.RpcLoop;
 import dev.tessera.protocol.cluster.CoordinatorAdmin;
+import dev.tessera.protocol.cluster.NodeInfo.Role;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,17 +41,34 @@ public final class ClusterOptions {
   public Connection connect() throws IOException {
     List<String> addresses;
     ClusterCredentials credentials;
-    // An explicit --data-dir wins over a cluster that the environment names.
-    if (membership.isEmpty()
-        || requireNonNull(spec).commandLine().getParseResult().hasMatchedOption("--data-dir")) {
+    if (isLocal()) {
       ClusterDirectory directory = new ClusterDirectory(dataDirectory);
       addresses = directory.readLayout().getCoordinatorAddresses();
       credentials = directory.readCredentials();
     } else {
       addresses = membership.getCoordinatorAddresses(requireNonNull(spec));
-      credentials = membership.readCredentials(spec);
+      credentials = membership.readCredentials(requireNonNull(spec));
     }
     RpcLoop loop = RpcLoop.start("admin", credentials);
     return new Connection(loop, loop.createAdmin(addresses));
+  }
+
+  /** Returns the nodes whose addresses are known without a coordinator. */
+  List<Contact> listContacts() throws IOException {
+    if (isLocal()) {
+      return new ClusterDirectory(dataDirectory)
+          .readLayout().members().stream()
+              .map(member -> new Contact(member.name(), member.role(), member.formatRpcAddress()))
+              .toList();
+    }
+    return membership.getCoordinatorAddresses(requireNonNull(spec)).stream()
+        .map(address -> new Contact(address, Role.COORDINATOR, address))
+        .toList();
+  }
+
+  /** An explicit --data-dir wins over a cluster that the environment names. */
+  private boolean isLocal() {
+    return membership.isEmpty()
+        || requireNonNull(spec).commandLine().getParseResult().hasMatchedOption("--data-dir");
   }
 }

@@ -49,7 +49,7 @@ public record Diagnosis(Health health, List<String> advice) {
     } else if (leaderlessCount > 0) {
       advice.add(
           leaderlessCount
-              + " metadata groups have reported no leader. If this lasts, start the storage nodes that are down.");
+              + " metadata groups have reported no leader. If this lasts, start the storage nodes that are down. If their disks are lost, run 'tessera group restart'.");
     }
     if (!status.stalledGroupIds().isEmpty()) {
       advice.add(
@@ -61,6 +61,15 @@ public record Diagnosis(Health health, List<String> advice) {
       advice.add(
           status.volumes().lostBlobCount()
               + " blobs are lost: no live replica has an intact copy. 'tessera bucket lost-objects' lists their objects. First start any storage node that is down, or restore its segment files; otherwise upload those objects again, or delete them.");
+    }
+    if (status.map().groups().stream()
+        .anyMatch(group ->
+            status.groups().stream()
+                .anyMatch(leader ->
+                    leader.groupId() == group.id()
+                        && group.isRestarting(leader.record().epoch())))) {
+      advice.add(
+          "A restart is copying metadata groups to their new replicas. If one of those nodes has failed, repeat 'tessera group restart'.");
     }
     if (countLive(status, Role.GATEWAY) == 0) {
       advice.add("No gateway is running. Start one.");

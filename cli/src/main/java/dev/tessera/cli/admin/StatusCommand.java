@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,7 +59,7 @@ public final class StatusCommand implements Callable<Integer> {
     ClusterOptions.Connection connection = cluster.connect();
     ClusterStatus status = fetchStatus(connection);
     List<LostObject> lostObjects = findLostObjects(connection, status);
-    Diagnosis diagnosis = Diagnosis.of(status);
+    Diagnosis diagnosis = diagnoseCluster(connection, status);
     PrintWriter output = requireNonNull(spec).commandLine().getOut();
     if (printsJson) {
       output.println(
@@ -102,7 +104,26 @@ public final class StatusCommand implements Callable<Integer> {
     return objects.subList(0, Math.min(objects.size(), MAX_LOST_OBJECT_COUNT));
   }
 
-  private static ClusterStatus fetchStatus(ClusterOptions.Connection connection) {
+  /** A storage node that waits makes its groups degraded, so a healthy cluster has none. */
+  private static Diagnosis diagnoseCluster(
+      ClusterOptions.Connection connection, ClusterStatus status) {
+    Diagnosis diagnosis = Diagnosis.of(status);
+    if (diagnosis.health() == Diagnosis.Health.HEALTHY) {
+      return diagnosis;
+    }
+    List<String> waits =
+        WaitingNodes.describeWaits(
+            connection.loop(),
+            status.map().nodes().stream()
+                .map(node ->
+                    new WaitingNodes.Contact(node.name(), node.role(), node.ref().address()))
+                .distinct()
+                .toList());
+    return new Diagnosis(
+        diagnosis.health(), Stream.concat(waits.stream(), diagnosis.advice().stream()).toList());
+  }
+
+  private ClusterStatus fetchStatus(ClusterOptions.Connection connection) throws IOException {
     try {
       return connection.admin().getStatus().join();
     } catch (CompletionException exception) {
@@ -114,8 +135,9 @@ public final class StatusCommand implements Callable<Integer> {
               + "\nIf that names a wrong address or setting, correct it. Otherwise:"
               + "\nA majority of the coordinators must run. Object requests continue without them."
               + "\nIf a majority of their disks is lost, stop all coordinators and start them with empty data directories: see docs/recovery.md."
-              + "\nA node that restarted while a peer is down waits for confirmation that its disk is current:"
-              + " start that peer, or two storage nodes for a coordinator, or the coordinators for a storage node.");
+              + WaitingNodes.describeWaits(connection.loop(), cluster.listContacts()).stream()
+                  .map(advice -> "\n" + advice)
+                  .collect(Collectors.joining()));
     }
   }
 

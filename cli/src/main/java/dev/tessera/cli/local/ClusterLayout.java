@@ -30,10 +30,10 @@ public record ClusterLayout(
   static final int FORMAT_VERSION = 1;
 
   /** One node. It owns {@link #PORT_COUNT} consecutive ports: RPC, metrics and one for its role. */
-  record Member(String name, Role role, int firstPort) {
+  public record Member(String name, Role role, int firstPort) {
     static final int PORT_COUNT = 3;
 
-    String formatRpcAddress() {
+    public String formatRpcAddress() {
       return formatAddress(0);
     }
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,8 +28,12 @@ import picocli.CommandLine.Spec;
 /** Shows the processes and groups of a local cluster. It needs no coordinator and no quorum. */
 @Command(
     name = "status",
-    description = "Show the processes, and each group's epoch, leader and witness.")
+    description =
+        "Show the processes, and each group's epoch, leader and witness. Exits with 1 if a group cannot serve or a node waits.")
 public final class ClusterStatusCommand implements Callable<Integer> {
+  /** Longer than an epoch change, which seals a healthy group. */
+  private static final long RECHECK_DELAY_MILLIS = 500;
+
   /** The output of {@code --json}. Scripts depend on the component names. */
   public record Report(List<NodeRow> nodes, List<GroupRow> groups, List<String> advice) {}
 
@@ -67,8 +72,12 @@ public final class ClusterStatusCommand implements Callable<Integer> {
   boolean printsJson;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     Report report = collectReport(directoryOption.getDirectory());
+    if (!report.advice().isEmpty()) {
+      Thread.sleep(RECHECK_DELAY_MILLIS);
+      report = collectReport(directoryOption.getDirectory());
+    }
     PrintWriter output = requireNonNull(spec).commandLine().getOut();
     if (printsJson) {
       output.println(Json.MAPPER.writeValueAsString(report));
@@ -92,32 +101,11 @@ public final class ClusterStatusCommand implements Callable<Integer> {
           groups.join().entrySet().stream()
               .map(group -> describeGroup(layout, group.getKey(), group.getValue()))
               .toList(),
-          describeWaitingNodes(layout, states));
+          Stream.concat(
+                  LocalDiagnosis.describeWaitingNodes(layout, states).stream(),
+                  LocalDiagnosis.describeUnavailableGroups(groups.join()).stream())
+              .toList());
     }
-  }
-
-  private static List<String> describeWaitingNodes(
-      ClusterLayout layout, Map<Member, NodeState> states) {
-    List<String> advice = new ArrayList<>();
-    for (Member member : layout.members()) {
-      NodeState state = states.get(member);
-      if (state != null && !state.awaitedAddresses().isEmpty()) {
-        List<String> peerNames =
-            layout.members().stream()
-                .filter(peer -> state.awaitedAddresses().contains(peer.formatRpcAddress()))
-                .map(Member::name)
-                .toList();
-        advice.add(
-            "%s waits for confirmation that its disk is current. Start %s, or %s."
-                .formatted(
-                    member.name(),
-                    String.join(" and ", peerNames),
-                    member.role() == NodeInfo.Role.COORDINATOR
-                        ? "two storage nodes"
-                        : "a majority of the coordinators"));
-      }
-    }
-    return advice;
   }
 
   /** Describes the process of the node {@code name} without asking it for its state. */

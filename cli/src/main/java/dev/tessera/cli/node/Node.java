@@ -34,7 +34,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,7 +67,7 @@ final class Node {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final EventLoopGroup serverLoops;
   private final NettyRpcServer server;
-  private volatile Supplier<List<String>> awaitedAddresses = List::of;
+  private volatile @Nullable NodeIdentity diskIdentity;
 
   Node(Description description, ClusterCredentials credentials, int serverThreadCount)
       throws IOException {
@@ -141,8 +141,8 @@ final class Node {
         server,
         loop.scheduler(),
         loop.client());
-    awaitedAddresses = identity.getVerification()::getAwaitedAddresses;
-    Gauge.builder("tessera.disk.awaited.peers", () -> awaitedAddresses.get().size())
+    diskIdentity = identity;
+    Gauge.builder("tessera.disk.awaited.peers", () -> getAwaitedAddresses().size())
         .register(meters);
     identity
         .getRetirement()
@@ -179,8 +179,19 @@ final class Node {
         _ ->
             completedFuture(
                 new NodeState(
-                    lifecycle.isReady(), client.getMap().version(), awaitedAddresses.get())));
+                    lifecycle.isReady(), client.getMap().version(), getAwaitedAddresses())));
+    NodeIdentity identity = diskIdentity;
+    if (identity != null) {
+      client.addListener(
+          Runnable::run,
+          map -> map.groups().forEach(group -> group.getLostNodes().forEach(identity::revokeNode)));
+    }
     return client;
+  }
+
+  private List<String> getAwaitedAddresses() {
+    NodeIdentity identity = diskIdentity;
+    return identity == null ? List.of() : identity.getVerification().getAwaitedAddresses();
   }
 
   /**

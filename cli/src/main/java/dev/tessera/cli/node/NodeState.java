@@ -1,5 +1,6 @@
 package dev.tessera.cli.node;
 
+import dev.tessera.protocol.cluster.NodeInfo.Role;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcMethod;
 import java.util.List;
@@ -14,4 +15,13 @@ import java.util.List;
 public record NodeState(boolean ready, long mapVersion, List<String> awaitedAddresses) {
   public static final RpcMethod<Empty, NodeState> DESCRIBE =
       RpcMethod.of(140, "describeNode", Empty.class, NodeState.class);
+
+  /** Returns the advice for the node {@code name}, which waits for {@code peerNames}. */
+  public static String formatWait(String name, Role role, List<String> peerNames) {
+    return "%s waits for confirmation that its disk is current. Start %s, or %s."
+        .formatted(
+            name,
+            String.join(" and ", peerNames),
+            role == Role.COORDINATOR ? "two storage nodes" : "a majority of the coordinators");
+  }
 }

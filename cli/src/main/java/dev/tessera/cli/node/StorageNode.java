@@ -11,6 +11,7 @@ import dev.tessera.coordinator.RecordFile;
 import dev.tessera.metadata.GroupHost;
 import dev.tessera.metadata.MetadataService;
 import dev.tessera.metadata.PeerCatchUp;
+import dev.tessera.metadata.RestartService;
 import dev.tessera.metadata.leader.NodeContext;
 import dev.tessera.metadata.state.ObjectRowCache;
 import dev.tessera.protocol.cluster.ClusterMap;
@@ -148,6 +149,7 @@ public final class StorageNode extends NodeCommand {
                 loop.random(),
                 node.getMeters()));
     metadata.start(node.getServer());
+    new RestartService(metadata, disk.raftHost()).start(node.getServer());
     GroupHost groups =
         new GroupHost(metadata, disk.raftHost(), Node.startBlockingThread("group-host"));
     coordinator.addListener(Runnable::run, groups::updatePlacement);

@@ -158,14 +158,7 @@ final class GroupPlanner {
   private void setReplicas(GroupPlacement group, List<NodeRef> replicas) {
     leaderCounts.merge(group.replicas().getFirst().id(), -1, Integer::sum);
     leaderCounts.merge(replicas.getFirst().id(), 1, Integer::sum);
-    groups.put(
-        group.id(),
-        new GroupPlacement(
-            group.id(),
-            group.initialVoters(),
-            group.initialRanges(),
-            replicas,
-            group.preferredWitness()));
+    groups.put(group.id(), group.withReplicas(replicas));
   }
 
   private boolean isConverged(GroupPlacement group) {

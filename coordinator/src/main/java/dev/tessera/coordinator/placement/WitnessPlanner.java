@@ -114,13 +114,7 @@ final class WitnessPlanner {
   }
 
   private GroupPlacement assignWitness(GroupPlacement group, @Nullable ObservedNode witness) {
-    GroupPlacement assigned =
-        new GroupPlacement(
-            group.id(),
-            group.initialVoters(),
-            group.initialRanges(),
-            group.replicas(),
-            witness == null ? 0 : witness.getId());
+    GroupPlacement assigned = group.withPreferredWitness(witness == null ? 0 : witness.getId());
     countShard(group, -1);
     countShard(assigned, 1);
     return assigned;

@@ -1,5 +1,6 @@
 package dev.tessera.metadata.leader;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -11,8 +12,10 @@ import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.FenceRequest;
 import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.Quorums;
 import dev.tessera.rpc.RpcException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -35,6 +38,11 @@ final class EpochChange {
 
   /** Returns the record of the opened epoch. */
   CompletableFuture<EpochRecord> openNextEpoch(CompletableFuture<WitnessIdentity> witness) {
+    if (term.isRestarting()) {
+      GroupPlacement placement = requireNonNull(term.getNode().findPlacement(term.getGroupId()));
+      RestartEpoch restart = new RestartEpoch(term, placement, requireNonNull(placement.restart()));
+      return term.propose(new GroupCommand.Seal()).thenCompose(_ -> restart.openEpoch(witness));
+    }
     return term.propose(new GroupCommand.Seal())
         .thenCompose(sealResult -> {
           EpochRecord sealed = sealResult.state().record();
@@ -70,14 +78,20 @@ final class EpochChange {
     if (sealed.epoch() == 0) {
       return completedFuture(Empty.INSTANCE);
     }
+    return fenceNodes(term, sealed.fenceSet(), sealed.getMajority(), sealed.epoch());
+  }
+
+  /** Completes when {@code requiredCount} of {@code nodes} will confirm only later epochs. */
+  static CompletableFuture<Empty> fenceNodes(
+      LeaderTerm term, List<NodeRef> nodes, int requiredCount, int epoch) {
     return Quorums.callNodes(
-        sealed.fenceSet(),
-        sealed.getMajority(),
+        nodes,
+        requiredCount,
         member ->
             term.call(
                 member.address(),
                 MetadataRpc.FENCE,
-                new FenceRequest(member.id(), term.getGroupId(), sealed.epoch()),
+                new FenceRequest(member.id(), term.getGroupId(), epoch),
                 FENCE_TIMEOUT_MILLIS));
   }
 }

@@ -114,6 +114,12 @@ public final class GroupLeader {
   }
 
   public CompletableFuture<Empty> commitCommand(GroupCommand command) {
+    if (term.isRestarting()) {
+      // Its ranges may be outdated, so it must not take part in a move or an orphan round.
+      return failedFuture(
+          new RpcException(
+              RpcException.Code.UNAVAILABLE, "groupId=" + term.getGroupId() + " is restarting"));
+    }
     if (command instanceof GroupCommand.ImportChunk && term.getLog().isDiskFull()) {
       return failedFuture(
           new RpcException(

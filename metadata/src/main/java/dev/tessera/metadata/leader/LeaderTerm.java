@@ -7,6 +7,7 @@ import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.metadata.state.GroupStateMachine;
+import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.raft.KeyValueStore;
 import dev.tessera.raft.KeyValueView;
 import dev.tessera.raft.ReplicatedLog;
@@ -80,6 +81,12 @@ public final class LeaderTerm {
     return active;
   }
 
+  /** Returns whether the group has yet to open the first epoch of a restart. */
+  boolean isRestarting() {
+    GroupPlacement placement = node.findPlacement(groupId);
+    return placement != null && placement.isRestarting(getState().record().epoch());
+  }
+
   void endTerm() {
     active = false;
   }
@@ -88,6 +95,7 @@ public final class LeaderTerm {
   long readGroupClock() {
     long nowMillis = getMillis();
     groupClockMillis += Math.clamp(nowMillis - localClockMillis, 0, MAX_CLOCK_STEP_MILLIS);
+    groupClockMillis = Math.max(groupClockMillis, getState().clockMillis()); // After a restart.
     localClockMillis = nowMillis;
     return groupClockMillis;
   }

@@ -52,7 +52,7 @@ final class ReplicaReconciler {
   CompletableFuture<?> runStep() {
     GroupPlacement placement = term.getNode().findPlacement(term.getGroupId());
     EpochRecord record = term.getState().record();
-    if (placement == null || epochs.isChanging()) {
+    if (placement == null || (epochs.isChanging() && !term.isRestarting())) {
       return completedFuture(Empty.INSTANCE);
     }
     List<NodeRef> target = placement.replicas();
@@ -61,6 +61,9 @@ final class ReplicaReconciler {
       if (!voters.contains(replica)) {
         return term.completeOnScheduler(term.getLog().addVoter(replica));
       }
+    }
+    if (epochs.isChanging()) {
+      return completedFuture(Empty.INSTANCE); // The first epoch of a restart awaits the additions.
     }
     if (!Set.copyOf(record.fenceSet()).equals(Set.copyOf(target))) {
       return epochs.changeEpoch("the replicas changed");

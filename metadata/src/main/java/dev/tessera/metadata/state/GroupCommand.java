@@ -36,7 +36,9 @@ public sealed interface GroupCommand {
   @Tag(3)
   record Seal() implements GroupCommand {}
 
-  /** Starts {@code epoch}. Accepted only if the epoch before it is sealed. */
+  /**
+   * Starts {@code epoch}. Accepted only if the epoch before it is sealed; a restart skips epochs.
+   */
   @Tag(4)
   record Open(
       int epoch,

@@ -1,7 +1,6 @@
 package dev.tessera.metadata.state;
 
 import dev.tessera.protocol.KeyRange;
-import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.OwnedRange;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,19 +18,11 @@ final class OwnedRanges {
   }
 
   static List<OwnedRange> removeRange(List<OwnedRange> ranges, KeyRange removed) {
-    List<OwnedRange> remaining = new ArrayList<>();
-    for (OwnedRange owned : ranges) {
-      for (KeyRange side :
-          List.of(
-              new KeyRange(ObjectKey.MIN, removed.start()),
-              new KeyRange(removed.end(), ObjectKey.MAX))) {
-        KeyRange part = owned.range().intersect(side);
-        if (!part.isEmpty()) {
-          remaining.add(new OwnedRange(part, owned.arrivalVersion()));
-        }
-      }
-    }
-    return remaining;
+    return ranges.stream()
+        .flatMap(owned ->
+            owned.range().subtract(removed).stream()
+                .map(part -> new OwnedRange(part, owned.arrivalVersion())))
+        .toList();
   }
 
   /** Joins adjacent ranges. The later arrival version is safe for both. */

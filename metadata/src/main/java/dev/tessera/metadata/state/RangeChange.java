@@ -27,4 +27,12 @@ public sealed interface RangeChange {
   /** Raises every arrival version, which invalidates the group's entries in all caches. */
   @Tag(5)
   record Invalidate() implements RangeChange {}
+
+  /**
+   * Sets the ranges after a restart, with new arrival versions, and aborts a move that is copying.
+   *
+   * @param dropsIncoming whether the source of the incoming move has finished it in a lost history
+   */
+  @Tag(6)
+  record Replace(List<KeyRange> ranges, boolean dropsIncoming) implements RangeChange {}
 }

@@ -3,6 +3,7 @@ package dev.tessera.metadata.state;
 import dev.tessera.metadata.state.MoveState.Incoming;
 import dev.tessera.metadata.state.MoveState.Outgoing;
 import dev.tessera.metadata.state.MoveState.Phase;
+import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.ChangeRecord;
 import dev.tessera.protocol.metadata.EpochRecord;
@@ -159,7 +160,9 @@ final class StateTransition {
   }
 
   private boolean openEpoch(GroupCommand.Open open, long term) {
-    if (!record.sealed() || open.epoch() != record.epoch() + 1) {
+    boolean skipsEpochs =
+        open.rangeChange() instanceof RangeChange.Replace && open.epoch() > record.epoch();
+    if (!record.sealed() || (open.epoch() != record.epoch() + 1 && !skipsEpochs)) {
       return false;
     }
     advanceVersion(Versions.getOpenVersion(open.epoch()), new int[0]);
@@ -186,7 +189,24 @@ final class StateTransition {
           ranges.stream().map(owned -> new OwnedRange(owned.range(), version)).toList();
       case RangeChange.HandOff handOff -> handOffRange(ranges, handOff.moveNumber());
       case RangeChange.Adopt adopt -> adoptRange(ranges, adopt);
+      case RangeChange.Replace replace -> replaceRanges(ranges, replace);
     };
+  }
+
+  private List<OwnedRange> replaceRanges(List<OwnedRange> ranges, RangeChange.Replace replace) {
+    List<KeyRange> stored = new ArrayList<>(ranges.stream().map(OwnedRange::range).toList());
+    Incoming incoming = moves.incoming();
+    if (incoming != null && replace.dropsIncoming()) {
+      stored.add(incoming.range());
+      moves = moves.withIncoming(null);
+    }
+    Outgoing outgoing = moves.outgoing();
+    if (outgoing != null) {
+      moves = moves.decideOutgoing(outgoing.number(), Phase.ABORTED);
+    }
+    KeyRange.subtractAll(stored, replace.ranges())
+        .forEach(dropped -> RangeRows.clearRange(dropped, changes));
+    return replace.ranges().stream().map(range -> new OwnedRange(range, version)).toList();
   }
 
   private List<OwnedRange> handOffRange(List<OwnedRange> ranges, long moveNumber) {

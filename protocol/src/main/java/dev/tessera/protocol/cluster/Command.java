@@ -1,6 +1,7 @@
 package dev.tessera.protocol.cluster;
 
 import dev.tessera.rpc.Tag;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A change that a gateway or an operator requests from the coordinator. */
@@ -47,4 +48,11 @@ public sealed interface Command {
   /** Starts or cancels the decommissioning of a node. */
   @Tag(9)
   record SetDraining(int nodeId, boolean draining) implements Command {}
+
+  /** Restarts groups from the replicas that they have left, and decommissions the lost nodes. */
+  @Tag(10)
+  record RestartGroups(List<Request> requests) implements Command {
+    /** The restart of one group. */
+    public record Request(int groupId, GroupRestart restart) {}
+  }
 }

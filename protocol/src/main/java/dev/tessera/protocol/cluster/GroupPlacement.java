@@ -3,6 +3,7 @@ package dev.tessera.protocol.cluster;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the coordinator wants a metadata group. The group's leader converges to it.
@@ -12,10 +13,43 @@ import java.util.List;
  * @param initialRanges the ranges of the first epoch
  * @param replicas the target replicas; the first is the preferred leader
  * @param preferredWitness the node ID of the witness to use while it is healthy, or 0
+ * @param restart the last restart from a minority of the replicas, if any
  */
 public record GroupPlacement(
     int id,
     List<NodeRef> initialVoters,
     List<KeyRange> initialRanges,
     List<NodeRef> replicas,
-    int preferredWitness) {}
+    int preferredWitness,
+    @Nullable GroupRestart restart) {
+  public GroupPlacement(
+      int id,
+      List<NodeRef> initialVoters,
+      List<KeyRange> initialRanges,
+      List<NodeRef> replicas,
+      int preferredWitness) {
+    this(id, initialVoters, initialRanges, replicas, preferredWitness, null);
+  }
+
+  public GroupPlacement withReplicas(List<NodeRef> target) {
+    return new GroupPlacement(id, initialVoters, initialRanges, target, preferredWitness, restart);
+  }
+
+  public GroupPlacement withPreferredWitness(int nodeId) {
+    return new GroupPlacement(id, initialVoters, initialRanges, replicas, nodeId, restart);
+  }
+
+  public GroupPlacement withRestart(GroupRestart next) {
+    return new GroupPlacement(id, initialVoters, initialRanges, replicas, preferredWitness, next);
+  }
+
+  /** Returns whether a group in {@code epoch} has yet to open the first epoch of its restart. */
+  public boolean isRestarting(int epoch) {
+    return restart != null && epoch < restart.firstEpoch();
+  }
+
+  /** Returns the nodes that restarts of this group have declared lost. */
+  public List<NodeRef> getLostNodes() {
+    return restart == null ? List.of() : restart.lostNodes();
+  }
+}

@@ -42,7 +42,8 @@ public final class NodeIdentity implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
   private static final long GENERATION_PERIOD_MILLIS = 1000;
   private static final int MAX_REMEMBERED_CONTACTS = 32;
-  private static final String LATER_GENERATION_SEEN = "another node has seen a later generation";
+  private static final String LATER_GENERATION_SEEN =
+      "another node has seen a later generation, or knows that the ID was declared lost";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   record Stored(int nodeId, long generation, List<PeerLedger.Entry> peers) {}
@@ -220,6 +221,15 @@ public final class NodeIdentity implements AutoCloseable {
    */
   public CompletableFuture<String> getRetirement() {
     return retirement;
+  }
+
+  /** Rejects the messages of {@code node}, which gives up its ID at its next contact with this. */
+  public void revokeNode(NodeRef node) {
+    if (node.id() == state.nodeId()) {
+      retireId("an operator has declared the node lost");
+    } else {
+      ledger.revokeNode(node);
+    }
   }
 
   /** Gives up the ID, because the disk has lost state that other nodes rely on. Does not block. */

@@ -15,6 +15,7 @@ public final class PeerLedger {
   static final String NODE_SCOPE = "";
 
   private static final int MAX_ENTRIES = 16_384;
+  private static final Observation REVOKED = new Observation(0, new Position(Long.MAX_VALUE, 0));
 
   /**
    * A stored observation.
@@ -53,6 +54,16 @@ public final class PeerLedger {
               return new Entry(node, scope, observation, ownGeneration.getAsLong());
             });
     return !progress.isRolledBackFrom(result.observation());
+  }
+
+  /** Makes every disk of {@code node} count as rolled back, in any run. */
+  void revokeNode(NodeRef node) {
+    entries.compute(
+        new Key(node.id(), NODE_SCOPE),
+        (_, known) ->
+            known != null && known.observation().equals(REVOKED)
+                ? known
+                : new Entry(node, NODE_SCOPE, REVOKED, ownGeneration.getAsLong()));
   }
 
   /** Evicts the oldest entries above the limit, and returns the others, newest first. */

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.storage.FileService;
 import com.alipay.sofa.jraft.util.Utils;
+import dev.tessera.raft.LogRecovery;
 import dev.tessera.raft.RaftHost;
 import dev.tessera.raft.RaftReplica;
 import dev.tessera.raft.StateMachine;
@@ -31,11 +32,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Hosts replicas in the {@code raft} directory of a node. */
-public final class JraftHost implements RaftHost {
+public final class JraftHost implements RaftHost, LogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(JraftHost.class);
   private static final int SNAPSHOT_READER_THREADS = 2;
   private static final int MAX_QUEUED_SNAPSHOT_READS = 64;
@@ -167,6 +169,25 @@ public final class JraftHost implements RaftHost {
       snapshotReaders.close();
       resources.storeOptions().close();
     }
+  }
+
+  @Override
+  public @Nullable LogSummary summarizeLog(String groupName) {
+    VoterReset reset = findVoterReset(groupName);
+    return reset == null ? null : reset.summarizeLog();
+  }
+
+  @Override
+  public void resetVoters(String groupName, List<NodeRef> voters, long lastTerm) {
+    VoterReset reset = findVoterReset(groupName);
+    if (reset != null) {
+      reset.requestReset(voters, lastTerm);
+    }
+  }
+
+  private @Nullable VoterReset findVoterReset(String groupName) {
+    JraftReplica<?> replica = replicas.get(groupName);
+    return replica == null ? null : replica.findVoterReset();
   }
 
   /** Returns the replicas that are open now. Callable from any thread. */

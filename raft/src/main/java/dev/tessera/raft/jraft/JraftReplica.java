@@ -48,6 +48,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
   private final ReplicaOptions options;
   private final InboundTransport inbound;
   private final Membership membership;
+  private final VoterReset voterReset;
   private final ProposalGate proposals;
   private final LeadershipTransfer transfer;
   private final SnapshotTrigger snapshotTrigger;
@@ -81,7 +82,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
     node = new ReplicaNode(groupName, PeerIds.toPeerId(self), store);
     driver =
         new StateMachineDriver<>(
-            groupName, self, stateMachine, store, disk, failure, diskExecutor, host.meters());
+            node, self, stateMachine, store, disk, failure, diskExecutor, host.meters());
     guard = new RollbackGuard(node, host, disk, failure);
     options =
         new ReplicaOptions(
@@ -95,6 +96,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
     transfer = new LeadershipTransfer(node, followers, proposals, control);
     pendingResults = new PendingResults(groupName, this::isRunning);
     membership = new Membership(node, log, followers, control);
+    voterReset = new VoterReset(node, disk, logStorage, guard);
     snapshotTrigger = new SnapshotTrigger(node, log, driver, followers, host.settings());
     scrubber = new Scrubber(groupName, disk, log, store, failure);
   }
@@ -171,6 +173,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
       if (driver.getLeaderTerm() != 0) {
         replaceSlowLeader();
       }
+      voterReset.resetIfRequested();
       host.diskHealth().sampleFreeSpace();
       snapshotTrigger.takeSnapshotIfDue(host.diskHealth().getCondition().full());
       if (!corruptCopyDeleted && disk.canVote()) {
@@ -300,6 +303,11 @@ final class JraftReplica<R> implements RaftReplica<R> {
   @Override
   public CompletableFuture<Throwable> getFailure() {
     return failure.getCause().thenApplyAsync(cause -> cause);
+  }
+
+  /** Returns null unless the replica is running. */
+  @Nullable VoterReset findVoterReset() {
+    return isRunning() ? voterReset : null;
   }
 
   void stopWithFailure(Throwable cause) {

@@ -119,6 +119,11 @@ final class ReplicaDisk {
     return getPosition().logIndex();
   }
 
+  /** Returns the highest term that the log or a snapshot has held in this run. */
+  long getLastTerm() {
+    return lastLogId.getTerm();
+  }
+
   boolean canVote() {
     return record.floorTerm() == 0;
   }

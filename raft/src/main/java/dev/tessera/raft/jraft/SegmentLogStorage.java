@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** JRaft's view of a {@link SegmentLog}. */
@@ -25,6 +26,7 @@ final class SegmentLogStorage implements LogStorage {
   private final SegmentLog log;
   private final RecentEntries recentEntries = new RecentEntries();
   private final List<ConfigurationEntry> storedConfigurations = new ArrayList<>();
+  private volatile long lastAppendNanos;
 
   SegmentLogStorage(
       ReplicaDisk disk, int segmentBytes, DiskHealth diskHealth, ReplicaFailure failure)
@@ -58,6 +60,12 @@ final class SegmentLogStorage implements LogStorage {
   /** Returns whether reading {@code index} or any later entry needs no disk access. */
   boolean isInMemoryFrom(long index) {
     return index > log.getLastIndex() || recentEntries.get(index) != null;
+  }
+
+  /** Returns -1 if this run has appended nothing. */
+  long getLastAppendAgeMillis() {
+    long nanos = lastAppendNanos;
+    return nanos == 0 ? -1 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
   }
 
   SegmentLog getLog() {
@@ -129,6 +137,7 @@ final class SegmentLogStorage implements LogStorage {
     long startNanos = System.nanoTime();
     log.append(payloads);
     diskHealth.recordWrite(System.nanoTime() - startNanos);
+    lastAppendNanos = startNanos;
     entries.forEach(recentEntries::add);
     disk.setDurableIndex(log.getLastIndex());
     disk.recordDurableEntry(entries.getLast().getId());

@@ -41,6 +41,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
 
   private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
 
+  private final ReplicaNode node;
   private final String groupName;
   private final NodeRef self;
   private final StateMachine<R> stateMachine;
@@ -59,7 +60,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   private volatile long snapshotIndex;
 
   StateMachineDriver(
-      String groupName,
+      ReplicaNode node,
       NodeRef self,
       StateMachine<R> stateMachine,
       RocksDbStore store,
@@ -69,7 +70,8 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
       MeterRegistry meters) {
     leaderStarts = meters.counter("tessera.raft.leader.starts");
     snapshotInstallations = meters.counter("tessera.raft.snapshot.installations");
-    this.groupName = groupName;
+    this.node = node;
+    groupName = node.getGroupId();
     this.self = self;
     this.stateMachine = stateMachine;
     this.store = store;
@@ -183,6 +185,9 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   @Override
   public void onLeaderStart(long term) {
     failure.tryRun(() -> {
+      // JRaft reports no configuration that a VoterReset has set. A new leader has just committed
+      // it.
+      setVoters(node.getCurrentConf().getPeers());
       leaderTerm = term;
       leader = self;
       leaderStarts.increment();

@@ -1,0 +1,93 @@
+package dev.tessera.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.GroupRestart;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.raft.LogRecovery.LogSummary;
+import dev.tessera.rpc.NodeRef;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RestartPlanTest {
+  private static final NodeRef FIRST = new NodeRef(1, "first");
+  private static final NodeRef SECOND = new NodeRef(2, "second");
+  private static final NodeRef THIRD = new NodeRef(3, "third");
+  private static final List<NodeRef> VOTERS = List.of(FIRST, SECOND, THIRD);
+  private static final GroupPlacement GROUP = new GroupPlacement(1, VOTERS, List.of(), VOTERS, 0);
+  private static final LogSummary INTACT = new LogSummary(5, 100, VOTERS, false, -1);
+  private static final ReplicaState SURVIVOR = createFollower(FIRST, INTACT);
+
+  @Test
+  void leavesAGroupThatCanElectALeader() {
+    assertThat(createPlan(Set.of(FIRST, SECOND), SURVIVOR, createFollower(SECOND, INTACT)).groups())
+        .isEmpty();
+  }
+
+  @Test
+  void keepsANodeThatHasDiscardedACorruptReplica() {
+    RestartPlan plan =
+        createPlan(
+            Set.of(FIRST, SECOND),
+            SURVIVOR,
+            createFollower(SECOND, new LogSummary(0, 0, List.of(), true, -1)));
+
+    assertThat(plan.listLostNodes()).containsExactly(THIRD);
+    assertThat(plan.groups().getFirst().restart().survivors()).containsExactly(FIRST);
+    assertThat(plan.computeId()).isNotEqualTo(createPlan(Set.of(FIRST), SURVIVOR).computeId());
+  }
+
+  @Test
+  void rejectsAReplicaWhoseLogIsUnknownOrPartial() {
+    Set<NodeRef> liveNodes = Set.of(FIRST, SECOND);
+    assertThatThrownBy(() -> createPlan(liveNodes, SURVIVOR))
+        .hasMessageContaining("second has not opened");
+    assertThatThrownBy(() ->
+            createPlan(
+                liveNodes,
+                SURVIVOR,
+                createFollower(SECOND, new LogSummary(4, 50, VOTERS, true, 0))))
+        .hasMessageContaining("second has a partly rebuilt replica");
+  }
+
+  @Test
+  void rejectsAGroupWithoutAReplica() {
+    assertThatThrownBy(() -> createPlan(Set.of())).hasMessageContaining("no running replica");
+  }
+
+  @Test
+  void repeatsARestartWhoseReplacementHasFailed() {
+    NodeRef lostEarlier = new NodeRef(9, "lost");
+    List<GroupPlacement> restarting =
+        List.of(
+            GROUP.withRestart(new GroupRestart(1_000, 4, List.of(FIRST), List.of(lostEarlier))));
+    List<ReplicaState> leader =
+        List.of(
+            new ReplicaState(
+                FIRST,
+                1,
+                true,
+                EpochRecord.INITIAL,
+                null,
+                new LogSummary(5, 100, List.of(FIRST), false, 0)));
+    assertThat(RestartPlan.of(restarting, Set.copyOf(VOTERS), leader).groups()).isEmpty();
+
+    GroupRestart next =
+        RestartPlan.of(restarting, Set.of(FIRST, THIRD), leader).groups().getFirst().restart();
+
+    assertThat(next.lostNodes()).containsExactly(lostEarlier, SECOND);
+    assertThat(next.firstEpoch()).isGreaterThan(1_000);
+  }
+
+  private static RestartPlan createPlan(Set<NodeRef> liveNodes, ReplicaState... replicas) {
+    return RestartPlan.of(List.of(GROUP), liveNodes, List.of(replicas));
+  }
+
+  private static ReplicaState createFollower(NodeRef node, LogSummary log) {
+    return new ReplicaState(node, 1, false, EpochRecord.INITIAL, null, log);
+  }
+}

@@ -1,0 +1,62 @@
+package dev.tessera.metadata;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.metadata.leader.NodeContext;
+import dev.tessera.metadata.leader.RestartRpc;
+import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
+import dev.tessera.metadata.state.GroupState;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.GroupRestart;
+import dev.tessera.raft.LogRecovery;
+import dev.tessera.rpc.RpcServer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A storage node's part in a {@link GroupRestart}, until the surviving replicas have a leader. */
+public final class RestartService {
+  private static final long CHECK_PERIOD_MILLIS = 1_000;
+
+  private final MetadataService service;
+  private final NodeContext node;
+  private final LogRecovery logs;
+
+  public RestartService(MetadataService service, LogRecovery logs) {
+    this.service = service;
+    this.node = service.getNode();
+    this.logs = logs;
+  }
+
+  public void start(RpcServer server) {
+    server.register(
+        RestartRpc.DESCRIBE_REPLICAS, node.scheduler(), _ -> completedFuture(describeReplicas()));
+    node.scheduler().scheduleRepeating(CHECK_PERIOD_MILLIS, this::resetVoters);
+  }
+
+  private void resetVoters() {
+    for (GroupPlacement group : node.clusterMap().get().groups()) {
+      GroupRestart restart = group.restart();
+      if (restart != null && restart.survivors().contains(node.self())) {
+        logs.resetVoters(
+            GroupHost.NAME_PREFIX + group.id(), restart.survivors(), restart.lastTerm());
+      }
+    }
+  }
+
+  private RestartRpc.ReplicaStates describeReplicas() {
+    List<ReplicaState> states = new ArrayList<>();
+    service
+        .getReplicas()
+        .forEach((groupId, replica) -> {
+          LogRecovery.LogSummary log = logs.summarizeLog(GroupHost.NAME_PREFIX + groupId);
+          if (log != null) {
+            boolean leading = replica.isLeading();
+            GroupState state = replica.getState();
+            states.add(
+                new ReplicaState(
+                    node.self(), groupId, leading, state.record(), state.moves().outgoing(), log));
+          }
+        });
+    return new RestartRpc.ReplicaStates(states);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.tessera.metadata.leader;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.RangeChange;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.GroupRestart;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.WitnessIdentity;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Opens the first epoch of a {@link GroupRestart}, after the seal of the surviving history. */
+final class RestartEpoch {
+  private static final long RETRY_DELAY_MILLIS = 500;
+  private static final long SURVEY_TIMEOUT_MILLIS = 1_000;
+
+  /**
+   * Gateways keep the highest clock that they have seen. With this factor, each restart moves the
+   * group's clock over 30 years ahead, which also expires every request of the lost history.
+   */
+  private static final long CLOCK_MILLIS_PER_EPOCH = 1 << 20;
+
+  private final LeaderTerm term;
+  private final GroupPlacement placement;
+  private final GroupRestart restart;
+
+  RestartEpoch(LeaderTerm term, GroupPlacement placement, GroupRestart restart) {
+    this.term = term;
+    this.placement = placement;
+    this.restart = restart;
+  }
+
+  /** Returns the record of the opened epoch. A failure is delayed, because the caller retries. */
+  CompletableFuture<EpochRecord> openEpoch(CompletableFuture<WitnessIdentity> witness) {
+    return checkVoters()
+        .thenCompose(_ -> fenceSurvivors())
+        .thenCompose(_ -> decideRanges())
+        .thenCombine(witness, this::createOpen)
+        .thenCompose(open ->
+            term.propose(new GroupCommand.Tick(restart.firstEpoch() * CLOCK_MILLIS_PER_EPOCH))
+                .thenCompose(_ -> term.propose(open)))
+        .thenApply(result -> result.state().record())
+        .exceptionallyCompose(failure -> {
+          CompletableFuture<EpochRecord> delayed = new CompletableFuture<>();
+          term.schedule(RETRY_DELAY_MILLIS, () -> delayed.completeExceptionally(failure));
+          return delayed;
+        });
+  }
+
+  /** The group stays sealed until then, so that no write is acknowledged with a single copy. */
+  private CompletableFuture<Empty> checkVoters() {
+    return term.getLog().getVoters().containsAll(placement.replicas())
+        ? completedFuture(Empty.INSTANCE)
+        : failedFuture(
+            new RpcException(
+                RpcException.Code.UNAVAILABLE,
+                "The restart waits until replicas=" + placement.replicas() + " have a copy"));
+  }
+
+  /** No other node can confirm an earlier epoch: it is lost, or has no log from before the seal. */
+  private CompletableFuture<Empty> fenceSurvivors() {
+    return EpochChange.fenceNodes(
+        term, restart.survivors(), restart.survivors().size(), restart.firstEpoch() - 1);
+  }
+
+  private CompletableFuture<RangeChange> decideRanges() {
+    return surveyLeaders()
+        .thenCompose(first ->
+            surveyLeaders()
+                .thenApply(second ->
+                    RestartRanges.decideRanges(
+                        term.getGroupId(),
+                        term.getState(),
+                        term.getNode().clusterMap().get().groups(),
+                        first,
+                        second)));
+  }
+
+  private CompletableFuture<List<ReplicaState>> surveyLeaders() {
+    return Futures.collectSuccesses(
+            term.getNode().clusterMap().get().groups().stream()
+                .flatMap(this::listReplicas)
+                .map(NodeRef::address)
+                .distinct()
+                .map(address ->
+                    term.call(
+                        address,
+                        RestartRpc.DESCRIBE_REPLICAS,
+                        Empty.INSTANCE,
+                        SURVEY_TIMEOUT_MILLIS))
+                .toList())
+        .thenApply(responses ->
+            responses.stream()
+                .flatMap(response -> response.replicas().stream())
+                .filter(ReplicaState::leading)
+                .toList());
+  }
+
+  /** A survivor that is being decommissioned leads without being in the placement. */
+  private Stream<NodeRef> listReplicas(GroupPlacement group) {
+    GroupRestart last = group.restart();
+    return Stream.concat(
+        group.replicas().stream(), last == null ? Stream.empty() : last.survivors().stream());
+  }
+
+  private GroupCommand.Open createOpen(RangeChange ranges, WitnessIdentity witness) {
+    return new GroupCommand.Open(
+        restart.firstEpoch(), term.getNode().self(), witness, placement.replicas(), ranges);
+  }
+}

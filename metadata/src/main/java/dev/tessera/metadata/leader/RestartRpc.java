@@ -1,0 +1,31 @@
+package dev.tessera.metadata.leader;
+
+import dev.tessera.metadata.state.MoveState;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.raft.LogRecovery.LogSummary;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcMethod;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The procedure that the restart of a group from a minority of its replicas needs. */
+public final class RestartRpc {
+  /** To a storage node that hosts metadata: each of its running replicas. */
+  public static final RpcMethod<Empty, ReplicaStates> DESCRIBE_REPLICAS =
+      RpcMethod.of(68, "describeReplicas", Empty.class, ReplicaStates.class);
+
+  private RestartRpc() {}
+
+  /** The replicas of one node. */
+  public record ReplicaStates(List<ReplicaState> replicas) {}
+
+  /** One replica. Without a leader, {@code record} and {@code move} may lag behind {@code log}. */
+  public record ReplicaState(
+      NodeRef node,
+      int groupId,
+      boolean leading,
+      EpochRecord record,
+      MoveState.@Nullable Outgoing move,
+      LogSummary log) {}
+}

@@ -1,0 +1,151 @@
+package dev.tessera.metadata.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
+import dev.tessera.metadata.state.GroupState;
+import dev.tessera.metadata.state.MoveState;
+import dev.tessera.metadata.state.RangeChange.Replace;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.GroupRestart;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.OwnedRange;
+import dev.tessera.raft.LogRecovery.LogSummary;
+import dev.tessera.rpc.NodeRef;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Group 2 restarts, and its survivor has missed a move of {@link #MIDDLE}. */
+class RestartRangesTest {
+  private static final KeyRange LOW = new KeyRange(ObjectKey.MIN, ObjectKey.of(1, ""));
+  private static final KeyRange MIDDLE = new KeyRange(LOW.end(), ObjectKey.of(2, ""));
+  private static final KeyRange HIGH = new KeyRange(MIDDLE.end(), ObjectKey.MAX);
+  private static final NodeRef NODE = new NodeRef(1, "node");
+  private static final int GROUP_ID = 2;
+  private static final MoveState NO_MOVES = GroupState.INITIAL.moves();
+  private static final MoveState IMPORTING =
+      new MoveState(null, new MoveState.Incoming(new MoveState.MoveId(1, 9), MIDDLE, 0), List.of());
+
+  @Test
+  void dropsARangeThatAnotherGroupOwns() {
+    assertThat(
+            decideRanges(
+                createState(NO_MOVES, LOW, MIDDLE), false, createLeader(3, null, MIDDLE, HIGH)))
+        .isEqualTo(new Replace(List.of(LOW), false));
+  }
+
+  @Test
+  void dropsARangeThatIsMovingBetweenOtherGroups() {
+    assertThat(
+            decideRanges(
+                createState(NO_MOVES, LOW, MIDDLE), false, createLeader(3, createHandOff(4), HIGH)))
+        .isEqualTo(new Replace(List.of(LOW), false));
+  }
+
+  @Test
+  void takesARangeWhoseAdoptionWasLost() {
+    assertThat(decideRanges(createState(IMPORTING, LOW), false, createLeader(1, null, HIGH)))
+        .isEqualTo(new Replace(List.of(LOW, MIDDLE), true));
+  }
+
+  @Test
+  void leavesAHandOffToItsSource() {
+    assertThat(
+            decideRanges(
+                createState(IMPORTING, LOW), false, createLeader(1, createHandOff(GROUP_ID), HIGH)))
+        .isEqualTo(new Replace(List.of(LOW), false));
+  }
+
+  @Test
+  void prefersTheLowerIdAmongRestartingGroups() {
+    GroupState overlapping = createState(NO_MOVES, LOW, MIDDLE);
+    assertThat(decideRanges(overlapping, true, createLeader(1, null, MIDDLE, HIGH)).ranges())
+        .containsExactly(LOW);
+    assertThat(decideRanges(overlapping, true, createLeader(3, null, MIDDLE, HIGH)).ranges())
+        .containsExactly(LOW, MIDDLE);
+    GroupState incomplete = createState(NO_MOVES, LOW);
+    assertThat(decideRanges(incomplete, true, createLeader(1, null, HIGH)).ranges())
+        .containsExactly(LOW);
+    assertThat(decideRanges(incomplete, true, createLeader(3, null, HIGH)).ranges())
+        .containsExactly(LOW, MIDDLE);
+  }
+
+  @Test
+  void takesNoRangeThatOnlyOneSurveyMisses() {
+    Replace change =
+        RestartRanges.decideRanges(
+            GROUP_ID,
+            createState(NO_MOVES, LOW),
+            List.of(createPlacement(1)),
+            List.of(createLeader(1, null, MIDDLE, HIGH)),
+            List.of(createLeader(1, null, HIGH)));
+    assertThat(change.ranges()).containsExactly(LOW);
+  }
+
+  @Test
+  void waitsForTheLeadersOfAllOtherGroups() {
+    assertThatThrownBy(() ->
+            RestartRanges.decideRanges(
+                GROUP_ID,
+                createState(NO_MOVES, LOW),
+                List.of(createPlacement(1)),
+                List.of(),
+                List.of()))
+        .hasMessageContaining("leader of groupId=1");
+  }
+
+  private static Replace decideRanges(GroupState state, boolean otherRestarts, ReplicaState other) {
+    GroupPlacement placement = createPlacement(other.groupId());
+    if (otherRestarts) {
+      placement = placement.withRestart(new GroupRestart(100, 1, List.of(NODE), List.of()));
+    }
+    return RestartRanges.decideRanges(
+        GROUP_ID,
+        state,
+        List.of(placement, createPlacement(GROUP_ID)),
+        List.of(other),
+        List.of(other));
+  }
+
+  private static GroupPlacement createPlacement(int groupId) {
+    return new GroupPlacement(groupId, List.of(), List.of(), List.of(NODE), 0);
+  }
+
+  private static MoveState.Outgoing createHandOff(int destinationGroupId) {
+    return new MoveState.Outgoing(9, destinationGroupId, MIDDLE, MoveState.Phase.HANDED_OFF);
+  }
+
+  private static ReplicaState createLeader(
+      int groupId, MoveState.Outgoing move, KeyRange... ranges) {
+    return new ReplicaState(
+        NODE, groupId, true, createRecord(ranges), move, new LogSummary(1, 1, List.of(), false, 0));
+  }
+
+  private static GroupState createState(MoveState moves, KeyRange... ranges) {
+    GroupState initial = GroupState.INITIAL;
+    return new GroupState(
+        initial.formatVersion(),
+        createRecord(ranges),
+        0,
+        0,
+        0,
+        initial.changeLog(),
+        initial.garbage(),
+        moves);
+  }
+
+  private static EpochRecord createRecord(KeyRange... ranges) {
+    return new EpochRecord(
+        1,
+        false,
+        1,
+        NODE,
+        Stream.of(ranges).map(range -> new OwnedRange(range, 0)).toList(),
+        EpochRecord.INITIAL.witness(),
+        List.of(NODE));
+  }
+}

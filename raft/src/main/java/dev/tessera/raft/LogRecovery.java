@@ -1,0 +1,38 @@
+package dev.tessera.raft;
+
+import dev.tessera.rpc.NodeRef;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Operations on the replicas of a group that has lost its majority. Callable from any thread. */
+public interface LogRecovery {
+  /**
+   * What a replica has on disk, whether or not it has applied it.
+   *
+   * @param lastTerm the term of the last entry, or 0 for an empty log
+   * @param voters the newest configuration in the log
+   * @param abstaining whether the replica has discarded its log and has not caught up since
+   * @param lastAppendAgeMillis the time since the last append, or -1 if this run has made none
+   */
+  record LogSummary(
+      long lastTerm,
+      long lastIndex,
+      List<NodeRef> voters,
+      boolean abstaining,
+      long lastAppendAgeMillis) {
+    /** Returns whether a group can restart from this log. */
+    public boolean isIntact() {
+      return lastTerm > 0 && !abstaining;
+    }
+  }
+
+  /** Returns null unless the replica of {@code groupName} is running. */
+  @Nullable LogSummary summarizeLog(String groupName);
+
+  /**
+   * Makes {@code voters} the configuration without a commit, which loses every entry that none of
+   * them has. It takes effect only while the log is intact and has no term above {@code lastTerm},
+   * so it can be repeated at any time. The former voters must never run again.
+   */
+  void resetVoters(String groupName, List<NodeRef> voters, long lastTerm);
+}
