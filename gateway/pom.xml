@@ -30,6 +30,16 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-metadata</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-raft</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>s3</artifactId>
       <scope>test</scope>

@@ -2,8 +2,10 @@ package dev.tessera.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.metadata.Mutation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +106,7 @@ class BucketTest extends GatewayFixture {
   private void closeForAttempt(boolean undecided) {
     Bucket bucket =
         registry.current.compute(BUCKET, (_, old) -> FakeRegistry.withDeletion(old, 1, undecided));
-    metadata.closedAttempts.put(bucket.id(), 1);
+    KeyRange range = KeyRange.ofBucket(bucket.id());
+    metadata.applyMutation(new Mutation.CloseBucket(range.start(), range.end(), 1));
   }
 }

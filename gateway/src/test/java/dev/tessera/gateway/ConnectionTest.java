@@ -141,7 +141,7 @@ class ConnectionTest extends GatewayFixture {
     put("template", "");
     ObjectRecord object = metadata.objects.firstEntry().getValue();
     for (int index = 0; index < 1000; index++) {
-      metadata.objects.put(
+      metadata.putObject(
           ObjectKey.of(registry.current.get(BUCKET).id(), index + "x".repeat(1000)), object);
     }
     try (RawConnection connection = new RawConnection(address)) {

@@ -1,7 +1,6 @@
 package dev.tessera.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.gateway.metadata.BucketClosedException;
@@ -10,36 +9,57 @@ import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteDeadline;
 import dev.tessera.gateway.metadata.WritePermit;
 import dev.tessera.gateway.metadata.WriteSource;
+import dev.tessera.metadata.state.ApplyResult;
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.GroupState;
+import dev.tessera.metadata.state.GroupStateMachine;
+import dev.tessera.metadata.state.ObjectRowCache;
+import dev.tessera.metadata.state.QueryEvaluator;
+import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.ObjectPage;
+import dev.tessera.protocol.metadata.Query;
+import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.metadata.Upload;
+import dev.tessera.protocol.metadata.WitnessIdentity;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.protocol.object.ObjectRecord;
-import dev.tessera.protocol.object.PartRecord;
+import dev.tessera.raft.InMemoryKeyValueStore;
+import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import io.netty.channel.EventLoop;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.lang.foreign.Arena;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
-/** In-memory metadata with the contract of {@link MetadataClient}, shared by all event loops. */
+/**
+ * The real state machine of one group, without Raft, witness or cache, shared by all event loops.
+ */
 final class FakeMetadata {
-  final NavigableMap<ObjectKey, ObjectRecord> objects = new ConcurrentSkipListMap<>();
-  final Map<Long, Integer> closedAttempts = new ConcurrentHashMap<>();
+  private static final long TERM = 1;
+
+  private final NavigableMap<ObjectKey, ObjectRecord> currentObjects =
+      new ConcurrentSkipListMap<>();
+
+  /** The current objects, as the state machine has stored them. */
+  final NavigableMap<ObjectKey, ObjectRecord> objects =
+      Collections.unmodifiableNavigableMap(currentObjects);
+
   volatile Runnable beforeWait = () -> {};
   final AtomicInteger waitCount = new AtomicInteger();
   final AtomicInteger deadlineCount = new AtomicInteger();
@@ -48,25 +68,59 @@ final class FakeMetadata {
   volatile boolean deadlinesExpired;
   volatile RuntimeException failure;
   volatile Runnable afterNextRead;
-  private final NavigableMap<ObjectKey, NavigableMap<String, Upload>> uploads = new TreeMap<>();
+
+  /** The amount by which the replicas' clocks are ahead of the gateway's. */
+  volatile long clockOffsetMillis;
+
+  private final GroupStateMachine machine =
+      new GroupStateMachine(new IgnoredEvents(), new ObjectRowCache(64 << 10, Arena.ofAuto()));
+  private long logIndex;
+
+  FakeMetadata() {
+    NodeRef node = new NodeRef(1, "node");
+    machine.restore(new InMemoryKeyValueStore());
+    applyCommand(new GroupCommand.Seal());
+    applyCommand(
+        new GroupCommand.Open(
+            1,
+            node,
+            new WitnessIdentity(node, 1),
+            List.of(node),
+            new RangeChange.Initialize(List.of(KeyRange.ALL))));
+  }
+
+  void putObject(ObjectKey key, ObjectRecord object) {
+    applyMutation(new Mutation.PutObject(key, object, Condition.NONE));
+  }
+
+  MutationResult applyMutation(Mutation mutation) {
+    return applyMutation(mutation, null);
+  }
 
   MetadataClient createClient(EventLoop loop) {
     return new MetadataClient() {
       @Override
-      public CompletableFuture<Optional<ObjectRecord>> getObject(
-          ObjectKey key, Requester requester) {
+      public CompletableFuture<QueryResult> readQuery(Query query, Requester requester) {
         return call(
             loop,
-            key,
             () -> {
-              Optional<ObjectRecord> object = Optional.ofNullable(objects.get(key));
+              QueryResult result = evaluateQuery(query);
+              if (result instanceof QueryResult.BucketClosed) {
+                throw new BucketClosedException(query.getStart().getBucketId());
+              }
               Runnable action = afterNextRead;
-              afterNextRead = null;
-              if (action != null) {
+              if (action != null && query instanceof Query.GetObject) {
+                afterNextRead = null;
                 action.run();
               }
-              return object;
+              return result;
             });
+      }
+
+      @Override
+      public CompletableFuture<Optional<ObjectRecord>> getObject(
+          ObjectKey key, Requester requester) {
+        return readQuery(new Query.GetObject(key), requester).thenApply(QueryResult::findObject);
       }
 
       @Override
@@ -76,31 +130,30 @@ final class FakeMetadata {
           byte[] delimiter,
           int maxEntries,
           Requester requester) {
-        return call(
-            loop, prefix, () -> list(prefix, start, new String(delimiter, UTF_8), maxEntries));
+        return readQuery(
+                new Query.ListObjects(
+                    prefix, getRange(prefix, start), new String(delimiter, UTF_8), maxEntries),
+                requester)
+            .thenApply(result -> ((QueryResult.ObjectSegment) result).decodePage());
       }
 
       @Override
       public CompletableFuture<Optional<Upload>> getUpload(
           ObjectKey key, String uploadId, boolean includeParts) {
-        return call(loop, key, () -> Optional.ofNullable(getUploads(key).get(uploadId)));
+        return readUploads(new Query.GetUpload(key, uploadId, includeParts))
+            .thenApply(uploads -> uploads.stream().findAny());
       }
 
       @Override
       public CompletableFuture<List<Upload>> listUploads(
           ObjectKey prefix, ObjectKey start, String afterUploadId, int maxEntries) {
-        return call(
-            loop,
-            prefix,
-            () ->
-                uploads.tailMap(start).values().stream()
-                    .flatMap(byId -> byId.values().stream())
-                    .filter(upload -> KeyRange.ofPrefix(prefix).contains(upload.key()))
-                    .filter(upload ->
-                        !upload.key().equals(start)
-                            || upload.record().uploadId().compareTo(afterUploadId) > 0)
-                    .limit(maxEntries)
-                    .toList());
+        return readUploads(
+            new Query.ListUploads(prefix, getRange(prefix, start), afterUploadId, maxEntries));
+      }
+
+      private CompletableFuture<List<Upload>> readUploads(Query query) {
+        return readQuery(query, Requester.ALWAYS_WAITING)
+            .thenApply(result -> ((QueryResult.UploadSegment) result).uploads());
       }
 
       @Override
@@ -130,37 +183,38 @@ final class FakeMetadata {
       }
 
       @Override
-      public CompletableFuture<MutationStatus> writeMutation(
+      public CompletableFuture<MutationResult> writeMutation(
           Mutation mutation, WriteSource source) {
         writeDeadlines.add(source.deadline());
         return deadlinesExpired
             ? CompletableFuture.failedFuture(
                 new RpcException(RpcException.Code.UNAVAILABLE, "The deadline has passed"))
-            : call(loop, mutation.key(), () -> apply(mutation));
+            : call(
+                loop,
+                () -> {
+                  MutationResult result = applyMutation(mutation, source.invocation());
+                  if (result.status() == MutationStatus.BUCKET_CLOSED) {
+                    throw new BucketClosedException(mutation.key().getBucketId());
+                  }
+                  return result;
+                });
       }
 
       @Override
-      public CompletableFuture<MutationStatus> closeBucket(long bucketId, int attempt) {
-        return CompletableFuture.supplyAsync(() -> close(bucketId, attempt), loop);
-      }
-
-      @Override
-      public CompletableFuture<MutationStatus> reopenBucket(long bucketId, int attempt) {
-        closedAttempts.computeIfPresent(bucketId, (_, closed) -> closed <= attempt ? null : closed);
-        return completedFuture(MutationStatus.OK);
+      public CompletableFuture<MutationStatus> writeToEachPart(
+          KeyRange range, Function<KeyRange, Mutation> createMutation) {
+        return call(loop, () -> applyMutation(createMutation.apply(range)).status());
       }
     };
   }
 
-  private <T> CompletableFuture<T> call(EventLoop loop, ObjectKey key, Supplier<T> action) {
+  private <T> CompletableFuture<T> call(EventLoop loop, Supplier<T> action) {
     assertThat(loop.inEventLoop()).isTrue();
     return CompletableFuture.supplyAsync(
         () -> {
           synchronized (this) {
             if (failure != null) {
               throw failure;
-            } else if (closedAttempts.containsKey(key.getBucketId())) {
-              throw new BucketClosedException(key.getBucketId());
             }
             return action.get();
           }
@@ -168,107 +222,66 @@ final class FakeMetadata {
         loop);
   }
 
-  private synchronized MutationStatus close(long bucketId, int attempt) {
-    if (objects.keySet().stream().anyMatch(key -> key.getBucketId() == bucketId)) {
-      return MutationStatus.BUCKET_NOT_EMPTY;
-    }
-    closedAttempts.put(bucketId, attempt);
-    return MutationStatus.OK;
+  private synchronized MutationResult applyMutation(
+      Mutation mutation, WriteRequest.Invocation invocation) {
+    WriteRequest request =
+        new WriteRequest(
+            1,
+            new WriteRequest.Id(1, logIndex),
+            0,
+            List.of(mutation),
+            0,
+            List.of(new WriteRequest.Origin(0, invocation)));
+    ApplyResult applied =
+        applyCommand(
+            new GroupCommand.Batch(
+                machine.getState().version() + 1,
+                0,
+                new int[0],
+                List.of(request),
+                false,
+                new int[0],
+                System.currentTimeMillis() + clockOffsetMillis));
+    currentObjects.compute(
+        mutation.key(),
+        (key, known) ->
+            evaluateQuery(new Query.GetObject(key))
+                .findObject()
+                .filter(ObjectRecord::isCurrentObject)
+                // Records with arrays compare by identity, so an unchanged object keeps its
+                // instance.
+                .map(stored ->
+                    known != null && known.computeFingerprint() == stored.computeFingerprint()
+                        ? known
+                        : stored)
+                .orElse(null));
+    return ((WriteResult.Applied) applied.writeResults().getFirst()).results().getFirst();
   }
 
-  private ObjectPage list(ObjectKey prefix, ObjectKey start, String delimiter, int maxEntries) {
-    List<ObjectPage.Entry> entries = new ArrayList<>();
-    ObjectKey key = objects.ceilingKey(start.isBefore(prefix) ? prefix : start);
-    while (key != null && KeyRange.ofPrefix(prefix).contains(key)) {
-      if (entries.size() == maxEntries) {
-        return new ObjectPage(entries, key);
-      }
-      String name = new String(key.getName(), UTF_8);
-      int index =
-          delimiter.isEmpty()
-              ? -1
-              : name.indexOf(delimiter, new String(prefix.getName(), UTF_8).length());
-      ObjectKey listed =
-          index < 0
-              ? key
-              : ObjectKey.of(key.getBucketId(), name.substring(0, index + delimiter.length()));
-      entries.add(
-          new ObjectPage.Entry(listed.getName(), index < 0 ? objects.get(key).summary() : null));
-      key = objects.ceilingKey(index < 0 ? key.getSuccessor() : listed.getPrefixEnd());
-    }
-    return new ObjectPage(entries, null);
+  private ApplyResult applyCommand(GroupCommand command) {
+    return machine.apply(++logIndex, TERM, GroupCommand.CODEC.encode(command));
   }
 
-  private NavigableMap<String, Upload> getUploads(ObjectKey key) {
-    return uploads.computeIfAbsent(key, _ -> new TreeMap<>());
+  private QueryResult evaluateQuery(Query query) {
+    return new QueryEvaluator(machine.getStore(), machine.getState().record())
+        .evaluateAll(List.of(query))
+        .getFirst();
   }
 
-  private MutationStatus apply(Mutation mutation) {
-    ObjectKey key = mutation.key();
-    Map<String, Upload> keyUploads = getUploads(key);
-    return switch (mutation) {
-      case Mutation.PutObject put ->
-          applyIf(key, put.condition(), () -> objects.put(key, put.object()));
-      case Mutation.DeleteObject delete ->
-          objects.containsKey(key)
-              ? applyIf(key, delete.condition(), () -> objects.remove(key))
-              : MutationStatus.OK;
-      case Mutation.SetTags tags ->
-          objects.computeIfPresent(key, (_, object) -> object.withTags(tags.tags())) == null
-              ? MutationStatus.NO_SUCH_KEY
-              : MutationStatus.OK;
-      case Mutation.CreateUpload create ->
-          applyIf(
-              key,
-              Condition.NONE,
-              () ->
-                  keyUploads.put(
-                      create.upload().uploadId(), new Upload(key, create.upload(), List.of())));
-      case Mutation.PutPart put ->
-          keyUploads.computeIfPresent(put.uploadId(), (_, upload) -> addPart(upload, put.part()))
-                  == null
-              ? MutationStatus.NO_SUCH_UPLOAD
-              : MutationStatus.OK;
-      case Mutation.CompleteUpload complete ->
-          keyUploads.containsKey(complete.object().multipart().uploadId())
-              ? applyIf(
-                  key,
-                  complete.condition(),
-                  () -> {
-                    keyUploads.remove(complete.object().multipart().uploadId());
-                    objects.put(key, complete.object());
-                  })
-              : MutationStatus.NO_SUCH_UPLOAD;
-      case Mutation.AbortUpload abort ->
-          keyUploads.remove(abort.uploadId()) == null
-              ? MutationStatus.NO_SUCH_UPLOAD
-              : MutationStatus.OK;
-      default -> throw new AssertionError("Operations never send " + mutation);
-    };
+  /** A {@code start} beyond the prefix gives a range without keys. */
+  private static KeyRange getRange(ObjectKey prefix, ObjectKey start) {
+    KeyRange range = KeyRange.ofPrefix(prefix).intersect(new KeyRange(start, ObjectKey.MAX));
+    return range.isEmpty() ? KeyRange.ofKey(ObjectKey.of(prefix.getBucketId(), "")) : range;
   }
 
-  private static Upload addPart(Upload upload, PartRecord part) {
-    return new Upload(
-        upload.key(),
-        upload.record(),
-        Stream.concat(
-                upload.parts().stream().filter(other -> other.number() != part.number()),
-                Stream.of(part))
-            .sorted(Comparator.comparingInt(PartRecord::number))
-            .toList());
-  }
+  private static final class IgnoredEvents implements GroupStateMachine.Listener {
+    @Override
+    public void onApplied(GroupState state) {}
 
-  private MutationStatus applyIf(ObjectKey key, Condition condition, Runnable change) {
-    ObjectRecord current = objects.get(key);
-    if (current == null && condition.ifMatch() != null) {
-      return MutationStatus.NO_SUCH_KEY;
-    } else if (current != null
-        && (condition.ifAbsent()
-            || (condition.ifMatch() != null
-                && !List.of("*", current.summary().etag()).contains(condition.ifMatch())))) {
-      return MutationStatus.PRECONDITION_FAILED;
-    }
-    change.run();
-    return MutationStatus.OK;
+    @Override
+    public void onLeaderStart(long term) {}
+
+    @Override
+    public void onLeaderStop() {}
   }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.gateway.blob.StorageFullException;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.s3.Digests;
@@ -192,10 +194,9 @@ class ObjectTest extends GatewayFixture {
     long bucketId = registry.current.get(BUCKET).id();
     metadata.afterNextRead =
         () -> {
-          ObjectRecord replaced =
-              metadata.objects.put(
-                  ObjectKey.of(bucketId, "old"),
-                  metadata.objects.get(ObjectKey.of(bucketId, "new")));
+          ObjectRecord replaced = metadata.objects.get(ObjectKey.of(bucketId, "old"));
+          metadata.putObject(
+              ObjectKey.of(bucketId, "old"), metadata.objects.get(ObjectKey.of(bucketId, "new")));
           replaced.content().blobs().forEach(blobs.blobs::remove);
         };
     assertThat(get("old")).isEqualTo(createRandomBytes(3000));
@@ -304,11 +305,11 @@ class ObjectTest extends GatewayFixture {
             "REPLACE",
             headerName,
             headerValue);
-    metadata.afterNextRead =
-        () -> metadata.objects.put(key, metadata.objects.lastEntry().getValue());
+    metadata.afterNextRead = () -> metadata.putObject(key, metadata.objects.lastEntry().getValue());
     assertThat(getOutcome(copy)).isEqualTo("503 ServiceUnavailable");
     assertThat(getText("key")).isEqualTo("new");
-    metadata.afterNextRead = () -> metadata.objects.remove(key);
+    metadata.afterNextRead =
+        () -> metadata.applyMutation(new Mutation.DeleteObject(key, Condition.NONE));
     assertThat(getOutcome(copy)).isEqualTo("404 NoSuchKey");
     assertThat(metadata.objects).doesNotContainKey(key);
   }
@@ -343,9 +344,9 @@ class ObjectTest extends GatewayFixture {
             sign("PUT", "/photos/key?partNumber=1", "new"),
             sign("DELETE", "/photos/key?futureFeature", ""),
             sign("DELETE", "/photos?policy", ""),
-            sign("GET", "/photos?lifecycle", ""),
+            sign("GET", "/photos?replication", ""),
             sign("PUT", "/photos/key", "new", "x-amz-server-side-encryption", "AES256"),
-            sign("PUT", "/photos/key", "new", "x-amz-object-lock-mode", "COMPLIANCE"),
+            sign("PUT", "/photos/key", "new", "x-amz-object-lock-future", "ON"),
             sign("PUT", "/photos/key", "new", "x-amz-acl", "public-read"),
             sign("PUT", "/photos/key", "new", "x-amz-write-offset-bytes", "7"),
             sign("PUT", "/photos/key", "new", "If-None-Match", "\"tag\""))) {

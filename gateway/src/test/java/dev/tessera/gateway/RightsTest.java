@@ -46,6 +46,9 @@ class RightsTest extends GatewayFixture {
     "DeleteObject BypassGovernanceRetention, DELETE, /photos/key?x-amz-bypass-governance-retention=true, ''",
     "DeleteObject, POST, /photos?delete, " + DELETE_KEY,
     "DeleteObjectVersion, POST, /photos?delete, " + DELETE_VERSION,
+    "PutBucketVersioning, PUT, /photos?versioning, <VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>",
+    "PutLifecycleConfiguration, DELETE, /photos?lifecycle, ''",
+    "CreateBucket PutBucketVersioning PutBucketObjectLockConfiguration, PUT, /another?x-amz-bucket-object-lock-enabled=true, ''",
     "PutBucketCORS, DELETE, /photos?cors, ''",
     "CreateBucket, PUT, /another, ''"
   })

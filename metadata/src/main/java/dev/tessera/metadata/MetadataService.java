@@ -67,6 +67,9 @@ public final class MetadataService {
                 new MetadataRpc.GroupStatuses(describeGroups(), node.wallClock().millis())));
     server.register(MetadataRpc.CONFIRM, request -> completedFuture(confirmEpochs(request)));
     server.register(MetadataRpc.FENCE, request -> completedFuture(fenceEpoch(request)));
+    server.register(
+        ReplicaRpc.READ_WALL_CLOCK,
+        _ -> completedFuture(new ReplicaRpc.ClockReading(node.wallClock().millis())));
     server.register(MetadataRpc.READ, this::evaluateQueries);
     server.register(MetadataRpc.SCAN_RANGE, this::scanRange);
     server.register(
@@ -225,8 +228,7 @@ public final class MetadataService {
                     RpcException.Code.UNAVAILABLE,
                     "groupId=" + request.groupId() + " does not own range=" + request.range());
               }
-              return RangeRows.scanPage(
-                  view, request.range(), state.minGeneration(), request.includeBlobs());
+              return RangeRows.scanPage(view, request, state.minGeneration());
             });
   }
 

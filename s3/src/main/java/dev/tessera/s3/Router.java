@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Selects an operation by allowlist. An unknown sub-resource never reaches a default operation:
@@ -31,6 +30,7 @@ public final class Router {
           "torrent",
           "website",
           "uploadId",
+          "versionId",
           "annotation");
 
   private Router() {}
@@ -56,14 +56,6 @@ public final class Router {
       checkParameter(operation, request.query().get(index));
     }
     return operation;
-  }
-
-  /** Rejects every version but the only one that an unversioned object has. */
-  public static void checkVersionId(@Nullable String versionId) {
-    if (versionId != null && !versionId.equals("null")) {
-      throw S3Error.INVALID_ARGUMENT.withMessage(
-          "versionId=" + versionId + " is invalid, because versioning is not supported.");
-    }
   }
 
   private static Operation findOperation(S3Request request, Target target) {
@@ -96,9 +88,7 @@ public final class Router {
 
   private static void checkParameter(Operation operation, QueryParameter parameter) {
     String name = parameter.name();
-    if (name.equals("versionId")) {
-      checkVersionId(parameter.value());
-    }
+
     if (operation.parameters.contains(name) || AmzHeaders.hasPrefix(name, AmzHeaders.PREFIX)) {
       return;
     }

@@ -1,5 +1,7 @@
 package dev.tessera.s3;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 
 /**
@@ -9,6 +11,7 @@ import java.util.concurrent.CompletionException;
 public final class S3Exception extends CompletionException {
   private final S3Error error;
   private final String detail;
+  private transient Map<String, CharSequence> headers = Map.of();
 
   S3Exception(S3Error error, String detail) {
     super(error.getCode() + ": " + detail, null);
@@ -19,6 +22,17 @@ public final class S3Exception extends CompletionException {
   @Override
   public synchronized Throwable fillInStackTrace() {
     return this;
+  }
+
+  /** Adds a header to the error response. {@code value} must not contain control characters. */
+  public S3Exception addHeader(String name, CharSequence value) {
+    headers = new HashMap<>(headers);
+    headers.put(name, value);
+    return this;
+  }
+
+  public Map<String, CharSequence> getHeaders() {
+    return headers;
   }
 
   public S3Error getError() {

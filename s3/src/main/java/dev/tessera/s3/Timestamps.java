@@ -7,6 +7,7 @@ import io.netty.util.AsciiString;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 
 /**
@@ -51,6 +52,21 @@ public final class Timestamps {
     writeDigits(output, offset + 8, 2, date.getDayOfMonth());
     writeTimeOfDay(output, offset + 11, epochMillis);
     writeDigits(output, offset + 20, 3, Math.floorMod(epochMillis, 1000));
+  }
+
+  /**
+   * Returns the epoch milliseconds of an ISO 8601 time with an offset, up to the year 9999, or
+   * {@link #INVALID}.
+   */
+  public static long parseIsoMillis(String text) {
+    try {
+      OffsetDateTime time = OffsetDateTime.parse(text.trim()).withOffsetSameInstant(ZoneOffset.UTC);
+      return time.getYear() < 0 || time.getYear() > 9999
+          ? INVALID
+          : time.toInstant().toEpochMilli();
+    } catch (DateTimeException e) {
+      return INVALID;
+    }
   }
 
   /** Returns the epoch seconds of an HTTP date, or {@link #INVALID}. */

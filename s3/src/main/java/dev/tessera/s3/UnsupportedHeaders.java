@@ -12,7 +12,6 @@ public final class UnsupportedHeaders {
       List.of(
           "x-amz-server-side-encryption",
           "x-amz-copy-source-server-side-encryption",
-          "x-amz-object-lock-",
           "x-amz-grant-",
           "x-amz-if-match-",
           "x-amz-write-offset-bytes",
@@ -26,8 +25,20 @@ public final class UnsupportedHeaders {
   private static final Map<String, Set<String>> ACCEPTED_VALUES =
       Map.of(
           "x-amz-acl", Set.of("private", "bucket-owner-full-control", "bucket-owner-read"),
-          "x-amz-bucket-object-lock-enabled", Set.of("false", "False"),
           "x-amz-object-ownership", Set.of("BucketOwnerEnforced"));
+
+  private static final Set<String> LOCK_HEADERS =
+      Set.of(
+          "x-amz-object-lock-mode",
+          "x-amz-object-lock-retain-until-date",
+          "x-amz-object-lock-legal-hold");
+
+  private static final Set<Operation> LOCKING_OPERATIONS =
+      Set.of(
+          Operation.PUT_OBJECT,
+          Operation.POST_OBJECT,
+          Operation.COPY_OBJECT,
+          Operation.CREATE_MULTIPART_UPLOAD);
 
   private UnsupportedHeaders() {}
 
@@ -39,7 +50,8 @@ public final class UnsupportedHeaders {
       if (AmzHeaders.hasPrefix(name, AmzHeaders.PREFIX)
           && !AmzHeaders.DATE.contentEqualsIgnoreCase(name)
           && !AmzHeaders.CONTENT_SHA256.contentEqualsIgnoreCase(name)) {
-        checkAmzHeader(name.toString().toLowerCase(Locale.ROOT), header.getValue().toString());
+        checkAmzHeader(
+            name.toString().toLowerCase(Locale.ROOT), header.getValue().toString(), operation);
       }
     }
     if (!operation.isReadOnly()) {
@@ -47,7 +59,11 @@ public final class UnsupportedHeaders {
     }
   }
 
-  private static void checkAmzHeader(String name, String value) {
+  private static void checkAmzHeader(String name, String value, Operation operation) {
+    if (name.startsWith("x-amz-object-lock-")
+        && !(LOCK_HEADERS.contains(name) && LOCKING_OPERATIONS.contains(operation))) {
+      throw createUnsupported(name);
+    }
     for (String prefix : REJECTED_PREFIXES) {
       if (name.startsWith(prefix)) {
         throw createUnsupported(name);

@@ -5,12 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tessera.gateway.metadata.BucketClosedException;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.Requester;
+import dev.tessera.gateway.metadata.VersionClient;
 import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.ObjectPage;
 import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.protocol.object.VersionId;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import java.util.Optional;
@@ -60,6 +63,11 @@ final class Clients {
   }
 
   CompletableFuture<MutationStatus> write(GatewayNode gateway, Mutation mutation) {
+    return write(gateway, mutation, /* mayDisconnect= */ availabilityInvariant == null);
+  }
+
+  CompletableFuture<MutationStatus> write(
+      GatewayNode gateway, Mutation mutation, boolean mayDisconnect) {
     writes.recordRequest(mutation);
     AtomicBoolean connected = new AtomicBoolean(true);
     CompletableFuture<MutationStatus> status =
@@ -68,11 +76,13 @@ final class Clients {
             mutation.key(),
             mutation,
             client ->
-                client.writeMutation(
-                    mutation, new WriteSource(client.createDeadline(), connected::get, null)),
+                client
+                    .writeMutation(
+                        mutation, new WriteSource(client.createDeadline(), connected::get, null))
+                    .thenApply(MutationResult::status),
             (startTime, result) -> writes.checkAcknowledgement(startTime, mutation, result));
     // The other clients wait as long as the gateway does, which exercises the deadlines.
-    if (availabilityInvariant == null && simulator.drawBoolean(0.3)) {
+    if (mayDisconnect && simulator.drawBoolean(0.3)) {
       simulator.scheduleWithin(
           1,
           simulator.drawBoolean(0.5) ? 20 : 500,
@@ -94,6 +104,27 @@ final class Clients {
         key,
         client -> client.getObject(key, Requester.ALWAYS_WAITING),
         (startTime, object) -> reads.checkObject(startTime, key, object));
+  }
+
+  void getVersion(GatewayNode gateway, ObjectKey key, VersionId id) {
+    sendRead(
+        gateway,
+        key,
+        id,
+        client -> new VersionClient(client).getVersion(key, id, Requester.ALWAYS_WAITING),
+        (startTime, version) -> reads.checkVersion(startTime, key, id, version));
+  }
+
+  void listVersions(GatewayNode gateway, ObjectKey prefix) {
+    sendRead(
+        gateway,
+        prefix,
+        prefix,
+        client ->
+            new VersionClient(client)
+                .listVersions(
+                    prefix, prefix, null, "", Integer.MAX_VALUE, Requester.ALWAYS_WAITING),
+        (startTime, entries) -> reads.checkVersions(startTime, prefix, entries));
   }
 
   void getUpload(GatewayNode gateway, ObjectKey key, String uploadId) {

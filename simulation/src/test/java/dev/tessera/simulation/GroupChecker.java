@@ -13,7 +13,6 @@ import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.OwnedRange;
-import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.raft.InMemoryKeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +41,8 @@ final class GroupChecker implements SimulatedGroup.Observer {
       case GroupCommand.AbortMove _ -> simulator.countPath(RarePath.MOVE_ABORTED);
       case GroupCommand.ImportChunk chunk -> {
         simulator.countPathIf(!chunk.chunk().replacedKeys().isEmpty(), RarePath.DIRTY_KEYS_COPIED);
+        simulator.countPathIf(
+            !chunk.chunk().removedRows().isEmpty(), RarePath.VERSION_REMOVAL_COPIED);
         simulator.countPathIf(chunk.chunkIndex() > 1, RarePath.MULTIPLE_PAGES_COPIED);
       }
       default -> {}
@@ -95,9 +96,10 @@ final class GroupChecker implements SimulatedGroup.Observer {
       }
       List<BlobRef> expectedBlobs = new ArrayList<>();
       List<String> expectedUploadIds = new ArrayList<>();
-      ObjectRecord object = model.getObject(key);
-      if (object != null) {
-        expectedBlobs.addAll(object.content().blobs());
+      for (VersionModel.Version version : model.getVersions(key)) {
+        if (version.object() != null) {
+          expectedBlobs.addAll(version.object().content().blobs());
+        }
       }
       for (ReferenceModel.OpenUpload upload : model.getUploads()) {
         if (upload.key().equals(key)) {
@@ -105,7 +107,8 @@ final class GroupChecker implements SimulatedGroup.Observer {
           upload.parts().values().forEach(part -> expectedBlobs.addAll(part.blobs()));
         }
       }
-      MetadataRpc.ScanPage page = RangeRows.scanPage(store, range, 0, true);
+      MetadataRpc.ScanPage page =
+          RangeRows.scanPage(store, new MetadataRpc.ScanRequest(0, range, true, 0), 0);
       List<String> uploadIds =
           QueryEvaluator.listUploads(store, range, "", Integer.MAX_VALUE).stream()
               .map(upload -> upload.record().uploadId())

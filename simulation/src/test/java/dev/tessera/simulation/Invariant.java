@@ -28,6 +28,8 @@ public enum Invariant {
   SINGLE_OWNER,
   /** A closed bucket is empty and rejects every request; an open one rejects none. */
   BUCKET_STATE,
+  /** A write obeys the newest versioning state that a client has seen, or a later one. */
+  BUCKET_SETTINGS,
   /** The audit invalidates the caches after the corruption of a table, and only then. */
   ACCURATE_AUDIT,
   /** After the faults end, requests succeed, changes finish and garbage is deleted. */

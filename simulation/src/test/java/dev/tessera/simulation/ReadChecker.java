@@ -6,9 +6,12 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.ObjectPage;
 import dev.tessera.protocol.metadata.Upload;
+import dev.tessera.protocol.metadata.VersionEntry;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
+import dev.tessera.protocol.object.VersionId;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -16,12 +19,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Checks each read against the committed versions of the keys that it covers. */
 final class ReadChecker {
   private final Simulator simulator;
   private final Map<ObjectKey, VersionHistory> objects = new TreeMap<>();
   private final Map<ObjectKey, Map<String, VersionHistory>> uploads = new TreeMap<>();
+
+  private final Map<ObjectKey, VersionHistory> versionLists = new TreeMap<>();
 
   /** Reads that started before this time are not checked, because a witness table was corrupt. */
   private long firstCheckedTime;
@@ -31,11 +37,31 @@ final class ReadChecker {
     for (ObjectKey key : KeySpace.KEYS) {
       objects.put(key, new VersionHistory(simulator, "key=" + key));
       uploads.put(key, new TreeMap<>());
+      versionLists.put(key, new VersionHistory(simulator, "the versions of key=" + key));
     }
   }
 
   static String describeObject(ObjectRecord object) {
-    return object == null ? VersionHistory.ABSENT : object.summary().etag() + " " + object.tags();
+    return object == null || object.isDeleteMarker()
+        ? VersionHistory.ABSENT
+        : object.summary().etag() + " " + object.tags();
+  }
+
+  static String describeVersions(List<VersionModel.Version> versions) {
+    return joinVersions(
+        versions.stream()
+            .map(version ->
+                describeVersion(
+                    version.id(),
+                    version.object() == null ? "" : version.object().summary().etag())));
+  }
+
+  private static String describeVersion(VersionId id, String etag) {
+    return "<" + id.format() + "=" + etag + ">";
+  }
+
+  private static String joinVersions(Stream<String> descriptions) {
+    return descriptions.reduce(String::concat).orElse(VersionHistory.ABSENT);
   }
 
   static String describeParts(Collection<PartRecord> parts) {
@@ -44,6 +70,10 @@ final class ReadChecker {
 
   VersionHistory getObjectHistory(ObjectKey key) {
     return objects.get(key);
+  }
+
+  VersionHistory getVersionListHistory(ObjectKey key) {
+    return versionLists.get(key);
   }
 
   VersionHistory getUploadHistory(ObjectKey key, String uploadId) {
@@ -63,6 +93,37 @@ final class ReadChecker {
   void checkObject(long startTime, ObjectKey key, Optional<ObjectRecord> object) {
     String value = describeObject(object.orElse(null));
     objects.get(key).checkRead(startTime, value, value::equals);
+  }
+
+  void checkVersion(long startTime, ObjectKey key, VersionId id, Optional<ObjectRecord> version) {
+    String found = version.map(object -> describeVersion(id, object.summary().etag())).orElse(null);
+    versionLists
+        .get(key)
+        .checkRead(
+            startTime,
+            String.valueOf(found),
+            value ->
+                found == null ? !value.contains("<" + id.format() + "=") : value.contains(found));
+  }
+
+  /** Checks a complete listing of the versions under {@code prefix}. */
+  void checkVersions(long startTime, ObjectKey prefix, List<VersionEntry> entries) {
+    List<VersionEntry> expectedEntries = new ArrayList<>();
+    versionLists.forEach((key, history) -> {
+      if (KeyRange.ofPrefix(prefix).contains(key)) {
+        List<VersionEntry> listed =
+            entries.stream().filter(entry -> entry.key().equals(key)).toList();
+        String value =
+            joinVersions(
+                listed.stream()
+                    .map(entry -> describeVersion(entry.version().id(), entry.summary().etag())));
+        history.checkRead(startTime, value, value::equals);
+        expectedEntries.addAll(listed);
+      }
+    });
+    if (!expectedEntries.equals(entries)) {
+      simulator.reportViolation(Invariant.WELL_FORMED_PAGE, "Unexpected versions=" + entries);
+    }
   }
 
   void checkUpload(long startTime, ObjectKey key, String uploadId, Optional<Upload> upload) {

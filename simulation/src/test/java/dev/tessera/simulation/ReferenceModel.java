@@ -8,6 +8,7 @@ import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.UploadRecord;
+import dev.tessera.protocol.object.VersionInfo;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +24,15 @@ final class ReferenceModel {
   /** An upload in progress. */
   record OpenUpload(ObjectKey key, UploadRecord record, NavigableMap<Integer, PartRecord> parts) {}
 
-  private final Map<ObjectKey, ObjectRecord> objects = new TreeMap<>();
+  private final VersionModel versions = new VersionModel();
   private final Map<String, OpenUpload> uploads = new TreeMap<>();
 
   ObjectRecord getObject(ObjectKey key) {
-    return objects.get(key);
+    return versions.getObject(key);
+  }
+
+  List<VersionModel.Version> getVersions(ObjectKey key) {
+    return List.copyOf(versions.getVersions(key));
   }
 
   OpenUpload getUpload(String uploadId) {
@@ -40,7 +45,7 @@ final class ReferenceModel {
 
   Set<BlobRef> getReferencedBlobs() {
     Set<BlobRef> blobs = new HashSet<>();
-    objects.values().forEach(object -> blobs.addAll(object.content().blobs()));
+    versions.streamObjects().forEach(object -> blobs.addAll(object.content().blobs()));
     uploads
         .values()
         .forEach(upload -> upload.parts().values().forEach(part -> blobs.addAll(part.blobs())));
@@ -58,7 +63,8 @@ final class ReferenceModel {
     };
   }
 
-  MutationStatus apply(Mutation mutation) {
+  /** {@code assigned} is the version that the group has reported for {@code mutation}, or null. */
+  MutationStatus apply(Mutation mutation, VersionInfo assigned) {
     ObjectKey key = mutation.key();
     String uploadId = findUploadId(mutation);
     if (mutation instanceof Mutation.CreateUpload create) {
@@ -69,20 +75,30 @@ final class ReferenceModel {
       return MutationStatus.NO_SUCH_UPLOAD;
     }
     return switch (mutation) {
-      case Mutation.PutObject put -> replaceObject(key, put.object(), put.condition());
-      case Mutation.DeleteObject delete ->
-          objects.containsKey(key)
-              ? replaceObject(key, null, delete.condition())
-              : MutationStatus.OK;
-      case Mutation.SetTags set ->
-          objects.computeIfPresent(key, (_, object) -> object.withTags(set.tags())) == null
-              ? MutationStatus.NO_SUCH_KEY
-              : MutationStatus.OK;
+      case Mutation.PutObject put -> replaceObject(key, put.object(), put.condition(), assigned);
+      case Mutation.DeleteObject delete -> {
+        MutationStatus status = checkDeletion(delete);
+        if (status == MutationStatus.OK
+            && (delete.condition().ifMatch() == null || getObject(key) != null)) {
+          versions.addVersion(key, null, assigned);
+        }
+        yield status;
+      }
+      case Mutation.DeleteVersion delete -> {
+        versions.removeVersion(key, delete.versionId());
+        yield MutationStatus.OK;
+      }
+      case Mutation.SetTags _ when getObject(key) == null -> MutationStatus.NO_SUCH_KEY;
+      case Mutation.SetTags set -> {
+        versions.setTags(key, set.tags());
+        yield MutationStatus.OK;
+      }
       case Mutation.PutPart put -> {
         uploads.get(uploadId).parts().put(put.part().number(), put.part());
         yield MutationStatus.OK;
       }
-      case Mutation.CompleteUpload complete -> completeUpload(complete, uploads.get(uploadId));
+      case Mutation.CompleteUpload complete ->
+          completeUpload(complete, uploads.get(uploadId), assigned);
       case Mutation.AbortUpload _ -> {
         uploads.remove(uploadId);
         yield MutationStatus.OK;
@@ -91,7 +107,16 @@ final class ReferenceModel {
     };
   }
 
-  private MutationStatus completeUpload(Mutation.CompleteUpload complete, OpenUpload upload) {
+  MutationStatus checkDeletion(Mutation.DeleteObject delete) {
+    ObjectKey key = delete.key();
+    return getVersions(key).isEmpty()
+            || checkCondition(key, delete.condition()) == MutationStatus.OK
+        ? MutationStatus.OK
+        : MutationStatus.PRECONDITION_FAILED;
+  }
+
+  private MutationStatus completeUpload(
+      Mutation.CompleteUpload complete, OpenUpload upload, VersionInfo assigned) {
     List<PartRecord> parts =
         complete.object().multipart().parts().stream()
             .map(part -> upload.parts().get(part.number()))
@@ -103,15 +128,25 @@ final class ReferenceModel {
             .equals(complete.object().content().blobs())) {
       return MutationStatus.INVALID_PART;
     }
-    MutationStatus status = replaceObject(complete.key(), complete.object(), complete.condition());
+    MutationStatus status =
+        replaceObject(complete.key(), complete.object(), complete.condition(), assigned);
     if (status == MutationStatus.OK) {
       uploads.remove(upload.record().uploadId());
     }
     return status;
   }
 
-  private MutationStatus replaceObject(ObjectKey key, ObjectRecord object, Condition condition) {
-    ObjectRecord current = objects.get(key);
+  private MutationStatus replaceObject(
+      ObjectKey key, ObjectRecord object, Condition condition, VersionInfo assigned) {
+    MutationStatus status = checkCondition(key, condition);
+    if (status == MutationStatus.OK) {
+      versions.addVersion(key, object, assigned);
+    }
+    return status;
+  }
+
+  private MutationStatus checkCondition(ObjectKey key, Condition condition) {
+    ObjectRecord current = getObject(key);
     if (condition.ifMatch() != null) {
       if (current == null) {
         return MutationStatus.NO_SUCH_KEY;
@@ -123,7 +158,7 @@ final class ReferenceModel {
     if (condition.ifAbsent() && current != null) {
       return MutationStatus.PRECONDITION_FAILED;
     }
-    objects.compute(key, (_, _) -> object);
+
     return MutationStatus.OK;
   }
 }

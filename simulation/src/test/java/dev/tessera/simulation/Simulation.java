@@ -61,6 +61,7 @@ public final class Simulation {
   private final Clients clients;
   private final Workload workload;
   private final BucketDeleter bucketDeleter;
+  private final VersioningChanges versioning;
   private final NodeFaults nodeFaults;
   private final FaultInjector injector;
   private final CommitFaults commitFaults;
@@ -71,7 +72,8 @@ public final class Simulation {
     this.scenario = scenario;
     cluster = new Cluster(simulator, new SimulatedNetwork(simulator, this::observeRequest));
     ReadChecker reads = new ReadChecker(simulator);
-    writes = new WriteChecker(cluster, reads);
+    versioning = new VersioningChanges(cluster);
+    writes = new WriteChecker(cluster, reads, versioning);
     messages = new MessageChecker(cluster, writes);
     groups = new GroupChecker(cluster, writes.getModel());
     clients = new Clients(cluster, reads, writes);
@@ -121,11 +123,14 @@ public final class Simulation {
   private void run(long seed) {
     cluster.start();
     for (SimulatedGroup group : cluster.getGroups()) {
-      List.of(groups, writes, commitFaults).forEach(group::addObserver);
+      List.of(groups, versioning, writes, commitFaults).forEach(group::addObserver);
     }
     awaitConvergence();
     workload.raiseRate(FAULT_PHASE_MILLIS / 8);
     workload.start();
+    if (!scenario.corruptsTable()) {
+      versioning.start();
+    }
     simulator.runFor(FAULT_PHASE_MILLIS / 8);
     if (scenario.corruptsTable()) {
       corruptWitness();
@@ -136,6 +141,7 @@ public final class Simulation {
       injectFaults();
     }
     workload.stop();
+    versioning.stop();
     awaitConvergence();
     checkService();
     checkBackgroundWork();

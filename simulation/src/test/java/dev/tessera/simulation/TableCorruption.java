@@ -205,7 +205,9 @@ final class TableCorruption {
 
   private CompletableFuture<MutationStatus> overwriteKey(ObjectKey target) {
     return clients.write(
-        cluster.getGateways().getFirst(), workload.createPut(target, Condition.NONE));
+        cluster.getGateways().getFirst(),
+        workload.createPut(target, Condition.NONE),
+        /* mayDisconnect= */ false);
   }
 
   private String readValue() {

@@ -10,6 +10,7 @@ import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.UploadRecord;
+import dev.tessera.protocol.object.VersionId;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -126,6 +127,11 @@ final class Workload {
     } else if (choice < 30 && !uploads.isEmpty()) {
       ReferenceModel.OpenUpload upload = simulator.drawElement(uploads);
       clients.getUpload(gateway, upload.key(), upload.record().uploadId());
+    } else if (choice >= 96) {
+      clients.listVersions(gateway, drawPrefix());
+    } else if (choice >= 90) {
+      ObjectKey key = drawKey();
+      clients.getVersion(gateway, key, drawVersionId(key));
     } else {
       clients.getObject(gateway, drawKey());
     }
@@ -133,6 +139,10 @@ final class Workload {
 
   private Mutation createObjectMutation() {
     ObjectKey key = drawKey();
+    if (model.getVersions(key).size() > 1 && simulator.drawBoolean(0.3)) {
+      simulator.countPath(RarePath.VERSION_DELETION_SENT);
+      return new Mutation.DeleteVersion(key, drawVersionId(key), Condition.NONE, false);
+    }
     int choice = simulator.drawInt(0, 9);
     if (choice == 0) {
       return new Mutation.SetTags(key, List.of(new Attribute("tag", "t" + ++lastId)));
@@ -193,6 +203,14 @@ final class Workload {
       case 2, 3 -> new Condition(current == null ? "none" : current.summary().etag(), false);
       default -> Condition.NONE;
     };
+  }
+
+  /** Prefers the newest versions, so that the same ones are read from the caches and deleted. */
+  private VersionId drawVersionId(ObjectKey key) {
+    List<VersionModel.Version> versions = model.getVersions(key);
+    return versions.isEmpty() || simulator.drawBoolean(0.2)
+        ? VersionId.NULL
+        : simulator.drawElement(versions.subList(0, Math.min(3, versions.size()))).id();
   }
 
   private ObjectKey drawPrefix() {

@@ -7,6 +7,7 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
@@ -46,6 +47,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
   private final Simulator simulator;
   private final Cluster cluster;
   private final ReadChecker reads;
+  private final VersioningChanges versioning;
   private final ReferenceModel model = new ReferenceModel();
   private final Map<ByteBuffer, Requests> requestsByContent = new HashMap<>();
   private final Map<ObjectKey, Integer> minGenerations = new HashMap<>();
@@ -56,7 +58,8 @@ final class WriteChecker implements SimulatedGroup.Observer {
   private final Set<BlobRef> committedBlobs = new LinkedHashSet<>();
   private final Set<BlobRef> deletedBlobs = new HashSet<>();
 
-  WriteChecker(Cluster cluster, ReadChecker reads) {
+  WriteChecker(Cluster cluster, ReadChecker reads, VersioningChanges versioning) {
+    this.versioning = versioning;
     this.simulator = cluster.getSimulator();
     this.cluster = cluster;
     this.reads = reads;
@@ -143,16 +146,18 @@ final class WriteChecker implements SimulatedGroup.Observer {
       simulator.countPath(RarePath.WRITE_SUPERSEDED_IN_BATCH, applied.supersededIndexes().size());
       for (int index = 0; index < request.mutations().size(); index++) {
         Mutation mutation = request.mutations().get(index);
-        MutationStatus status = applied.statuses().get(index);
+        MutationStatus status = applied.results().get(index).status();
         simulator.countPathIf(status == MutationStatus.WRONG_RANGE, RarePath.WRITE_TO_MOVED_RANGE);
         simulator.countPathIf(status == MutationStatus.STALE_STAMP, RarePath.STALE_STAMP);
         if (status != MutationStatus.WRONG_RANGE
             && status != MutationStatus.STALE_STAMP
             && status != MutationStatus.BUCKET_CLOSED
             && !(mutation instanceof Mutation.CloseBucket
-                || mutation instanceof Mutation.ReopenBucket)) {
+                || mutation instanceof Mutation.ReopenBucket
+                || mutation instanceof Mutation.ChangeSettings
+                || mutation instanceof Mutation.CopySettings)) {
           checkOrigin(group, mutation);
-          checkResult(group, diskFull, mutation, status);
+          checkResult(group, diskFull, mutation, applied.results().get(index));
           recordCommit(mutation, status);
         }
       }
@@ -188,7 +193,8 @@ final class WriteChecker implements SimulatedGroup.Observer {
   }
 
   private void checkResult(
-      SimulatedGroup group, boolean diskFull, Mutation mutation, MutationStatus status) {
+      SimulatedGroup group, boolean diskFull, Mutation mutation, MutationResult result) {
+    MutationStatus status = result.status();
     List<BlobRef> blobs =
         switch (mutation) {
           case Mutation.PutObject put -> put.object().content().blobs();
@@ -210,8 +216,18 @@ final class WriteChecker implements SimulatedGroup.Observer {
             || mutation instanceof Mutation.CreateUpload)) {
       simulator.countPath(RarePath.STORAGE_FULL);
       expected = MutationStatus.STORAGE_FULL;
+    } else if (diskFull
+        && status == MutationStatus.STORAGE_FULL
+        && mutation instanceof Mutation.DeleteObject delete
+        && delete.key().getBucketId() == KeySpace.PERMANENT_BUCKET_ID
+        && versioning.wasEnabled()) {
+      // A delete marker adds data.
+      expected =
+          model.checkDeletion(delete) == MutationStatus.OK
+              ? status
+              : MutationStatus.PRECONDITION_FAILED;
     } else {
-      expected = model.apply(mutation);
+      expected = model.apply(mutation, result.version());
     }
     if (status != expected) {
       simulator.reportViolation(
@@ -234,6 +250,10 @@ final class WriteChecker implements SimulatedGroup.Observer {
     List<VersionHistory.Version> versions = new ArrayList<>();
     versions.add(
         reads.getObjectHistory(key).recordValue(ReadChecker.describeObject(model.getObject(key))));
+    versions.add(
+        reads
+            .getVersionListHistory(key)
+            .recordValue(ReadChecker.describeVersions(model.getVersions(key))));
     String uploadId = ReferenceModel.findUploadId(mutation);
     if (uploadId != null) {
       ReferenceModel.OpenUpload upload = model.getUpload(uploadId);

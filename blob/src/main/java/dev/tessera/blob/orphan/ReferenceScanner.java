@@ -31,6 +31,7 @@ final class ReferenceScanner {
   private final Set<Integer> fencedGroupIds = new HashSet<>();
   private final Map<Integer, EpochRecord> records = new HashMap<>();
   private ObjectKey position = ObjectKey.MIN;
+  private long sequenceLimit;
 
   ReferenceScanner(Peers peers, int minGeneration) {
     this.peers = peers;
@@ -53,6 +54,7 @@ final class ReferenceScanner {
         }
         ScanPage page = requestPage();
         position = page.end();
+        sequenceLimit = page.sequenceLimit();
         return page.blobs();
       } catch (RpcException failure) {
         if (attempt == MAX_ATTEMPTS_PER_PAGE) {
@@ -86,9 +88,11 @@ final class ReferenceScanner {
           leader, MetadataRpc.RAISE_GENERATION, new RaiseGenerationRequest(groupId, minGeneration));
     }
     ScanPage page =
-        peers.callNode(leader, MetadataRpc.SCAN_RANGE, new ScanRequest(groupId, range, true));
+        peers.callNode(
+            leader, MetadataRpc.SCAN_RANGE, new ScanRequest(groupId, range, true, sequenceLimit));
     if (page.minGeneration() < minGeneration
-        || !position.isBefore(page.end())
+        || !(position.isBefore(page.end())
+            || (position.equals(page.end()) && page.sequenceLimit() != 0))
         || range.end().isBefore(page.end())) {
       throw new RpcException(
           RpcException.Code.UNAVAILABLE,

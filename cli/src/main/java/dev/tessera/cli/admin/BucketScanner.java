@@ -33,6 +33,7 @@ final class BucketScanner {
 
   private final ClusterOptions.Connection connection;
   private List<GroupStatus> groups = List.of();
+  private long sequenceLimit;
 
   BucketScanner(ClusterOptions.Connection connection) {
     this.connection = connection;
@@ -54,6 +55,7 @@ final class BucketScanner {
       objectCount += next.page.objectCount();
       objectBytes += next.page.objectBytes();
       groupIds.add(next.groupId);
+      sequenceLimit = next.page.sequenceLimit();
       remaining = new KeyRange(next.page.end(), remaining.end());
       if (!visitor.test(next.page)) {
         break;
@@ -85,7 +87,8 @@ final class BucketScanner {
       for (OwnedRange owned : group.record().ranges()) {
         if (owned.range().contains(remaining.start())) {
           ScanRequest request =
-              new ScanRequest(group.groupId(), owned.range().intersect(remaining), includeBlobs);
+              new ScanRequest(
+                  group.groupId(), owned.range().intersect(remaining), includeBlobs, sequenceLimit);
           return connection
               .loop()
               .call(

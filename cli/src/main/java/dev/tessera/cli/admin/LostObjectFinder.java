@@ -21,19 +21,21 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the objects that reference lost blobs. No index maps a blob to its key, so it scans. */
 final class LostObjectFinder {
   private static final long RPC_TIMEOUT_MILLIS = 10_000;
 
   /** An object, or with {@code openUpload} a part of an upload, that cannot be read whole. */
-  record LostObject(String bucket, String key, boolean openUpload) {
+  record LostObject(String bucket, String key, boolean openUpload, @Nullable String versionId) {
     /** Returns one line, in which the key is percent-encoded. */
     String formatLine() {
-      return "s3://%s/%s%s"
+      return "s3://%s/%s%s%s"
           .formatted(
               bucket,
               URLEncoder.encode(key, UTF_8).replace("+", "%20").replace("%2F", "/"),
+              versionId == null ? "" : "?versionId=" + versionId,
               openUpload ? " (open multipart upload)" : "");
     }
   }
@@ -102,7 +104,11 @@ final class LostObjectFinder {
       start += owner.blobCount();
       if (lost) {
         LostObject object =
-            new LostObject(bucket.name(), new String(owner.key().getName(), UTF_8), owner.part());
+            new LostObject(
+                bucket.name(),
+                new String(owner.key().getName(), UTF_8),
+                owner.part(),
+                owner.version() == null ? null : owner.version().id().format());
         if (reported.add(object)) {
           consumer.accept(object);
         }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
@@ -36,7 +37,7 @@ final class GroupWriter {
 
   /** Receives the committed writes whose object no later mutation of the batch has replaced. */
   interface CommitListener {
-    void onCommitted(int groupId, long version, Mutation mutation);
+    void onCommitted(int groupId, long version, Mutation mutation, MutationResult result);
   }
 
   /**
@@ -52,12 +53,12 @@ final class GroupWriter {
       long localDeadlineMillis,
       WriteSource source,
       long firstVersion,
-      CompletableFuture<MutationStatus> status) {
+      CompletableFuture<MutationResult> result) {
     PendingWrite withFirstVersion(long version) {
       return firstVersion != 0
           ? this
           : new PendingWrite(
-              mutation, groupDeadlineMillis, localDeadlineMillis, source, version, status);
+              mutation, groupDeadlineMillis, localDeadlineMillis, source, version, result);
     }
   }
 
@@ -83,7 +84,7 @@ final class GroupWriter {
             this::sendBatch);
   }
 
-  CompletableFuture<MutationStatus> writeMutation(Mutation mutation, WriteSource source) {
+  CompletableFuture<MutationResult> writeMutation(Mutation mutation, WriteSource source) {
     WriteDeadline deadline = source.deadline();
     PendingWrite write =
         new PendingWrite(
@@ -94,7 +95,7 @@ final class GroupWriter {
             0,
             new CompletableFuture<>());
     queue.add(write);
-    return write.status();
+    return write.result();
   }
 
   private CompletableFuture<?> sendBatch(List<PendingWrite> batch) {
@@ -173,7 +174,8 @@ final class GroupWriter {
     calls.getDirectory().observeCommit(groupId, result.version());
     for (int index = 0; index < writes.size(); index++) {
       PendingWrite write = writes.get(index);
-      MutationStatus status = result.statuses().get(index);
+      MutationResult mutationResult = result.results().get(index);
+      MutationStatus status = mutationResult.status();
       if (status == MutationStatus.STALE_STAMP) {
         queue.add(write.withFirstVersion(result.version()));
         continue;
@@ -181,16 +183,16 @@ final class GroupWriter {
       if (status == MutationStatus.OK
           && result.version() != 0
           && !result.supersededIndexes().contains(index)) {
-        listener.onCommitted(groupId, result.version(), write.mutation());
+        listener.onCommitted(groupId, result.version(), write.mutation(), mutationResult);
       }
-      write.status().complete(status);
+      write.result().complete(mutationResult);
     }
   }
 
   private static void failWrites(List<PendingWrite> writes) {
     writes.forEach(write ->
         write
-            .status()
+            .result()
             .completeExceptionally(GroupCalls.createTimeoutException(write.mutation().key())));
   }
 }

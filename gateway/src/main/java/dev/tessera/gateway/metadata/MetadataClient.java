@@ -1,14 +1,19 @@
 package dev.tessera.gateway.metadata;
 
+import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.ObjectPage;
+import dev.tessera.protocol.metadata.Query;
+import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.ObjectRecord;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  * otherwise {@code UNAVAILABLE}, after which a write may or may not have taken effect.
  */
 public interface MetadataClient {
+  /** Returns the latest version, which may be a delete marker. */
   CompletableFuture<Optional<ObjectRecord>> getObject(ObjectKey key, Requester requester);
+
+  /** Answers {@code query} for the part of its range that the owner of its first position holds. */
+  CompletableFuture<QueryResult> readQuery(Query query, Requester requester);
 
   /**
    * Lists up to {@code maxEntries} (at least 1) objects and common prefixes.
@@ -57,14 +66,28 @@ public interface MetadataClient {
    * disconnected. The status is never {@code WRONG_RANGE}, {@code STALE_STAMP} or {@code
    * BUCKET_CLOSED}.
    */
-  CompletableFuture<MutationStatus> writeMutation(Mutation mutation, WriteSource source);
+  CompletableFuture<MutationResult> writeMutation(Mutation mutation, WriteSource source);
+
+  /**
+   * Writes one mutation to each owned part of {@code range}, in order, until one is not {@code OK}.
+   */
+  CompletableFuture<MutationStatus> writeToEachPart(
+      KeyRange range, Function<KeyRange, Mutation> createMutation);
 
   /**
    * Closes every range of a bucket for deletion {@code attempt}. Returns {@code OK}, {@code
    * BUCKET_NOT_EMPTY} or {@code ATTEMPT_ABORTED}.
    */
-  CompletableFuture<MutationStatus> closeBucket(long bucketId, int attempt);
+  default CompletableFuture<MutationStatus> closeBucket(long bucketId, int attempt) {
+    return writeToEachPart(
+        KeyRange.ofBucket(bucketId),
+        part -> new Mutation.CloseBucket(part.start(), part.end(), attempt));
+  }
 
   /** Reopens every range of a bucket, after the coordinator has aborted {@code attempt}. */
-  CompletableFuture<MutationStatus> reopenBucket(long bucketId, int attempt);
+  default CompletableFuture<MutationStatus> reopenBucket(long bucketId, int attempt) {
+    return writeToEachPart(
+        KeyRange.ofBucket(bucketId),
+        part -> new Mutation.ReopenBucket(part.start(), part.end(), attempt));
+  }
 }

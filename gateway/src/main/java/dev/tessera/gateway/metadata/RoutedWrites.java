@@ -7,6 +7,7 @@ import dev.tessera.gateway.metadata.RoutingTable.Route;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
@@ -39,7 +40,7 @@ final class RoutedWrites {
     this.listener = listener;
   }
 
-  CompletableFuture<MutationStatus> writeMutation(Mutation mutation, WriteSource source) {
+  CompletableFuture<MutationResult> writeMutation(Mutation mutation, WriteSource source) {
     if (pendingCount == MAX_PENDING_WRITE_COUNT) {
       return failedFuture(
           new RpcException(
@@ -47,17 +48,17 @@ final class RoutedWrites {
               "pendingCount=" + pendingCount + " writes are waiting"));
     }
     pendingCount++;
-    CompletableFuture<MutationStatus> result = new CompletableFuture<>();
+    CompletableFuture<MutationResult> result = new CompletableFuture<>();
     routeWrite(
         mutation.key(),
         _ -> mutation,
         source,
-        (_, status) -> {
+        (_, committed) -> {
           pendingCount--;
-          if (status == MutationStatus.BUCKET_CLOSED) {
+          if (committed.status() == MutationStatus.BUCKET_CLOSED) {
             result.completeExceptionally(new BucketClosedException(mutation.key().getBucketId()));
           } else {
-            result.complete(status);
+            result.complete(committed);
           }
         },
         failure -> {
@@ -80,11 +81,11 @@ final class RoutedWrites {
         range.start(),
         route -> createMutation.apply(range.intersect(route.owned().range())),
         WriteSource.withoutClient(calls.getDirectory().getClocks()),
-        (route, status) ->
+        (route, result) ->
             rest.complete(
-                status == MutationStatus.OK
+                result.status() == MutationStatus.OK
                     ? writeToEachPart(new KeyRange(route.getEnd(), range.end()), createMutation)
-                    : completedFuture(status)),
+                    : completedFuture(result.status())),
         rest::completeExceptionally);
     return rest.thenCompose(status -> status);
   }
@@ -93,7 +94,7 @@ final class RoutedWrites {
       ObjectKey key,
       Function<Route, Mutation> createMutation,
       WriteSource source,
-      BiConsumer<Route, MutationStatus> onResult,
+      BiConsumer<Route, MutationResult> onResult,
       Consumer<Throwable> onFailure) {
     IntConsumer retry =
         groupId -> {
@@ -115,11 +116,11 @@ final class RoutedWrites {
             groupId -> new GroupWriter(groupId, calls, random.nextLong(), listener));
     Futures.onComplete(
         writer.writeMutation(createMutation.apply(route), source),
-        status -> {
-          if (status == MutationStatus.WRONG_RANGE) {
+        result -> {
+          if (result.status() == MutationStatus.WRONG_RANGE) {
             retry.accept(route.groupId());
           } else {
-            onResult.accept(route, status);
+            onResult.accept(route, result);
           }
         },
         onFailure);

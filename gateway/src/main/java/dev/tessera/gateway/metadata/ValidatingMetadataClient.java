@@ -3,6 +3,7 @@ package dev.tessera.gateway.metadata;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.ObjectPage;
 import dev.tessera.protocol.metadata.Query;
@@ -15,6 +16,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,12 +52,7 @@ public final class ValidatingMetadataClient implements MetadataClient {
 
   @Override
   public CompletableFuture<Optional<ObjectRecord>> getObject(ObjectKey key, Requester requester) {
-    return reads
-        .readQuery(new Query.GetObject(key), requester)
-        .thenApply(result ->
-            result instanceof QueryResult.FoundObject found
-                ? Optional.of(found.decodeObject())
-                : Optional.empty());
+    return reads.readQuery(new Query.GetObject(key), requester).thenApply(QueryResult::findObject);
   }
 
   @Override
@@ -94,33 +91,32 @@ public final class ValidatingMetadataClient implements MetadataClient {
   }
 
   @Override
-  public CompletableFuture<MutationStatus> writeMutation(Mutation mutation, WriteSource source) {
+  public CompletableFuture<MutationResult> writeMutation(Mutation mutation, WriteSource source) {
     return writes.writeMutation(mutation, source);
   }
 
   @Override
-  public CompletableFuture<MutationStatus> closeBucket(long bucketId, int attempt) {
-    return writes.writeToEachPart(
-        KeyRange.ofBucket(bucketId),
-        part -> new Mutation.CloseBucket(part.start(), part.end(), attempt));
+  public CompletableFuture<MutationStatus> writeToEachPart(
+      KeyRange range, Function<KeyRange, Mutation> createMutation) {
+    return writes.writeToEachPart(range, createMutation);
   }
 
   @Override
-  public CompletableFuture<MutationStatus> reopenBucket(long bucketId, int attempt) {
-    return writes.writeToEachPart(
-        KeyRange.ofBucket(bucketId),
-        part -> new Mutation.ReopenBucket(part.start(), part.end(), attempt));
+  public CompletableFuture<QueryResult> readQuery(Query query, Requester requester) {
+    return reads.readQuery(query, requester);
   }
 
   /** Saves the refill when a client reads back what it wrote. */
-  private void cacheWrite(int groupId, long version, Mutation mutation) {
+  private void cacheWrite(int groupId, long version, Mutation mutation, MutationResult result) {
     reads.observeCommit(groupId, version);
     if (mutation instanceof Mutation.PutObject put) {
       cache.putEntry(
           new Query.GetObject(put.key()),
           groupId,
           new CacheEntry(
-              version, new QueryResult.FoundObject(ObjectRecord.CODEC.encode(put.object()))));
+              version,
+              new QueryResult.FoundObject(
+                  ObjectRecord.CODEC.encode(put.object().withVersion(result.version())))));
     }
   }
 }

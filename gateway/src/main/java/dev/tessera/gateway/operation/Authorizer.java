@@ -8,21 +8,11 @@ import dev.tessera.s3.Operation;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.S3Request;
-import io.netty.util.AsciiString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Maps requests to actions, and allows only what both a grant and any session policy allow. */
 final class Authorizer {
-  private static final AsciiString LOCK_MODE = AsciiString.cached("x-amz-object-lock-mode");
-  private static final AsciiString RETAIN_UNTIL =
-      AsciiString.cached("x-amz-object-lock-retain-until-date");
-  private static final AsciiString LEGAL_HOLD = AsciiString.cached("x-amz-object-lock-legal-hold");
-  private static final AsciiString BYPASS_GOVERNANCE =
-      AsciiString.cached("x-amz-bypass-governance-retention");
-  private static final AsciiString LOCK_ENABLED =
-      AsciiString.cached("x-amz-bucket-object-lock-enabled");
-
   private Authorizer() {}
 
   /** Checks the path and headers of {@code head}. Operations check the other keys that it names. */
@@ -54,8 +44,13 @@ final class Authorizer {
   }
 
   /** Checks a copy that carries the tags of its source over to the request's key. */
-  static void authorizeTagCopy(Request request, String sourceBucket, String sourceName) {
-    requireAction(request, Action.GET_OBJECT_TAGGING, sourceBucket, sourceName);
+  static void authorizeTagCopy(
+      Request request, String sourceBucket, String sourceName, boolean namesVersion) {
+    requireAction(
+        request,
+        namesVersion ? Action.GET_OBJECT_VERSION_TAGGING : Action.GET_OBJECT_TAGGING,
+        sourceBucket,
+        sourceName);
     requireAction(request, Action.PUT_OBJECT_TAGGING, request.head.bucket(), request.head.key());
   }
 
@@ -128,6 +123,16 @@ final class Authorizer {
       case DELETE_BUCKET -> Action.DELETE_BUCKET;
       case GET_BUCKET_LOCATION -> Action.GET_BUCKET_LOCATION;
       case GET_BUCKET_VERSIONING -> Action.GET_BUCKET_VERSIONING;
+      case PUT_BUCKET_VERSIONING -> Action.PUT_BUCKET_VERSIONING;
+      case GET_OBJECT_LOCK_CONFIGURATION -> Action.GET_BUCKET_OBJECT_LOCK_CONFIGURATION;
+      case PUT_OBJECT_LOCK_CONFIGURATION -> Action.PUT_BUCKET_OBJECT_LOCK_CONFIGURATION;
+      case GET_BUCKET_LIFECYCLE_CONFIGURATION -> Action.GET_LIFECYCLE_CONFIGURATION;
+      case PUT_BUCKET_LIFECYCLE_CONFIGURATION, DELETE_BUCKET_LIFECYCLE ->
+          Action.PUT_LIFECYCLE_CONFIGURATION;
+      case GET_OBJECT_RETENTION -> Action.GET_OBJECT_RETENTION;
+      case PUT_OBJECT_RETENTION -> Action.PUT_OBJECT_RETENTION;
+      case GET_OBJECT_LEGAL_HOLD -> Action.GET_OBJECT_LEGAL_HOLD;
+      case PUT_OBJECT_LEGAL_HOLD -> Action.PUT_OBJECT_LEGAL_HOLD;
       case GET_BUCKET_CORS -> Action.GET_BUCKET_CORS;
       case PUT_BUCKET_CORS, DELETE_BUCKET_CORS -> Action.PUT_BUCKET_CORS;
       case HEAD_BUCKET, DELETE_OBJECTS, PREFLIGHT, ASSUME_ROLE ->
@@ -148,25 +153,21 @@ final class Authorizer {
       if (!head.headers().get(AmzHeaders.TAGGING, "").isEmpty()) {
         requireAction(request, Action.PUT_OBJECT_TAGGING, bucket, name);
       }
-      if (head.headers().contains(LOCK_MODE) || head.headers().contains(RETAIN_UNTIL)) {
+      if (head.headers().contains(LockDocuments.MODE)
+          || head.headers().contains(LockDocuments.RETAIN_UNTIL)) {
         requireAction(request, Action.PUT_OBJECT_RETENTION, bucket, name);
       }
-      if (head.headers().contains(LEGAL_HOLD)) {
+      if (head.headers().contains(LockDocuments.LEGAL_HOLD)) {
         requireAction(request, Action.PUT_OBJECT_LEGAL_HOLD, bucket, name);
       }
     } else if (action == Action.CREATE_BUCKET) {
-      if (isEnabled(head, LOCK_ENABLED)) {
+      if (LockDocuments.parseFlag(head, LockDocuments.LOCK_ENABLED)) {
         requireAction(request, Action.PUT_BUCKET_VERSIONING, bucket, name);
         requireAction(request, Action.PUT_BUCKET_OBJECT_LOCK_CONFIGURATION, bucket, name);
       }
-    } else if (isEnabled(head, BYPASS_GOVERNANCE)) {
+    } else if (LockDocuments.parseFlag(head, LockDocuments.BYPASS_GOVERNANCE)) {
       requireAction(request, Action.BYPASS_GOVERNANCE_RETENTION, bucket, name);
     }
-  }
-
-  /** Any value but {@code false} counts, so that no operation can read more into the header. */
-  private static boolean isEnabled(S3Request head, AsciiString header) {
-    return !head.headers().get(header, "false").equalsIgnoreCase("false");
   }
 
   private static void requireBucketAccess(Request request, String bucket) {

@@ -20,7 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** The operations on buckets themselves. */
-record BucketOperations(Store store, BucketRegistry registry, String region) {
+record BucketOperations(
+    Store store, BucketSettingsOperations settings, BucketRegistry registry, String region) {
   private static final int MAX_CONFIGURATION_BYTES = 16 << 10;
   private static final int MAX_LISTED_BUCKETS = 10_000;
 
@@ -74,6 +75,7 @@ record BucketOperations(Store store, BucketRegistry registry, String region) {
 
   CompletableFuture<S3Response> createBucket(Request request) {
     String name = request.head.bucket();
+    boolean enablesLock = LockDocuments.parseFlag(request.head, LockDocuments.LOCK_ENABLED);
     return store
         .readBody(request, MAX_CONFIGURATION_BYTES, Function.identity())
         .thenAccept(this::checkConfiguration)
@@ -92,14 +94,15 @@ record BucketOperations(Store store, BucketRegistry registry, String region) {
                     ? S3Error.TOO_MANY_BUCKETS.withMessage(
                         "The cluster has reached its bucket limit.")
                     : failure))
-        .thenApply(created -> {
+        .thenCompose(created -> {
           // In its default region, Amazon S3 lets an owner create a bucket again.
           if (created.isEmpty() && !region.equals(DEFAULT_REGION)) {
             throw S3Error.BUCKET_ALREADY_OWNED_BY_YOU.withMessage(
                 "bucket=" + name + " already exists.");
           }
-          return new S3Response(200).setHeader(HttpHeaderNames.LOCATION, "/" + name);
-        });
+          return enablesLock ? enableLock(request, created.isPresent()) : completedFuture(true);
+        })
+        .thenApply(_ -> new S3Response(200).setHeader(HttpHeaderNames.LOCATION, "/" + name));
   }
 
   CompletableFuture<S3Response> headBucket(Request request) {
@@ -115,11 +118,6 @@ record BucketOperations(Store store, BucketRegistry registry, String region) {
                     .writeText((region.equals(DEFAULT_REGION) ? "" : region).getBytes(UTF_8))));
   }
 
-  CompletableFuture<S3Response> getVersioning(Request request) {
-    return requireBucket(request)
-        .thenApply(_ -> S3Response.ofXml(new XmlWriter("VersioningConfiguration")));
-  }
-
   /** Lists one key first, so that an attempt on a bucket in use closes nothing. */
   CompletableFuture<S3Response> deleteBucket(Request request) {
     BucketResolver buckets = store.buckets();
@@ -130,7 +128,7 @@ record BucketOperations(Store store, BucketRegistry registry, String region) {
                 request.head.bucket(),
                 bucket ->
                     buckets
-                        .isEmpty(bucket)
+                        .hasNoVersions(bucket)
                         .thenCompose(empty -> {
                           Failures.checkStatus(
                               empty ? MutationStatus.OK : MutationStatus.BUCKET_NOT_EMPTY);
@@ -138,6 +136,24 @@ record BucketOperations(Store store, BucketRegistry registry, String region) {
                               .deleteBucket(request, bucket)
                               .thenApply(_ -> new S3Response(204));
                         })));
+  }
+
+  /**
+   * The retry of an interrupted creation finds an empty bucket. One with objects is not changed.
+   */
+  private CompletableFuture<Boolean> enableLock(Request request, boolean isNew) {
+    String name = request.head.bucket();
+    return (isNew
+            ? completedFuture(true)
+            : store.buckets().withBucket(name, store.buckets()::hasNoVersions))
+        .thenCompose(empty -> empty ? settings.enableLock(request) : settings.getSettings(request))
+        .thenApply(current -> {
+          if (!current.lockEnabled()) {
+            throw S3Error.BUCKET_ALREADY_OWNED_BY_YOU.withMessage(
+                "bucket=" + name + " already exists without object lock.");
+          }
+          return true;
+        });
   }
 
   private CompletableFuture<Optional<Bucket>> registerBucket(Request request) {

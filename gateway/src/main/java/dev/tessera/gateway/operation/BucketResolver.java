@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.tessera.gateway.metadata.BucketClosedException;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.Requester;
+import dev.tessera.gateway.metadata.VersionClient;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
@@ -13,6 +14,7 @@ import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.rpc.Futures;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -60,6 +62,14 @@ final class BucketResolver {
     return metadata
         .listObjects(prefix, prefix, NO_DELIMITER, 1, Requester.ALWAYS_WAITING)
         .thenApply(page -> page.entries().isEmpty());
+  }
+
+  /** Like {@link #isEmpty}, but also counts noncurrent versions and delete markers. */
+  CompletableFuture<Boolean> hasNoVersions(Bucket bucket) {
+    ObjectKey prefix = ObjectKey.of(bucket.id(), "");
+    return new VersionClient(metadata)
+        .listVersions(prefix, prefix, null, "", 1, Requester.ALWAYS_WAITING)
+        .thenApply(List::isEmpty);
   }
 
   /**

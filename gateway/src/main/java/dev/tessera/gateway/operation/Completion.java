@@ -100,7 +100,9 @@ record Completion(List<ListedPart> listedParts) {
             record.uploadId(),
             parts.stream()
                 .map(part -> new Part(part.number(), part.summary().size(), part.checksum()))
-                .toList()));
+                .toList()),
+        null,
+        record.lock());
   }
 
   private List<PartRecord> selectParts(Upload upload) {

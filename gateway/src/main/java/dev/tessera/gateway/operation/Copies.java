@@ -9,14 +9,15 @@ import dev.tessera.gateway.transfer.ContentWriter.Limits;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.cluster.Action;
 import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.object.ObjectLock;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
+import dev.tessera.protocol.object.VersionId;
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.ByteRange;
 import dev.tessera.s3.Names;
 import dev.tessera.s3.PercentEncoding;
 import dev.tessera.s3.Preconditions;
-import dev.tessera.s3.Router;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
 import dev.tessera.s3.payload.ByteSource;
@@ -28,10 +29,11 @@ import dev.tessera.s3.xml.XmlWriter;
 import io.netty.buffer.ByteBuf;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** CopyObject and UploadPartCopy. A copy has its own blobs, so no blob ever has two owners. */
 record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) {
-  private record Source(String bucket, String name) {}
+  private record Source(String bucket, String name, @Nullable VersionId versionId) {}
 
   CompletableFuture<S3Response> copyObject(Request request) {
     S3Request head = request.head;
@@ -39,7 +41,8 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
     boolean replacesHeaders = isReplaced(head, "x-amz-metadata-directive");
     boolean replacesTags = isReplaced(head, "x-amz-tagging-directive");
     ChecksumAlgorithm requestedAlgorithm = DeclaredChecksum.findRequestedAlgorithm(head);
-    boolean inPlace = source.equals(new Source(head.bucket(), head.key()));
+    boolean inPlace = source.equals(new Source(head.bucket(), head.key(), null));
+    ObjectLock lock = LockDocuments.parseHeaders(head, store);
     Condition requestedCondition = WriteConditions.parseCondition(head);
     // A copy in place must not undo a write that commits while it reads.
     boolean guarded =
@@ -51,86 +54,102 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
           "A copy of an object to itself must replace its metadata, tags or checksum.");
     }
     return withSourceObject(
-            request,
-            source,
-            object -> {
-              if (!replacesTags && !object.tags().isEmpty()) {
-                request.checkAuthorization(
-                    () -> Authorizer.authorizeTagCopy(request, source.bucket, source.name));
-              }
-              NewObject target =
-                  new NewObject(
-                      head.key(),
-                      replacesHeaders ? StoredHeaders.extractHeaders(head) : object.headers(),
-                      replacesTags ? Tagging.parseHeader(head) : object.tags(),
-                      guarded ? new Condition(object.summary().etag(), false) : requestedCondition);
-              ChecksumAlgorithm algorithm =
-                  requestedAlgorithm == null && object.checksum() != null
-                      ? Checksums.getAlgorithm(object.checksum())
-                      : requestedAlgorithm;
-              return withSourceBytes(
-                      request,
-                      object,
-                      new ByteRange(0, object.summary().size()),
-                      bytes ->
-                          objectWrites.writeObject(
-                              request,
-                              target,
-                              bytes,
-                              PayloadDigests.createUnchecked(algorithm),
-                              Limits.ofInlineThreshold(Store.MAX_INLINE_BYTES)))
-                  .exceptionallyCompose(failure ->
-                      failedFuture(
-                          guarded && Failures.hasError(failure, S3Error.PRECONDITION_FAILED)
-                              ? Failures.createUnavailable(
-                                  "The object was replaced during the copy.")
-                              : failure));
-            })
-        .thenApply(copy ->
-            S3Response.ofXml(
-                Checksums.writeValueAndType(
-                    createResult("CopyObjectResult", copy.summary()), copy.checksum())));
+        request,
+        source,
+        object -> {
+          if (!replacesTags && !object.tags().isEmpty()) {
+            request.checkAuthorization(() ->
+                Authorizer.authorizeTagCopy(
+                    request, source.bucket, source.name, source.versionId != null));
+          }
+          NewObject target =
+              new NewObject(
+                  head.key(),
+                  replacesHeaders ? StoredHeaders.extractHeaders(head) : object.headers(),
+                  replacesTags ? Tagging.parseHeader(head) : object.tags(),
+                  guarded ? new Condition(object.summary().etag(), false) : requestedCondition,
+                  lock);
+          ChecksumAlgorithm algorithm =
+              requestedAlgorithm == null && object.checksum() != null
+                  ? Checksums.getAlgorithm(object.checksum())
+                  : requestedAlgorithm;
+          return withSourceBytes(
+                  request,
+                  object,
+                  new ByteRange(0, object.summary().size()),
+                  bytes ->
+                      objectWrites.writeObject(
+                          request,
+                          target,
+                          bytes,
+                          PayloadDigests.createUnchecked(algorithm),
+                          Limits.ofInlineThreshold(Store.MAX_INLINE_BYTES)))
+              .exceptionallyCompose(failure ->
+                  failedFuture(
+                      guarded && Failures.hasError(failure, S3Error.PRECONDITION_FAILED)
+                          ? Failures.createUnavailable("The object was replaced during the copy.")
+                          : failure))
+              .thenApply(copy ->
+                  VersionHeaders.setNewVersion(
+                      S3Response.ofXml(
+                          Checksums.writeValueAndType(
+                              createResult("CopyObjectResult", copy.summary()), copy.checksum())),
+                      copy));
+        });
   }
 
   CompletableFuture<S3Response> copyPart(Request request) {
     Source source = parseSource(request);
     String rangeHeader = request.head.getHeader("x-amz-copy-source-range");
     return withSourceObject(
-            request,
-            source,
-            object -> {
-              long size = object.summary().size();
-              ByteRange range =
-                  rangeHeader == null
-                      ? new ByteRange(0, size)
-                      : ByteRange.parseCopyRange(rangeHeader, size);
-              return withSourceBytes(
+        request,
+        source,
+        object -> {
+          long size = object.summary().size();
+          ByteRange range =
+              rangeHeader == null
+                  ? new ByteRange(0, size)
+                  : ByteRange.parseCopyRange(rangeHeader, size);
+          return withSourceBytes(
                   request,
                   object,
                   range,
-                  bytes -> uploads.writePart(request, bytes, PayloadDigests::createUnchecked));
-            })
-        .thenApply(part ->
-            S3Response.ofXml(
-                Checksums.writeValue(
-                    createResult("CopyPartResult", part.summary()), part.checksum())));
+                  bytes -> uploads.writePart(request, bytes, PayloadDigests::createUnchecked))
+              .thenApply(part ->
+                  S3Response.ofXml(
+                      Checksums.writeValue(
+                          createResult("CopyPartResult", part.summary()), part.checksum())));
+        });
   }
 
-  private <T> CompletableFuture<T> withSourceObject(
-      Request request, Source source, Function<ObjectRecord, CompletableFuture<T>> write) {
+  private CompletableFuture<S3Response> withSourceObject(
+      Request request, Source source, Function<ObjectRecord, CompletableFuture<S3Response>> write) {
     return store
         .readEmptyBody(request)
         .thenCompose(_ ->
             ObjectReads.retryOnMissingBlob(() ->
                 store
-                    .getObject(request, source.bucket, source.name)
+                    .getObject(request, source.bucket, source.name, source.versionId)
+                    .exceptionallyCompose(failure ->
+                        failedFuture(
+                            Failures.hasError(failure, S3Error.METHOD_NOT_ALLOWED)
+                                ? S3Error.INVALID_REQUEST.withMessage(
+                                    "The source of a copy must not be a delete marker.")
+                                : failure))
                     .thenCompose(object -> {
                       ObjectSummary summary = object.summary();
                       if (!Preconditions.ofCopySource(request.head)
                           .checkModified(summary.etag(), summary.lastModifiedMillis())) {
                         throw Preconditions.createFailure();
                       }
-                      return write.apply(object);
+                      return write
+                          .apply(object)
+                          .thenApply(response ->
+                              object.version() == null
+                                  ? response
+                                  : response.setHeader(
+                                      "x-amz-copy-source-version-id",
+                                      object.getVersion().id().format()));
                     })));
   }
 
@@ -187,9 +206,10 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
   private static Source parseSource(Request request) {
     String header = request.head.headers().get(AmzHeaders.COPY_SOURCE, "");
     int query = header.lastIndexOf("?versionId=");
-    if (query >= 0) {
-      Router.checkVersionId(header.substring(header.indexOf('=', query) + 1));
-    }
+    VersionId versionId =
+        query < 0
+            ? null
+            : VersionHeaders.parseVersionId(header.substring(header.indexOf('=', query) + 1));
     String path = PercentEncoding.decodePath(query < 0 ? header : header.substring(0, query));
     String[] parts = path.substring(path.startsWith("/") ? 1 : 0).split("/", 2);
     if (parts.length < 2 || !Names.isValidBucket(parts[0]) || parts[1].isEmpty()) {
@@ -199,7 +219,7 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
     Action action = query < 0 ? Action.GET_OBJECT : Action.GET_OBJECT_VERSION;
     request.checkAuthorization(
         () -> Authorizer.requireAction(request, action, parts[0], Names.checkKeyLength(parts[1])));
-    return new Source(parts[0], parts[1]);
+    return new Source(parts[0], parts[1], versionId);
   }
 
   private static boolean isReplaced(S3Request head, String directive) {

@@ -29,6 +29,9 @@ public final class Dispatcher implements RequestHandler {
   private final ObjectReads reads;
   private final ObjectWrites writes;
   private final ObjectListing objectListing;
+  private final VersionListing versionListing;
+  private final BucketSettingsOperations bucketSettings;
+  private final ObjectLocks locks;
   private final UploadListing uploadListing;
   private final MultipartUploads uploads;
   private final Copies copies;
@@ -58,7 +61,10 @@ public final class Dispatcher implements RequestHandler {
             new BucketResolver(backends.buckets(), backends.metadata()),
             transfers);
     authenticator = new Authenticator(accessKeys, backends.refreshAccessKeys());
-    buckets = new BucketOperations(store, backends.buckets(), settings.region);
+    bucketSettings = new BucketSettingsOperations(store);
+    locks = new ObjectLocks(store, bucketSettings);
+    versionListing = new VersionListing(store);
+    buckets = new BucketOperations(store, bucketSettings, backends.buckets(), settings.region);
     reads = new ObjectReads(store);
     writes = new ObjectWrites(store);
     objectListing = new ObjectListing(store);
@@ -154,7 +160,7 @@ public final class Dispatcher implements RequestHandler {
       case UPLOAD_PART_COPY -> copies.copyPart(request);
       case LIST_OBJECTS -> objectListing.listV1(request);
       case LIST_OBJECTS_V2 -> objectListing.listV2(request);
-      case LIST_OBJECT_VERSIONS -> objectListing.listVersions(request);
+      case LIST_OBJECT_VERSIONS -> versionListing.listVersions(request);
       case LIST_MULTIPART_UPLOADS -> uploadListing.listUploads(request);
       case CREATE_MULTIPART_UPLOAD -> uploads.createUpload(request);
       case UPLOAD_PART -> uploads.uploadPart(request);
@@ -170,7 +176,17 @@ public final class Dispatcher implements RequestHandler {
       case HEAD_BUCKET -> buckets.headBucket(request);
       case DELETE_BUCKET -> buckets.deleteBucket(request);
       case GET_BUCKET_LOCATION -> buckets.getLocation(request);
-      case GET_BUCKET_VERSIONING -> buckets.getVersioning(request);
+      case GET_BUCKET_VERSIONING -> bucketSettings.getVersioning(request);
+      case PUT_BUCKET_VERSIONING -> bucketSettings.putVersioning(request);
+      case GET_OBJECT_LOCK_CONFIGURATION -> bucketSettings.getLockConfiguration(request);
+      case PUT_OBJECT_LOCK_CONFIGURATION -> bucketSettings.putLockConfiguration(request);
+      case GET_BUCKET_LIFECYCLE_CONFIGURATION -> bucketSettings.getLifecycle(request);
+      case PUT_BUCKET_LIFECYCLE_CONFIGURATION -> bucketSettings.putLifecycle(request);
+      case DELETE_BUCKET_LIFECYCLE -> bucketSettings.deleteLifecycle(request);
+      case GET_OBJECT_RETENTION -> locks.getRetention(request);
+      case PUT_OBJECT_RETENTION -> locks.putRetention(request);
+      case GET_OBJECT_LEGAL_HOLD -> locks.getLegalHold(request);
+      case PUT_OBJECT_LEGAL_HOLD -> locks.putLegalHold(request);
       case GET_BUCKET_CORS -> cors.getConfiguration(request);
       case PUT_BUCKET_CORS -> cors.putConfiguration(request);
       case DELETE_BUCKET_CORS -> cors.deleteConfiguration(request);

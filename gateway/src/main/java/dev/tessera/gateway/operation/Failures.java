@@ -68,13 +68,26 @@ final class Failures {
       case PRECONDITION_FAILED -> throw Preconditions.createFailure();
       case NO_SUCH_KEY -> throw createNoSuchKey();
       case NO_SUCH_UPLOAD -> throw createNoSuchUpload();
+      case NO_SUCH_VERSION -> throw createNoSuchVersion();
+      case DELETE_MARKER -> throw createDeleteMarkerError();
+      case OBJECT_LOCKED ->
+          throw S3Error.ACCESS_DENIED.withMessage("Object lock protects the version.");
+      case OVERWRITE_DENIED ->
+          throw S3Error.ACCESS_DENIED.withMessage("The write would destroy a version.");
+      case LOCK_NOT_ENABLED ->
+          throw S3Error.INVALID_REQUEST.withMessage("The bucket has no object lock configuration.");
       case INVALID_PART ->
           throw S3Error.INVALID_PART.withMessage("A part was replaced during the completion.");
       case STORAGE_FULL ->
           throw S3Error.INSUFFICIENT_STORAGE.withMessage("The disk of a metadata replica is full.");
       case BUCKET_NOT_EMPTY ->
           throw S3Error.BUCKET_NOT_EMPTY.withMessage("The bucket is not empty.");
-      case ATTEMPT_ABORTED, BUCKET_CLOSED, WRONG_RANGE, STALE_STAMP, GENERATION_FENCED ->
+      case ATTEMPT_ABORTED,
+          BUCKET_CLOSED,
+          WRONG_RANGE,
+          STALE_STAMP,
+          GENERATION_FENCED,
+          CLOCK_UNKNOWN ->
           throw createUnavailable("The write was not committed (" + status + ").");
     }
   }
@@ -90,6 +103,14 @@ final class Failures {
 
   static S3Exception createNoSuchKey() {
     return S3Error.NO_SUCH_KEY.withMessage("The specified key does not exist.");
+  }
+
+  static S3Exception createNoSuchVersion() {
+    return S3Error.NO_SUCH_VERSION.withMessage("The specified version does not exist.");
+  }
+
+  static S3Exception createDeleteMarkerError() {
+    return S3Error.METHOD_NOT_ALLOWED.withMessage("The specified version is a delete marker.");
   }
 
   static S3Exception createNoSuchUpload() {

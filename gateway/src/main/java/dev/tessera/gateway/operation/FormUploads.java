@@ -77,7 +77,12 @@ record FormUploads(Store store, Authenticator authenticator, ObjectWrites object
     return objectWrites
         .writeObject(
             request,
-            new NewObject(name, StoredHeaders.extractHeaders(put), tags, Condition.NONE),
+            new NewObject(
+                name,
+                StoredHeaders.extractHeaders(put),
+                tags,
+                Condition.NONE,
+                LockDocuments.parseHeaders(put, store)),
             form,
             PayloadDigests.create(
                 put,
@@ -94,7 +99,8 @@ record FormUploads(Store store, Authenticator authenticator, ObjectWrites object
               redirect.isEmpty()
                   ? createResponse(put, etag, fields.getOrDefault("success_action_status", ""))
                   : createRedirect(put, etag, redirect);
-          return Checksums.setHeaders(response.setEtag(etag), object.checksum());
+          return Checksums.setHeaders(
+              VersionHeaders.setNewVersion(response, object).setEtag(etag), object.checksum());
         });
   }
 

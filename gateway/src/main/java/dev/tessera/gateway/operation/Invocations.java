@@ -29,6 +29,11 @@ final class Invocations {
           case Mutation.PutObject put -> put.object().summary().etag();
           case Mutation.PutPart put -> put.part().summary().etag();
           case Mutation.SetTags setTags -> setTags.tags().toString();
+          // One DeleteObjects call may name several versions of a key.
+          case Mutation.DeleteVersion delete -> delete.versionId().format();
+          case Mutation.SetRetention set -> String.valueOf(set.retention());
+          case Mutation.SetLegalHold set -> set.legalHold().name();
+          case Mutation.ChangeSettings change -> Long.toString(change.settings().revision());
           // Each attempt has its own upload ID, which its response names.
           case Mutation.CreateUpload create -> create.upload().uploadId();
           default -> "";

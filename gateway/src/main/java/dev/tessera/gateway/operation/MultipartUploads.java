@@ -61,7 +61,8 @@ record MultipartUploads(Store store) {
             StoredHeaders.extractHeaders(head),
             Tagging.parseHeader(head),
             algorithm == null ? null : algorithm.name(),
-            type);
+            type,
+            LockDocuments.parseHeaders(head, store));
     return store
         .readEmptyBody(request)
         .thenCompose(_ ->
@@ -150,7 +151,8 @@ record MultipartUploads(Store store) {
                       "Location",
                       "/" + head.bucket() + "/" + PercentEncoding.encodePath(head.key()))
                   .writeEtag(object.summary().etag());
-          return S3Response.ofXml(Checksums.writeValueAndType(xml, object.checksum()));
+          return VersionHeaders.setNewVersion(
+              S3Response.ofXml(Checksums.writeValueAndType(xml, object.checksum())), object);
         });
   }
 
@@ -193,7 +195,7 @@ record MultipartUploads(Store store) {
           return store
               .admitAndCommit(
                   request, head.key(), key -> new Mutation.CompleteUpload(key, object, condition))
-              .thenApply(_ -> object);
+              .thenApply(result -> object.withVersion(result.version()));
         });
   }
 

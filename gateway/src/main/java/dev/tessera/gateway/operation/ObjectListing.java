@@ -15,7 +15,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** ListObjects, ListObjectsV2, and ListObjectVersions with each object as its only version. */
+/** ListObjects and ListObjectsV2. */
 record ObjectListing(Store store) {
   private static final ObjectPage EMPTY_PAGE = new ObjectPage(List.of(), null);
   private static final String OWNER = "<Owner>" + ListingQuery.OWNER_DETAILS + "</Owner>";
@@ -28,13 +28,13 @@ record ObjectListing(Store store) {
         .thenApply(page -> {
           // Clients decode every name of this version except the prefix.
           XmlWriter xml =
-              startResult("ListBucketResult", request, query, page)
+              startResult(request, query, page)
                   .writeElement("Prefix", query.prefix())
                   .writeElement("Marker", query.encodeName(marker));
           if (page.next() != null && !query.delimiter().isEmpty()) {
             query.writeName(xml, "NextMarker", page.entries().getLast().name());
           }
-          return finishResult(xml, query, page, "Contents", OWNER);
+          return finishResult(xml, query, page, OWNER);
         });
   }
 
@@ -50,7 +50,7 @@ record ObjectListing(Store store) {
             request, query, token == null || token.isEmpty() ? startAfter : decodeToken(token))
         .thenApply(page -> {
           XmlWriter xml =
-              startResult("ListBucketResult", request, query, page)
+              startResult(request, query, page)
                   .writeElement("Prefix", query.encodeName(query.prefix()))
                   .writeElement("KeyCount", page.entries().size())
                   .writeElement("ContinuationToken", token)
@@ -64,36 +64,7 @@ record ObjectListing(Store store) {
                     .encodeToString(page.entries().getLast().name()));
           }
           return finishResult(
-              xml,
-              query,
-              page,
-              "Contents",
-              "true".equals(head.getParameter("fetch-owner")) ? OWNER : "");
-        });
-  }
-
-  CompletableFuture<S3Response> listVersions(Request request) {
-    ListingQuery query = ListingQuery.parse(request.head, "max-keys");
-    String marker = request.head.getParameter("key-marker", "");
-    return listPage(request, query, marker)
-        .thenApply(page -> {
-          XmlWriter xml =
-              startResult("ListVersionsResult", request, query, page)
-                  .writeElement("Prefix", query.encodeName(query.prefix()))
-                  .writeElement("KeyMarker", query.encodeName(marker))
-                  .writeElement(
-                      "VersionIdMarker", request.head.getParameter("version-id-marker", ""));
-          if (page.next() != null) {
-            query
-                .writeName(xml, "NextKeyMarker", page.entries().getLast().name())
-                .writeElement("NextVersionIdMarker", "null");
-          }
-          return finishResult(
-              xml,
-              query,
-              page,
-              "Version",
-              "<VersionId>null</VersionId><IsLatest>true</IsLatest>" + OWNER);
+              xml, query, page, "true".equals(head.getParameter("fetch-owner")) ? OWNER : "");
         });
   }
 
@@ -125,33 +96,28 @@ record ObjectListing(Store store) {
                 : completedFuture(page));
   }
 
-  private static XmlWriter startResult(
-      String root, Request request, ListingQuery query, ObjectPage page) {
+  private static XmlWriter startResult(Request request, ListingQuery query, ObjectPage page) {
     int expectedBytes = 512;
     for (Entry entry : page.entries()) {
       expectedBytes += entry.name().length + ENTRY_MARKUP_BYTES;
     }
     return query
         .writeDelimiterAndEncoding(
-            new XmlWriter(root, expectedBytes).writeElement("Name", request.head.bucket()))
+            new XmlWriter("ListBucketResult", expectedBytes)
+                .writeElement("Name", request.head.bucket()))
         .writeElement("MaxKeys", query.maxEntries())
         .writeElement("IsTruncated", page.next() != null);
   }
 
   private static S3Response finishResult(
-      XmlWriter xml,
-      ListingQuery query,
-      ObjectPage page,
-      String objectElement,
-      String extraMarkup) {
-    String objectStart = "<" + objectElement + ">";
-    String objectEnd =
-        "<StorageClass>STANDARD</StorageClass>" + extraMarkup + "</" + objectElement + ">";
+      XmlWriter xml, ListingQuery query, ObjectPage page, String extraMarkup) {
+
+    String objectEnd = "<StorageClass>STANDARD</StorageClass>" + extraMarkup + "</Contents>";
     for (Entry entry : page.entries()) {
       ObjectSummary summary = entry.summary();
       if (summary != null) {
         query
-            .writeName(xml.writeMarkup(objectStart), "Key", entry.name())
+            .writeName(xml.writeMarkup("<Contents>"), "Key", entry.name())
             .writeTimestamp("LastModified", summary.lastModifiedMillis())
             .writeEtag(summary.etag())
             .writeElement("Size", summary.size())

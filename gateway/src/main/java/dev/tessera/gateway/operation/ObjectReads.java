@@ -62,7 +62,7 @@ record ObjectReads(Store store) {
             "ENABLED".equalsIgnoreCase(head.getHeader(AmzHeaders.CHECKSUM_MODE)));
     return retryOnMissingBlob(() ->
         store
-            .getObject(request, head.bucket(), head.key())
+            .getObject(request)
             .thenCompose(object -> respondWithObject(request, options, object)));
   }
 
@@ -78,12 +78,12 @@ record ObjectReads(Store store) {
           "x-amz-object-attributes=" + names + " is invalid.");
     }
     return store
-        .getObject(request, head.bucket(), head.key())
+        .getObject(request)
         .thenApply(object -> {
           ObjectSummary summary = object.summary();
           if (!Preconditions.ofRead(head)
               .checkModified(summary.etag(), summary.lastModifiedMillis())) {
-            return createResponse(304, summary);
+            return createResponse(304, object);
           }
           XmlWriter xml =
               new XmlWriter("GetObjectAttributesResponse")
@@ -104,7 +104,7 @@ record ObjectReads(Store store) {
               .writeElement(
                   "ObjectSize",
                   names.contains("ObjectSize") ? Long.toString(summary.size()) : null);
-          return createResponse(200, summary).setXml(xml);
+          return createResponse(200, object).setXml(xml);
         });
   }
 
@@ -113,7 +113,7 @@ record ObjectReads(Store store) {
     S3Request head = request.head;
     ObjectSummary summary = object.summary();
     if (!options.preconditions().checkModified(summary.etag(), summary.lastModifiedMillis())) {
-      S3Response response = createResponse(304, summary);
+      S3Response response = createResponse(304, object);
       StoredHeaders.applyHeaders(object.headers(), head, response);
       return completedFuture(response);
     }
@@ -126,11 +126,14 @@ record ObjectReads(Store store) {
     ByteRange range = partial == null ? new ByteRange(0, summary.size()) : partial;
     // Content-Range cannot describe an empty part.
     boolean isPartial = partial != null && partial.length() > 0;
-    S3Response response = createResponse(isPartial ? 206 : 200, summary);
+    S3Response response = createResponse(isPartial ? 206 : 200, object);
     response.setHeader(HttpHeaderNames.ACCEPT_RANGES, HttpHeaderValues.BYTES);
     StoredHeaders.applyHeaders(object.headers(), head, response);
     if (isPartial) {
       response.setHeader(HttpHeaderNames.CONTENT_RANGE, range.formatContentRange(summary.size()));
+    }
+    if (object.lock() != null) {
+      ObjectLocks.setHeaders(request, object.getLock(), response);
     }
     if (!object.tags().isEmpty()) {
       response.setHeader("x-amz-tagging-count", Integer.toString(object.tags().size()));
@@ -161,8 +164,9 @@ record ObjectReads(Store store) {
     }
   }
 
-  private static S3Response createResponse(int status, ObjectSummary summary) {
-    return new S3Response(status)
+  private static S3Response createResponse(int status, ObjectRecord object) {
+    ObjectSummary summary = object.summary();
+    return VersionHeaders.setVersion(new S3Response(status), object.version())
         .setEtag(summary.etag())
         .setHeader(
             HttpHeaderNames.LAST_MODIFIED, Timestamps.formatHttp(summary.lastModifiedMillis()));

@@ -4,12 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.transfer.ContentWriter.Limits;
 import dev.tessera.gateway.transfer.StoredContent;
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.object.Attribute;
+import dev.tessera.protocol.object.ObjectLock;
 import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.protocol.object.VersionId;
+import dev.tessera.protocol.object.VersionInfo;
 import dev.tessera.s3.Names;
-import dev.tessera.s3.Router;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.S3Request;
@@ -22,7 +25,6 @@ import dev.tessera.s3.xml.XmlElement;
 import dev.tessera.s3.xml.XmlWriter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -56,18 +58,25 @@ record ObjectWrites(Store store) {
                 head.key(),
                 StoredHeaders.extractHeaders(head),
                 Tagging.parseHeader(head),
-                WriteConditions.parseCondition(head)),
+                WriteConditions.parseCondition(head),
+                LockDocuments.parseHeaders(head, store)),
             request.exchange.getBody(),
             createBodyDigests(request, null),
             Limits.ofInlineThreshold(Store.MAX_INLINE_BYTES))
         .thenApply(object ->
             Checksums.setHeaders(
-                new S3Response(200).setEtag(object.summary().etag()), object.checksum()));
+                VersionHeaders.setNewVersion(new S3Response(200), object)
+                    .setEtag(object.summary().etag()),
+                object.checksum()));
   }
 
   /** Everything about an object to create except its bytes. */
   record NewObject(
-      String name, List<Attribute> headers, List<Attribute> tags, Condition condition) {}
+      String name,
+      List<Attribute> headers,
+      List<Attribute> tags,
+      Condition condition,
+      @Nullable ObjectLock lock) {}
 
   /** Stores {@code source} and commits it as an object. */
   CompletableFuture<ObjectRecord> writeObject(
@@ -83,12 +92,18 @@ record ObjectWrites(Store store) {
 
   CompletableFuture<S3Response> deleteObject(Request request) {
     Condition condition = WriteConditions.parseCondition(request.head);
+    VersionId id = VersionHeaders.findVersionId(request.head);
     return store
         .readEmptyBody(request)
         .thenCompose(_ ->
             store.admitAndCommit(
-                request, request.head.key(), key -> new Mutation.DeleteObject(key, condition)))
-        .thenApply(_ -> new S3Response(204));
+                request, request.head.key(), key -> createDeletion(request, key, id, condition)))
+        .thenApply(result ->
+            VersionHeaders.setVersion(
+                new S3Response(204),
+                result.version() == null && id != null
+                    ? new VersionInfo(id, false, 0)
+                    : result.version()));
   }
 
   CompletableFuture<S3Response> deleteObjects(Request request) {
@@ -107,12 +122,14 @@ record ObjectWrites(Store store) {
               request,
               objects.getFirst().getText("Key"),
               () -> {
-                List<CompletableFuture<Optional<S3Exception>>> errors =
+                List<CompletableFuture<Deletion>> deletions =
                     objects.stream().map(object -> deleteListedObject(request, object)).toList();
-                return CompletableFuture.allOf(errors.toArray(CompletableFuture<?>[]::new))
+                return CompletableFuture.allOf(deletions.toArray(CompletableFuture<?>[]::new))
                     .thenApply(_ ->
                         createDeleteResult(
-                            objects, errors, "true".equalsIgnoreCase(document.findText("Quiet"))));
+                            objects,
+                            deletions,
+                            "true".equalsIgnoreCase(document.findText("Quiet"))));
               });
         });
   }
@@ -126,19 +143,34 @@ record ObjectWrites(Store store) {
             target.headers,
             target.tags,
             stored.checksum(),
-            null);
+            null,
+            null,
+            target.lock);
     return store
         .commitMutation(
             request, target.name, key -> new Mutation.PutObject(key, object, target.condition))
-        .thenApply(_ -> object);
+        .thenApply(result -> object.withVersion(result.version()));
   }
 
-  private CompletableFuture<Optional<S3Exception>> deleteListedObject(
-      Request request, XmlElement object) {
+  private Mutation createDeletion(
+      Request request, ObjectKey key, @Nullable VersionId id, Condition condition) {
+    return id == null
+        ? new Mutation.DeleteObject(key, condition, store.getCurrentMillis())
+        : new Mutation.DeleteVersion(
+            key,
+            id,
+            condition,
+            LockDocuments.parseFlag(request.head, LockDocuments.BYPASS_GOVERNANCE));
+  }
+
+  /** The result of one entry of DeleteObjects, with the version that it added or removed. */
+  private record Deletion(@Nullable VersionInfo version, @Nullable S3Exception error) {}
+
+  private CompletableFuture<Deletion> deleteListedObject(Request request, XmlElement object) {
     return completedFuture(object.getText("Key"))
         .thenCompose(name -> {
           Names.checkKeyLength(name);
-          Router.checkVersionId(object.findText("VersionId"));
+          VersionId id = VersionHeaders.parseVersionId(object.findText("VersionId"));
           if (object.findText("Size") != null || object.findText("LastModifiedTime") != null) {
             throw S3Error.NOT_IMPLEMENTED.withMessage("The only supported condition is ETag.");
           }
@@ -149,23 +181,23 @@ record ObjectWrites(Store store) {
               key -> {
                 // This runs after the access key has been read again.
                 Authorizer.authorizeDeletion(request, name, object.findText("VersionId"));
-                return new Mutation.DeleteObject(key, condition);
+                return createDeletion(request, key, id, condition);
               });
         })
-        .handle((_, failure) ->
+        .handle((result, failure) ->
             failure == null
-                ? Optional.empty()
-                : Optional.of(Failures.toS3Exception(failure, request.exchange.getRequestId())));
+                ? new Deletion(result.version(), null)
+                : new Deletion(
+                    null, Failures.toS3Exception(failure, request.exchange.getRequestId())));
   }
 
   private static S3Response createDeleteResult(
-      List<XmlElement> objects,
-      List<CompletableFuture<Optional<S3Exception>>> errors,
-      boolean quiet) {
+      List<XmlElement> objects, List<CompletableFuture<Deletion>> deletions, boolean quiet) {
     XmlWriter xml = new XmlWriter("DeleteResult");
     for (int index = 0; index < objects.size(); index++) {
       XmlElement object = objects.get(index);
-      S3Exception error = errors.get(index).resultNow().orElse(null);
+      S3Exception error = deletions.get(index).resultNow().error();
+      VersionInfo version = deletions.get(index).resultNow().version();
       // A transient failure fails the whole request, which makes the client retry it.
       if (error != null && error.getError().getStatus() == 503) {
         throw Failures.createUnavailable("Some keys may not be deleted.");
@@ -177,6 +209,10 @@ record ObjectWrites(Store store) {
         xml.openElement(element)
             .writeElement("Key", object.getText("Key"))
             .writeElement("VersionId", object.findText("VersionId"));
+        if (version != null && version.deleteMarker()) {
+          xml.writeElement("DeleteMarker", true)
+              .writeElement("DeleteMarkerVersionId", version.id().format());
+        }
         if (error != null) {
           xml.writeElement("Code", error.getError().getCode())
               .writeElement("Message", error.getDetail());

@@ -4,53 +4,51 @@ import dev.tessera.protocol.cluster.Action;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Keeps credentials without {@link Action#OVERWRITE_OBJECT} from destroying an object by replacing
+ * Keeps credentials without {@link Action#OVERWRITE_OBJECT} from destroying a version by replacing
  * it. The write gets a condition, so the check is atomic with the commit.
  */
 final class OverwriteGuard {
-  private static final Condition IF_ABSENT = new Condition(null, true);
-
   private OverwriteGuard() {}
 
   /** Passes {@code mutation} to {@code writer}, with a condition if the request needs one. */
-  static CompletableFuture<MutationStatus> writeMutation(
+  static CompletableFuture<MutationResult> writeMutation(
       Request request,
       Bucket bucket,
       String name,
       Mutation mutation,
-      Function<Mutation, CompletableFuture<MutationStatus>> writer) {
-    Condition condition =
-        switch (mutation) {
-          case Mutation.PutObject put -> put.condition();
-          case Mutation.CompleteUpload complete -> complete.condition();
-          default -> IF_ABSENT;
-        };
-    if (condition.ifAbsent()
+      Function<Mutation, CompletableFuture<MutationResult>> writer) {
+    if (!(mutation instanceof Mutation.PutObject || mutation instanceof Mutation.CompleteUpload)
         || Authorizer.isAllowed(request, Action.OVERWRITE_OBJECT, bucket.name(), name)) {
       return writer.apply(mutation);
     }
-    if (condition.ifMatch() != null) {
-      throw Authorizer.createDenial(request, Action.OVERWRITE_OBJECT, bucket.name());
-    }
     return writer
-        .apply(requireAbsence(mutation))
-        .thenApply(status -> {
-          if (status == MutationStatus.PRECONDITION_FAILED) {
+        .apply(keepVersions(mutation))
+        .thenApply(result -> {
+          if (result.status() == MutationStatus.OVERWRITE_DENIED) {
             throw Authorizer.createDenial(request, Action.OVERWRITE_OBJECT, bucket.name());
           }
-          return status;
+          return result;
         });
   }
 
-  private static Mutation requireAbsence(Mutation mutation) {
-    return mutation instanceof Mutation.CompleteUpload complete
-        ? new Mutation.CompleteUpload(complete.key(), complete.object(), IF_ABSENT)
-        : new Mutation.PutObject(
-            mutation.key(), ((Mutation.PutObject) mutation).object(), IF_ABSENT);
+  private static Mutation keepVersions(Mutation mutation) {
+    return switch (mutation) {
+      case Mutation.PutObject put ->
+          new Mutation.PutObject(put.key(), put.object(), keepVersions(put.condition()));
+      case Mutation.CompleteUpload complete ->
+          new Mutation.CompleteUpload(
+              complete.key(), complete.object(), keepVersions(complete.condition()));
+      default -> mutation;
+    };
+  }
+
+  private static Condition keepVersions(Condition condition) {
+    return new Condition(condition.ifMatch(), condition.ifAbsent(), true);
   }
 }

@@ -3,17 +3,20 @@ package dev.tessera.gateway.operation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.gateway.metadata.VersionClient;
 import dev.tessera.gateway.metadata.WritePermit;
 import dev.tessera.gateway.transfer.ContentWriter;
 import dev.tessera.gateway.transfer.StoredContent;
 import dev.tessera.gateway.transfer.TransferResources;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
-import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.protocol.object.VersionId;
 import dev.tessera.s3.Operation;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
+import dev.tessera.s3.S3Request;
 import dev.tessera.s3.payload.ByteSource;
 import dev.tessera.s3.payload.DeclaredChecksum;
 import dev.tessera.s3.payload.PayloadDigests;
@@ -24,6 +27,7 @@ import io.netty.buffer.Unpooled;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The steps that operations share: reading a body, storing bytes and committing a mutation. */
 record Store(MetadataClient metadata, BucketResolver buckets, TransferResources transfers) {
@@ -35,12 +39,28 @@ record Store(MetadataClient metadata, BucketResolver buckets, TransferResources 
     return metadata.correctTime(System.currentTimeMillis());
   }
 
-  /** Returns the current version of an object, or fails with {@code NoSuchKey}. */
-  CompletableFuture<ObjectRecord> getObject(Request request, String bucketName, String name) {
+  /** Returns the object or the version that the request's URI names. */
+  CompletableFuture<ObjectRecord> getObject(Request request) {
+    S3Request head = request.head;
+    return getObject(request, head.bucket(), head.key(), VersionHeaders.findVersionId(head));
+  }
+
+  /**
+   * Returns version {@code id}, or the current object if that is null. Never returns a delete
+   * marker.
+   */
+  CompletableFuture<ObjectRecord> getObject(
+      Request request, String bucketName, String name, @Nullable VersionId id) {
     return buckets
         .withBucket(
-            bucketName, bucket -> metadata.getObject(ObjectKey.of(bucket.id(), name), request))
-        .thenApply(object -> object.orElseThrow(Failures::createNoSuchKey));
+            bucketName,
+            bucket -> {
+              ObjectKey key = ObjectKey.of(bucket.id(), name);
+              return id == null
+                  ? metadata.getObject(key, request)
+                  : new VersionClient(metadata).getVersion(key, id, request);
+            })
+        .thenApply(object -> VersionHeaders.requireObject(object, id));
   }
 
   /**
@@ -74,7 +94,7 @@ record Store(MetadataClient metadata, BucketResolver buckets, TransferResources 
   }
 
   /** Commits under the request's deadline, unless its client has already given up. */
-  private CompletableFuture<MutationStatus> writeMutation(Request request, Mutation mutation) {
+  CompletableFuture<MutationResult> writeMutation(Request request, Mutation mutation) {
     if (!request.isWaiting()) {
       throw S3Error.REQUEST_TIMEOUT.withMessage("The connection closed before the commit.");
     }
@@ -83,7 +103,7 @@ record Store(MetadataClient metadata, BucketResolver buckets, TransferResources 
   }
 
   /** Commits a mutation of the request's key, and fails unless the result is {@code OK}. */
-  CompletableFuture<?> commitMutation(
+  CompletableFuture<MutationResult> commitMutation(
       Request request, String name, Function<ObjectKey, Mutation> mutation) {
     return buckets
         .withBucket(
@@ -98,13 +118,16 @@ record Store(MetadataClient metadata, BucketResolver buckets, TransferResources 
                             name,
                             mutation.apply(ObjectKey.of(bucket.id(), name)),
                             guarded -> writeMutation(request, guarded))))
-        .thenAccept(Failures::checkStatus);
+        .thenApply(result -> {
+          Failures.checkStatus(result.status());
+          return result;
+        });
   }
 
   /**
    * Like {@link #commitMutation}, for a write that has stored no bytes and so was not admitted yet.
    */
-  CompletableFuture<?> admitAndCommit(
+  CompletableFuture<MutationResult> admitAndCommit(
       Request request, String name, Function<ObjectKey, Mutation> mutation) {
     return admitWrite(request, name, () -> commitMutation(request, name, mutation));
   }

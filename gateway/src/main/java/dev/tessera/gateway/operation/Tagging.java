@@ -2,6 +2,7 @@ package dev.tessera.gateway.operation;
 
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.object.Attribute;
+import dev.tessera.protocol.object.VersionId;
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.QueryParameter;
 import dev.tessera.s3.S3Error;
@@ -36,24 +37,34 @@ record Tagging(Store store) {
     if (tagSets.size() != 1) {
       throw S3Error.MALFORMED_XML.withMessage("Tagging requires one TagSet element.");
     }
+    return parseTags(tagSets.getFirst());
+  }
+
+  static XmlWriter writeTags(XmlWriter xml, List<Attribute> tags) {
+    for (Attribute tag : tags) {
+      xml.openElement("Tag")
+          .writeElement("Key", tag.name())
+          .writeElement("Value", tag.value())
+          .closeElement("Tag");
+    }
+    return xml;
+  }
+
+  /** Parses the {@code Tag} children of {@code parent}. */
+  static List<Attribute> parseTags(XmlElement parent) {
     return validateTags(
-        tagSets.getFirst().getChildren("Tag").stream()
+        parent.getChildren("Tag").stream()
             .map(tag -> new Attribute(tag.getText("Key"), tag.getText("Value")))
             .toList());
   }
 
   CompletableFuture<S3Response> getTags(Request request) {
     return store
-        .getObject(request, request.head.bucket(), request.head.key())
+        .getObject(request)
         .thenApply(object -> {
           XmlWriter xml = new XmlWriter(ROOT).openElement("TagSet");
-          for (Attribute tag : object.tags()) {
-            xml.openElement("Tag")
-                .writeElement("Key", tag.name())
-                .writeElement("Value", tag.value())
-                .closeElement("Tag");
-          }
-          return S3Response.ofXml(xml.closeElement("TagSet"));
+          writeTags(xml, object.tags()).closeElement("TagSet");
+          return VersionHeaders.setVersion(S3Response.ofXml(xml), object.version());
         });
   }
 
@@ -68,9 +79,10 @@ record Tagging(Store store) {
   }
 
   private CompletableFuture<S3Response> setTags(Request request, List<Attribute> tags, int status) {
+    VersionId id = VersionHeaders.findVersionId(request.head);
     return store
-        .admitAndCommit(request, request.head.key(), key -> new Mutation.SetTags(key, tags))
-        .thenApply(_ -> new S3Response(status));
+        .admitAndCommit(request, request.head.key(), key -> new Mutation.SetTags(key, tags, id))
+        .thenApply(result -> VersionHeaders.setVersion(new S3Response(status), result.version()));
   }
 
   private static List<Attribute> validateTags(List<Attribute> tags) {

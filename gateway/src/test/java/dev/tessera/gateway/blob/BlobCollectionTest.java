@@ -78,14 +78,14 @@ class BlobCollectionTest extends BlobClusterFixture {
 
     private ScanPage scanPage(KeyRange range) {
       if (range.start().isBefore(BOUNDARY)) {
-        return new ScanPage(BOUNDARY, minGeneration.get(), 0, 0, List.of(), List.of());
+        return new ScanPage(BOUNDARY, minGeneration.get(), 0, 0, List.of(), List.of(), 0);
       }
       if (failing) {
         failedScanCount.incrementAndGet();
         throw new RpcException(RpcException.Code.UNAVAILABLE, "Injected scan failure");
       }
       return new ScanPage(
-          range.end(), minGeneration.get(), 0, 0, List.copyOf(references), List.of());
+          range.end(), minGeneration.get(), 0, 0, List.copyOf(references), List.of(), 0);
     }
 
     synchronized boolean commitBlobs(Set<BlobRef> blobs) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
@@ -15,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupWriterTest extends MockGroup {
-  private final GroupWriter writer = new GroupWriter(1, calls, 1, (_, _, _) -> {});
+  private final GroupWriter writer = new GroupWriter(1, calls, 1, (_, _, _, _) -> {});
   private long leaderLatencyMillis;
   private int requestCount;
   private boolean connected = true;
@@ -27,17 +28,17 @@ class GroupWriterTest extends MockGroup {
   @ValueSource(ints = {1_200, 3_000})
   void getsResultsFromASlowLeaderWithoutRepeatingEachRequest(int latencyMillis) {
     leaderLatencyMillis = latencyMillis;
-    assertThat(writeAndWait()).isCompletedWithValue(MutationStatus.OK);
+    assertThat(writeAndWait()).isCompletedWithValue(MutationResult.OK);
     requestCount = 0;
 
-    assertThat(writeAndWait()).isCompletedWithValue(MutationStatus.OK);
+    assertThat(writeAndWait()).isCompletedWithValue(MutationResult.OK);
     assertThat(requestCount).isOne();
   }
 
   @Test
   void stampsAStaleWriteAgain() {
     staleCount = 2;
-    assertThat(writeAndWait()).isCompletedWithValue(MutationStatus.OK);
+    assertThat(writeAndWait()).isCompletedWithValue(MutationResult.OK);
     assertThat(lastRequest.stamp()).isEqualTo(12);
     assertThat(lastRequest.origins().getFirst().firstVersion()).isEqualTo(11);
   }
@@ -50,8 +51,8 @@ class GroupWriterTest extends MockGroup {
     assertThat(requestCount).isOne();
   }
 
-  private CompletableFuture<MutationStatus> writeAndWait() {
-    CompletableFuture<MutationStatus> status =
+  private CompletableFuture<MutationResult> writeAndWait() {
+    CompletableFuture<MutationResult> status =
         writer.writeMutation(
             new Mutation.DeleteObject(ObjectKey.of(1, "key"), Condition.NONE),
             new WriteSource(directory.getClocks(), () -> connected, null));
@@ -69,6 +70,7 @@ class GroupWriterTest extends MockGroup {
         leaderLatencyMillis,
         () ->
             response.complete(
-                new WriteResult.Applied(10 + requestCount, List.of(status), List.of())));
+                new WriteResult.Applied(
+                    10 + requestCount, List.of(MutationResult.of(status)), List.of())));
   }
 }

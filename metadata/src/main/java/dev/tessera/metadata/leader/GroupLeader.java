@@ -3,11 +3,14 @@ package dev.tessera.metadata.leader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.rpc.Empty;
@@ -25,7 +28,8 @@ public final class GroupLeader {
 
   private static final long MAINTENANCE_PERIOD_MILLIS = 500;
   private static final long LOAD_WINDOW_MILLIS = 1_000;
-  private static final long UPLOAD_EXPIRY_PERIOD_MILLIS = 60_000;
+  private static final long UPLOAD_EXPIRY_PERIOD_MILLIS =
+      Math.min(60_000, ExpiryRules.DAY_MILLIS / 24);
 
   private final LeaderTerm term;
   private final WriteQueue queue = new WriteQueue();
@@ -44,6 +48,7 @@ public final class GroupLeader {
   }
 
   public void start() {
+    term.getWallClock().pollReplicas();
     epochs
         .changeEpoch("a new leader started")
         .thenRun(() -> {
@@ -58,7 +63,8 @@ public final class GroupLeader {
     term.repeatTask(
         UPLOAD_EXPIRY_PERIOD_MILLIS,
         "The upload expiry",
-        new UploadExpiry(term, this::enqueueWrite)::expireUploads);
+        new UploadExpiry(term, this::writeMutations)::expireUploads);
+    new VersionExpiry(term, this::writeMutations).start();
     RangeBalancer balancer = new RangeBalancer(term, mover);
     term.repeatTask(
         LOAD_WINDOW_MILLIS,
@@ -140,6 +146,18 @@ public final class GroupLeader {
     return replicas.confirmRemoval(node);
   }
 
+  /** Writes the leader's own mutations. There are no statuses if the request has expired. */
+  private CompletableFuture<List<MutationStatus>> writeMutations(List<Mutation> mutations) {
+    if (mutations.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    WriteRequest.Id id = new WriteRequest.Id(term.getNode().random().nextLong(), 0);
+    long deadlineMillis = term.getState().clockMillis() + WriteRequest.LIFETIME_MILLIS;
+    return enqueueWrite(new WriteRequest(term.getGroupId(), id, deadlineMillis, mutations))
+        .thenApply(result ->
+            result instanceof WriteResult.Applied applied ? applied.getStatuses() : List.of());
+  }
+
   private CompletableFuture<?> stampClock() {
     long clockMillis = term.readGroupClock();
     return clockMillis - term.getState().clockMillis() > TICK_PERIOD_MILLIS * 3 / 2
@@ -178,8 +196,8 @@ public final class GroupLeader {
     }
 
     @Override
-    public void onBatchFinished(List<WriteRequest> requests, boolean applied) {
-      mover.trackWrites(requests, applied);
+    public void onBatchFinished(List<WriteRequest> requests, @Nullable ApplyResult result) {
+      mover.trackWrites(requests, result);
       load.recordWrites(requests);
     }
 

@@ -38,6 +38,7 @@ public final class LeaderTerm {
   private final NodeContext node;
   private final ReplicatedLog<ApplyResult> log;
   private final GroupStateMachine stateMachine;
+  private final MajorityClock wallClock = new MajorityClock(this);
   private boolean active = true;
   private long groupClockMillis;
   private long localClockMillis;
@@ -75,6 +76,10 @@ public final class LeaderTerm {
 
   long getMillis() {
     return node.scheduler().getMillis();
+  }
+
+  MajorityClock getWallClock() {
+    return wallClock;
   }
 
   boolean isActive() {

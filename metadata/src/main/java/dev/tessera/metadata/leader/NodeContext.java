@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param scheduler runs the leaders of all groups
  * @param rpc a client on {@code scheduler}
  * @param readExecutor runs reads of the store, which may block; its queue is bounded
- * @param wallClock ages multipart uploads, and corrects the gateways' timestamps
+ * @param wallClock one vote on the time of retention, expiry and the gateways' timestamps
  * @param random used on {@code scheduler} only
  */
 public record NodeContext(

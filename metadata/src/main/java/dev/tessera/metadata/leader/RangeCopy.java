@@ -3,6 +3,7 @@ package dev.tessera.metadata.leader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.MoveState;
 import dev.tessera.metadata.state.RangeRows;
@@ -14,14 +15,16 @@ import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a range to another group while writes continue. It scans the range once, and then copies
- * again each key that was written after the scan passed it.
+ * again each key and version row that was written after the scan passed it.
  */
 final class RangeCopy {
   private static final int MAX_CHUNK_KEY_COUNT = 2_048;
@@ -32,6 +35,7 @@ final class RangeCopy {
   private final MoveState.MoveId id;
   private final MoveState.Outgoing move;
   private final NavigableSet<ObjectKey> dirtyKeys = new TreeSet<>();
+  private final NavigableSet<byte[]> dirtyVersionRows = new TreeSet<>(Arrays::compareUnsigned);
   private int chunkIndex;
 
   /** Set when {@link #dirtyKeys} may be incomplete, which fails the copy. */
@@ -45,10 +49,15 @@ final class RangeCopy {
   }
 
   /** Records a finished proposal. One that failed may still commit, at a time that is unknown. */
-  void trackWrites(List<WriteRequest> requests, boolean applied) {
-    trackingLost |= !applied || dirtyKeys.size() > MAX_DIRTY_KEY_COUNT;
-    if (trackingLost) {
+  void trackWrites(List<WriteRequest> requests, @Nullable ApplyResult result) {
+    trackingLost |= result == null || countDirty() > MAX_DIRTY_KEY_COUNT;
+    if (trackingLost || result == null) {
       return;
+    }
+    for (byte[] row : result.versionRows()) {
+      if (RangeRows.containsVersionRow(move.range(), row)) {
+        dirtyVersionRows.add(row);
+      }
     }
     for (WriteRequest request : requests) {
       for (Mutation mutation : request.mutations()) {
@@ -64,7 +73,7 @@ final class RangeCopy {
     CompletableFuture<Empty> copied = new CompletableFuture<>();
     Futures.onComplete(
         sendCommand(new GroupCommand.BeginImport(id, move.range())),
-        _ -> copyNextChunk(move.range(), copied),
+        _ -> copyVersionPage(null, copied),
         copied::completeExceptionally);
     return copied;
   }
@@ -74,7 +83,30 @@ final class RangeCopy {
    */
   CompletableFuture<Empty> copyTail() {
     return copyDirtyKeys()
-        .thenCompose(_ -> dirtyKeys.isEmpty() ? completedFuture(Empty.INSTANCE) : copyTail());
+        .thenCompose(_ -> countDirty() == 0 ? completedFuture(Empty.INSTANCE) : copyTail());
+  }
+
+  private int countDirty() {
+    return dirtyKeys.size() + dirtyVersionRows.size();
+  }
+
+  private void copyVersionPage(byte @Nullable [] afterRow, CompletableFuture<Empty> copied) {
+    // No object has been scanned yet.
+    dirtyKeys.clear();
+    Futures.onComplete(
+        term.readSnapshot(view -> RangeRows.readVersionPage(view, move.range(), afterRow))
+            .thenCompose(chunk ->
+                chunk.rows().isEmpty()
+                    ? completedFuture(chunk.rows())
+                    : sendChunk(chunk).thenApply(_ -> chunk.rows())),
+        rows -> {
+          if (rows.isEmpty()) {
+            copyNextChunk(move.range(), copied);
+          } else {
+            copyVersionPage(rows.getLast().key(), copied);
+          }
+        },
+        copied::completeExceptionally);
   }
 
   private void copyNextChunk(KeyRange unscanned, CompletableFuture<Empty> copied) {
@@ -86,7 +118,7 @@ final class RangeCopy {
               .thenCompose(page -> sendChunk(page.chunk()).thenApply(_ -> page.end())),
           pageEnd -> copyNextChunk(new KeyRange(pageEnd, unscanned.end()), copied),
           copied::completeExceptionally);
-    } else if (dirtyKeys.size() > MAX_CHUNK_KEY_COUNT / 2) {
+    } else if (countDirty() > MAX_CHUNK_KEY_COUNT / 2) {
       Futures.onComplete(
           copyDirtyKeys(), _ -> copyNextChunk(unscanned, copied), copied::completeExceptionally);
     } else {
@@ -99,8 +131,17 @@ final class RangeCopy {
     while (!dirtyKeys.isEmpty() && keys.size() < MAX_CHUNK_KEY_COUNT) {
       keys.add(dirtyKeys.removeFirst());
     }
+    List<byte[]> rows = new ArrayList<>();
+    while (!dirtyVersionRows.isEmpty() && rows.size() < MAX_CHUNK_KEY_COUNT) {
+      rows.add(dirtyVersionRows.removeFirst());
+    }
     return term.readSnapshot(view -> RangeRows.readKeys(view, move.range(), keys))
-        .thenCompose(this::sendChunk);
+        .thenCompose(this::sendChunk)
+        .thenCompose(_ ->
+            rows.isEmpty()
+                ? completedFuture(Empty.INSTANCE)
+                : term.readSnapshot(view -> RangeRows.readVersionRows(view, rows))
+                    .thenCompose(this::sendChunk));
   }
 
   private CompletableFuture<Empty> sendChunk(RangeRows.Chunk chunk) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.MoveState;
 import dev.tessera.metadata.state.MoveState.Outgoing;
@@ -47,10 +48,10 @@ final class RangeMover {
     this.epochs = epochs;
   }
 
-  void trackWrites(List<WriteRequest> requests, boolean applied) {
-    proposalFailed |= !applied;
+  void trackWrites(List<WriteRequest> requests, @Nullable ApplyResult result) {
+    proposalFailed |= result == null;
     if (copy != null) {
-      copy.trackWrites(requests, applied);
+      copy.trackWrites(requests, result);
     }
   }
 
@@ -129,7 +130,9 @@ final class RangeMover {
     RangeCopy rangeCopy = new RangeCopy(term, destination, move);
     copy = rangeCopy;
     // A batch that failed while the StartMove was in flight may commit after the scan.
-    rangeCopy.trackWrites(List.of(), !proposalFailed);
+    if (proposalFailed) {
+      rangeCopy.trackWrites(List.of(), null);
+    }
     return rangeCopy
         .copyInBackground()
         .thenCompose(

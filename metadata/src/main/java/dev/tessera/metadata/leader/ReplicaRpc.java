@@ -4,7 +4,7 @@ import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcMethod;
 
-/** The procedures of replica changes. */
+/** The procedures between a leader and its replicas. */
 public final class ReplicaRpc {
   /**
    * To the leader: succeeds if the node is not a replica, and no earlier change can make it one.
@@ -13,7 +13,14 @@ public final class ReplicaRpc {
   public static final RpcMethod<RemovalRequest, Empty> CONFIRM_REMOVAL =
       RpcMethod.of(64, "confirmRemoval", RemovalRequest.class, Empty.class);
 
+  /** From the leader to each replica. */
+  public static final RpcMethod<Empty, ClockReading> READ_WALL_CLOCK =
+      RpcMethod.of(69, "readWallClock", Empty.class, ClockReading.class);
+
   private ReplicaRpc() {}
+
+  /** A node's wall clock. */
+  public record ClockReading(long millis) {}
 
   /** A node that still has a replica of {@code groupId}. */
   public record RemovalRequest(int groupId, NodeRef node) {}

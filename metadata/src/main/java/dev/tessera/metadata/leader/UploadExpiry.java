@@ -2,28 +2,42 @@ package dev.tessera.metadata.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.metadata.state.BucketFence;
 import dev.tessera.metadata.state.QueryEvaluator;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.Upload;
-import dev.tessera.protocol.metadata.WriteRequest;
-import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.protocol.object.UploadRecord;
+import dev.tessera.raft.KeyValueView;
 import dev.tessera.rpc.Empty;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Aborts the multipart uploads that were started long ago and never completed. */
+/**
+ * Aborts incomplete multipart uploads, at the age that a lifecycle rule sets or else after 7 days.
+ */
 final class UploadExpiry {
-  private static final Duration MAX_UPLOAD_AGE = Duration.ofDays(7);
+  private static final Duration DEFAULT_MAX_AGE = Duration.ofDays(7);
   private static final int PAGE_UPLOAD_COUNT = 200;
 
   private final LeaderTerm term;
-  private final Function<WriteRequest, CompletableFuture<WriteResult>> writer;
+  private final Function<List<Mutation>, CompletableFuture<List<MutationStatus>>> writer;
 
-  UploadExpiry(LeaderTerm term, Function<WriteRequest, CompletableFuture<WriteResult>> writer) {
+  /** The aborts for one page of uploads. {@code last} is null if no upload remained. */
+  record Page(List<Mutation> aborts, @Nullable Upload last) {}
+
+  UploadExpiry(
+      LeaderTerm term, Function<List<Mutation>, CompletableFuture<List<MutationStatus>>> writer) {
     this.term = term;
     this.writer = writer;
   }
@@ -33,35 +47,45 @@ final class UploadExpiry {
   }
 
   private CompletableFuture<Empty> expireAfter(ObjectKey key, String uploadId) {
-    return term.readSnapshot(view ->
-            QueryEvaluator.listUploads(
-                view, new KeyRange(key, ObjectKey.MAX), uploadId, PAGE_UPLOAD_COUNT))
-        .thenCompose(uploads ->
-            uploads.isEmpty()
-                ? completedFuture(Empty.INSTANCE)
-                : abortExpired(uploads)
-                    .thenCompose(_ ->
-                        expireAfter(
-                            uploads.getLast().key(), uploads.getLast().record().uploadId())));
+    long nowMillis = term.getWallClock().getMinMillis();
+    return term.readSnapshot(view -> readPage(view, key, uploadId, nowMillis))
+        .thenCompose(page -> {
+          Upload last = page.last();
+          return last == null
+              ? completedFuture(Empty.INSTANCE)
+              : writer
+                  .apply(page.aborts())
+                  .thenCompose(_ -> expireAfter(last.key(), last.record().uploadId()));
+        });
   }
 
-  private CompletableFuture<?> abortExpired(List<Upload> uploads) {
-    long cutoffMillis = term.getNode().wallClock().millis() - MAX_UPLOAD_AGE.toMillis();
-    List<Mutation> aborts =
-        uploads.stream()
-            .filter(upload -> upload.record().initiatedMillis() < cutoffMillis)
-            .<Mutation>map(
-                upload -> new Mutation.AbortUpload(upload.key(), upload.record().uploadId()))
-            .toList();
-    if (aborts.isEmpty()) {
-      return completedFuture(Empty.INSTANCE);
+  static Page readPage(
+      KeyValueView view, ObjectKey afterKey, String afterUploadId, long nowMillis) {
+    List<Upload> uploads =
+        QueryEvaluator.listUploads(
+            view, new KeyRange(afterKey, ObjectKey.MAX), afterUploadId, PAGE_UPLOAD_COUNT);
+    if (uploads.isEmpty()) {
+      return new Page(List.of(), null);
     }
-    WriteRequest.Id id = new WriteRequest.Id(term.getNode().random().nextLong(), 0);
-    return writer.apply(
-        new WriteRequest(
-            term.getGroupId(),
-            id,
-            term.getState().clockMillis() + WriteRequest.LIFETIME_MILLIS,
-            aborts));
+    Map<Long, BucketSettings> settingsById = BucketFence.readSettingsWithRules(view);
+    Map<Long, ExpiryRules> rulesById = new HashMap<>();
+    List<Mutation> aborts = new ArrayList<>();
+    for (Upload upload : uploads) {
+      ObjectKey key = upload.key();
+      UploadRecord record = upload.record();
+      BucketSettings settings =
+          settingsById.getOrDefault(key.getBucketId(), BucketSettings.INITIAL);
+      ExpiryRules rules =
+          rulesById.computeIfAbsent(
+              key.getBucketId(), id -> new ExpiryRules(id, settings, nowMillis));
+      OptionalInt days = rules.findUploadDays(key);
+      if (days.isPresent() && rules.hasElapsed(record.initiatedMillis(), days.getAsInt())) {
+        aborts.add(new Mutation.ExpireUpload(key, record.uploadId(), settings.revision()));
+      } else if (days.isEmpty()
+          && record.initiatedMillis() < nowMillis - DEFAULT_MAX_AGE.toMillis()) {
+        aborts.add(new Mutation.AbortUpload(key, record.uploadId()));
+      }
+    }
+    return new Page(aborts, uploads.getLast());
   }
 }

@@ -12,6 +12,7 @@ import dev.tessera.rpc.BatchPacer;
 import dev.tessera.rpc.Futures;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the writes of one epoch. A batch gets the next version, advances the witness, and is
@@ -41,8 +42,11 @@ final class WritePipeline {
 
     void onEpochExhausted(String reason);
 
-    /** Called when the proposal of {@code requests} has ended, in log order if it was applied. */
-    void onBatchFinished(List<WriteRequest> requests, boolean applied);
+    /**
+     * Called when the proposal of {@code requests} has ended, in log order if it was applied.
+     * {@code result} is null if it failed.
+     */
+    void onBatchFinished(List<WriteRequest> requests, @Nullable ApplyResult result);
 
     void onValidations(int count);
   }
@@ -121,7 +125,8 @@ final class WritePipeline {
                     hashes,
                     requests,
                     term.getLog().isDiskFull(),
-                    staleIndexes),
+                    staleIndexes,
+                    term.getWallClock().getMinMillis()),
                 writes),
         () ->
             WriteQueue.failWrites(
@@ -172,7 +177,7 @@ final class WritePipeline {
         term.propose(batch),
         result -> finishBatch(batch, writes, result),
         failure -> {
-          listener.onBatchFinished(batch.requests(), false);
+          listener.onBatchFinished(batch.requests(), null);
           WriteQueue.failWrites(writes, "The proposal failed: " + failure.getMessage());
           if (!stopped) {
             listener.onEpochExhausted("a proposal failed: " + failure.getMessage());
@@ -183,7 +188,7 @@ final class WritePipeline {
   private void finishBatch(
       GroupCommand.Batch batch, List<PendingWrite> writes, ApplyResult result) {
     batchesInFlight--;
-    listener.onBatchFinished(batch.requests(), true);
+    listener.onBatchFinished(batch.requests(), result);
     requestBatch();
     for (int index = 0; index < writes.size(); index++) {
       writes.get(index).result().complete(result.writeResults().get(index));

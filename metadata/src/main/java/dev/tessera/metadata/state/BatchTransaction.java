@@ -3,9 +3,11 @@ package dev.tessera.metadata.state;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
@@ -29,6 +31,8 @@ final class BatchTransaction {
   private final boolean diskFull;
   private final ObjectChanges objects;
   private final UploadChanges uploads;
+  private final VersionRows versionRows;
+  private final VersionChanges versions;
   private final Map<Long, BucketFence> fences = new HashMap<>();
   private final Set<Long> changedFences = new TreeSet<>();
   private final List<BlobRef> garbage = new ArrayList<>();
@@ -41,43 +45,73 @@ final class BatchTransaction {
     this.minGeneration = minGeneration;
     this.objects = new ObjectChanges(view, batch.requests());
     this.uploads = new UploadChanges(view);
+    this.versionRows = new VersionRows(view);
+    this.versions = new VersionChanges(objects, versionRows, garbage, batch);
   }
 
-  MutationStatus applyMutation(Mutation mutation) {
+  MutationResult applyMutation(Mutation mutation) {
     ObjectKey key = mutation.key();
     KeyRange range =
         switch (mutation) {
           case Mutation.CloseBucket close -> new KeyRange(key, close.end());
           case Mutation.ReopenBucket reopen -> new KeyRange(key, reopen.end());
+          case Mutation.CopySettings copy -> new KeyRange(key, copy.end());
           default -> KeyRange.ofKey(key);
         };
     if (!record.ownsRange(range)) {
-      return MutationStatus.WRONG_RANGE;
+      return MutationResult.of(MutationStatus.WRONG_RANGE);
     }
+    BucketFence fence = getFence(key.getBucketId());
+    BucketSettings settings = fence.getSettings();
     return switch (mutation) {
       case Mutation.CloseBucket close -> closeBucket(close);
       case Mutation.ReopenBucket reopen ->
-          mergeFence(key.getBucketId(), new BucketFence(reopen.attempt(), false));
+          mergeFence(key.getBucketId(), new BucketFence(reopen.attempt(), false, null));
       // Allowed in a closed bucket, so that the uploads of a deleted bucket expire.
-      case Mutation.AbortUpload abort -> abortUpload(abort);
-      case Mutation _ when getFence(key.getBucketId()).closed() -> MutationStatus.BUCKET_CLOSED;
+      case Mutation.AbortUpload abort -> abortUpload(key, abort.uploadId());
+      case Mutation _ when fence.closed() -> MutationResult.of(MutationStatus.BUCKET_CLOSED);
       case Mutation.PutObject put ->
           addReferences(
               put.object().content().blobs(), () -> putObject(put, put.object(), put.condition()));
+      case Mutation.DeleteObject delete when fence.isVersioned() ->
+          versions.addMarker(delete, settings);
       case Mutation.DeleteObject delete ->
           objects.getSlot(key).getObject() == null
-              ? MutationStatus.OK
+              ? MutationResult.OK
               : putObject(delete, null, delete.condition());
-      case Mutation.SetTags _, Mutation.CreateUpload _ when diskFull -> MutationStatus.STORAGE_FULL;
-      case Mutation.SetTags setTags -> setTags(setTags);
+      case Mutation.DeleteVersion delete -> versions.deleteVersion(delete);
+      case Mutation.SetTags _, Mutation.CreateUpload _ when diskFull ->
+          MutationResult.of(MutationStatus.STORAGE_FULL);
+      case Mutation.SetTags setTags -> versions.setTags(setTags);
+      case Mutation.SetRetention _, Mutation.SetLegalHold _ when !settings.lockEnabled() ->
+          MutationResult.of(MutationStatus.LOCK_NOT_ENABLED);
+      case Mutation.SetRetention set -> versions.setRetention(set);
+      case Mutation.SetLegalHold set -> versions.setLegalHold(set);
+      case Mutation.CreateUpload create
+          when create.upload().lock() != null && !settings.lockEnabled() ->
+          MutationResult.of(MutationStatus.LOCK_NOT_ENABLED);
       case Mutation.CreateUpload create -> {
         uploads.createUpload(key, create.upload());
-        yield MutationStatus.OK;
+        yield MutationResult.OK;
       }
       case Mutation.PutPart putPart ->
           addReferences(putPart.part().blobs(), () -> putPart(putPart));
       case Mutation.CompleteUpload complete -> completeUpload(complete);
+      case Mutation.ChangeSettings change ->
+          change.settings().revision() == settings.revision() + 1
+              ? mergeSettings(key.getBucketId(), change.settings())
+              : MutationResult.of(MutationStatus.PRECONDITION_FAILED);
+      case Mutation.CopySettings copy -> mergeSettings(key.getBucketId(), copy.settings());
+      case Mutation.ExpireVersion expire -> versions.expireVersion(expire, settings);
+      case Mutation.ExpireUpload expire ->
+          expire.settingsRevision() == settings.revision()
+              ? abortUpload(key, expire.uploadId())
+              : MutationResult.of(MutationStatus.PRECONDITION_FAILED);
     };
+  }
+
+  List<byte[]> listChangedVersionRows() {
+    return versionRows.listChangedRows();
   }
 
   /** Returns whether a later mutation of the batch has written the object of {@code mutation}. */
@@ -91,75 +125,73 @@ final class BatchTransaction {
   List<BlobRef> saveTo(WriteSet changes) {
     objects.saveTo(changes);
     uploads.saveTo(changes);
+    versionRows.saveTo(changes);
     changedFences.forEach(bucketId ->
         changes.put(BucketFence.getRow(bucketId), BucketFence.CODEC.encode(getFence(bucketId))));
     return garbage;
   }
 
   /** Runs a write that refers to new blobs. If it is rejected, nothing will ever refer to them. */
-  private MutationStatus addReferences(List<BlobRef> blobs, Supplier<MutationStatus> write) {
+  private MutationResult addReferences(List<BlobRef> blobs, Supplier<MutationResult> write) {
     boolean fenced = false;
     for (BlobRef blob : blobs) {
       fenced |= blob.generation() < minGeneration;
     }
-    MutationStatus status =
+    MutationResult result =
         fenced
-            ? MutationStatus.GENERATION_FENCED
-            : diskFull ? MutationStatus.STORAGE_FULL : write.get();
-    if (status != MutationStatus.OK) {
+            ? MutationResult.of(MutationStatus.GENERATION_FENCED)
+            : diskFull ? MutationResult.of(MutationStatus.STORAGE_FULL) : write.get();
+    if (result.status() != MutationStatus.OK) {
       garbage.addAll(blobs);
     }
-    return status;
+    return result;
   }
 
   /** Replaces the object, or removes it if {@code object} is null. */
-  private MutationStatus putObject(
+  private MutationResult putObject(
       Mutation mutation, @Nullable ObjectRecord object, Condition condition) {
     ObjectChanges.Slot slot = objects.getSlot(mutation.key());
     ObjectRecord previous = slot.getObject();
-    String ifMatch = condition.ifMatch();
-    if (previous == null && ifMatch != null) {
-      return MutationStatus.NO_SUCH_KEY;
+    BucketFence fence = getFence(mutation.key().getBucketId());
+    if (object != null && object.lock() != null && !fence.getSettings().lockEnabled()) {
+      return MutationResult.of(MutationStatus.LOCK_NOT_ENABLED);
+    }
+    if (previous == null && condition.ifMatch() != null) {
+      return MutationResult.of(MutationStatus.NO_SUCH_KEY);
+    }
+    if (previous != null && !condition.permitsReplacing(previous)) {
+      return MutationResult.of(MutationStatus.PRECONDITION_FAILED);
+    }
+    if (condition.keepsVersions() && versions.isDestructive(mutation.key(), fence.getSettings())) {
+      return MutationResult.of(MutationStatus.OVERWRITE_DENIED);
+    }
+    if (object != null && fence.isVersioned()) {
+      return versions.addVersion(mutation, object, false, fence.getSettings());
     }
     if (previous != null) {
-      boolean matches =
-          ifMatch == null || ifMatch.equals("*") || ifMatch.equals(previous.summary().etag());
-      if (condition.ifAbsent() || !matches) {
-        return MutationStatus.PRECONDITION_FAILED;
-      }
       garbage.addAll(previous.content().blobs());
       long previousMillis = previous.summary().lastModifiedMillis();
       if (object != null && object.summary().lastModifiedMillis() < previousMillis) {
         slot.setAdjustedObject(object.withLastModified(previousMillis));
-        return MutationStatus.OK;
+        return MutationResult.OK;
       }
     }
     slot.setObject(object, mutation);
-    return MutationStatus.OK;
+    return MutationResult.OK;
   }
 
-  private MutationStatus setTags(Mutation.SetTags mutation) {
-    ObjectChanges.Slot slot = objects.getSlot(mutation.key());
-    ObjectRecord object = slot.getObject();
-    if (object == null) {
-      return MutationStatus.NO_SUCH_KEY;
-    }
-    slot.setObject(object.withTags(mutation.tags()), mutation);
-    return MutationStatus.OK;
-  }
-
-  private MutationStatus putPart(Mutation.PutPart mutation) {
+  private MutationResult putPart(Mutation.PutPart mutation) {
     if (!uploads.hasUpload(mutation.key(), mutation.uploadId())) {
-      return MutationStatus.NO_SUCH_UPLOAD;
+      return MutationResult.of(MutationStatus.NO_SUCH_UPLOAD);
     }
     garbage.addAll(uploads.putPart(mutation.key(), mutation.uploadId(), mutation.part()));
-    return MutationStatus.OK;
+    return MutationResult.OK;
   }
 
-  private MutationStatus completeUpload(Mutation.CompleteUpload mutation) {
+  private MutationResult completeUpload(Mutation.CompleteUpload mutation) {
     ObjectRecord.Multipart multipart = mutation.object().multipart();
     if (multipart == null || !uploads.hasUpload(mutation.key(), multipart.uploadId())) {
-      return MutationStatus.NO_SUCH_UPLOAD;
+      return MutationResult.of(MutationStatus.NO_SUCH_UPLOAD);
     }
     Map<Integer, PartRecord> parts = uploads.readParts(mutation.key(), multipart.uploadId());
     Map<Integer, PartRecord> unusedParts = new TreeMap<>(parts);
@@ -167,50 +199,58 @@ final class BatchTransaction {
     for (ObjectRecord.Part used : multipart.parts()) {
       PartRecord part = unusedParts.remove(used.number());
       if (part == null) {
-        return MutationStatus.INVALID_PART;
+        return MutationResult.of(MutationStatus.INVALID_PART);
       }
       usedBlobs.addAll(part.blobs());
     }
     // A part that was replaced since the gateway read it has its old blobs in the garbage queue.
     if (!usedBlobs.equals(mutation.object().content().blobs())) {
-      return MutationStatus.INVALID_PART;
+      return MutationResult.of(MutationStatus.INVALID_PART);
     }
-    MutationStatus status = putObject(mutation, mutation.object(), mutation.condition());
-    if (status == MutationStatus.OK) {
+    MutationResult result = putObject(mutation, mutation.object(), mutation.condition());
+    if (result.status() == MutationStatus.OK) {
       unusedParts.values().forEach(part -> garbage.addAll(part.blobs()));
       uploads.removeUpload(mutation.key(), multipart.uploadId(), parts.keySet());
     }
-    return status;
+    return result;
   }
 
-  private MutationStatus abortUpload(Mutation.AbortUpload mutation) {
-    if (!uploads.hasUpload(mutation.key(), mutation.uploadId())) {
-      return MutationStatus.NO_SUCH_UPLOAD;
+  private MutationResult abortUpload(ObjectKey key, String uploadId) {
+    if (!uploads.hasUpload(key, uploadId)) {
+      return MutationResult.of(MutationStatus.NO_SUCH_UPLOAD);
     }
-    Map<Integer, PartRecord> parts = uploads.readParts(mutation.key(), mutation.uploadId());
+    Map<Integer, PartRecord> parts = uploads.readParts(key, uploadId);
     parts.values().forEach(part -> garbage.addAll(part.blobs()));
-    uploads.removeUpload(mutation.key(), mutation.uploadId(), parts.keySet());
-    return MutationStatus.OK;
+    uploads.removeUpload(key, uploadId, parts.keySet());
+    return MutationResult.OK;
   }
 
-  private MutationStatus closeBucket(Mutation.CloseBucket mutation) {
+  private MutationResult closeBucket(Mutation.CloseBucket mutation) {
     long bucketId = mutation.key().getBucketId();
-    BucketFence closed = new BucketFence(mutation.attempt(), true);
-    if (!getFence(bucketId).merge(closed).equals(closed)) {
-      return MutationStatus.ATTEMPT_ABORTED;
+    BucketFence closed = new BucketFence(mutation.attempt(), true, null);
+    BucketFence merged = getFence(bucketId).merge(closed);
+    if (!merged.closed() || merged.attempt() != mutation.attempt()) {
+      return MutationResult.of(MutationStatus.ATTEMPT_ABORTED);
     }
     // An object that this batch deletes still counts: that delete is concurrent with the close.
     KeyRange range = new KeyRange(mutation.key(), mutation.end());
-    if (objects.hasObjectIn(range) || RowKeys.getObjectRows(range).hasRows(view)) {
-      return MutationStatus.BUCKET_NOT_EMPTY;
+    if (objects.hasObjectIn(range)
+        || RowKeys.getObjectRows(range).hasRows(view)
+        || versionRows.hasVersionIn(range)) {
+      return MutationResult.of(MutationStatus.BUCKET_NOT_EMPTY);
     }
     return mergeFence(bucketId, closed);
   }
 
-  private MutationStatus mergeFence(long bucketId, BucketFence fence) {
+  private MutationResult mergeSettings(long bucketId, BucketSettings settings) {
+    BucketFence fence = getFence(bucketId);
+    return mergeFence(bucketId, new BucketFence(fence.attempt(), fence.closed(), settings));
+  }
+
+  private MutationResult mergeFence(long bucketId, BucketFence fence) {
     fences.put(bucketId, getFence(bucketId).merge(fence));
     changedFences.add(bucketId);
-    return MutationStatus.OK;
+    return MutationResult.OK;
   }
 
   private BucketFence getFence(long bucketId) {

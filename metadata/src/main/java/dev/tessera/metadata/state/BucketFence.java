@@ -1,15 +1,24 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.raft.KeyValueView;
 import dev.tessera.rpc.Codec;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Whether a bucket is closed in this group, as of deletion {@code attempt}. States are ordered by
- * attempt, and a reopen follows the close of the same attempt, so a late close changes nothing.
+ * A bucket's row in one group: its settings, and whether it is closed as of deletion {@code
+ * attempt}. States are ordered by attempt, and a reopen follows the close of the same attempt, so a
+ * late close changes nothing.
+ *
+ * @param settings null if they were never changed
  */
-record BucketFence(int attempt, boolean closed) {
+public record BucketFence(int attempt, boolean closed, @Nullable BucketSettings settings) {
   static final Codec<BucketFence> CODEC = Codec.of(BucketFence.class);
-  private static final BucketFence NEVER_CLOSED = new BucketFence(0, false);
+  private static final BucketFence NEVER_CLOSED = new BucketFence(0, false, null);
 
   static byte[] getRow(long bucketId) {
     return RowKeys.getNumberedRow(RowKeys.BUCKET_FENCES, bucketId);
@@ -20,8 +29,36 @@ record BucketFence(int attempt, boolean closed) {
     return value == null ? NEVER_CLOSED : CODEC.decode(value);
   }
 
-  /** Returns the later of the two states. */
+  /** Returns the settings of the open buckets that have lifecycle rules, by bucket ID. */
+  public static Map<Long, BucketSettings> readSettingsWithRules(KeyValueView view) {
+    Map<Long, BucketSettings> settingsById = new TreeMap<>();
+    RowKeys.getBucketFenceRows(KeyRange.ALL)
+        .forEachRow(
+            view,
+            (row, value) -> {
+              BucketFence fence = CODEC.decode(value);
+              if (!fence.closed && fence.getSettings().encodedRules().length > 0) {
+                settingsById.put(ByteBuffer.wrap(row).getLong(1), fence.getSettings());
+              }
+            });
+    return settingsById;
+  }
+
+  BucketSettings getSettings() {
+    return settings == null ? BucketSettings.INITIAL : settings;
+  }
+
+  boolean isVersioned() {
+    return getSettings().versioning() != BucketSettings.Versioning.NEVER_ENABLED;
+  }
+
+  /** Returns the later of the two states, with the later of the two settings. */
   BucketFence merge(BucketFence other) {
-    return other.attempt > attempt || (other.attempt == attempt && !other.closed) ? other : this;
+    BucketFence later =
+        other.attempt > attempt || (other.attempt == attempt && !other.closed) ? other : this;
+    return new BucketFence(
+        later.attempt,
+        later.closed,
+        other.getSettings().revision() > getSettings().revision() ? other.settings : settings);
   }
 }

@@ -17,6 +17,7 @@ public sealed interface GroupCommand {
    * diskFull}, only those that free space succeed.
    *
    * @param staleIndexes the mutations, counted across the requests, whose stamp the leader rejects
+   * @param minWallClockMillis a time that a majority of the replicas' clocks has reached, or 0
    */
   @Tag(1)
   record Batch(
@@ -25,7 +26,8 @@ public sealed interface GroupCommand {
       int[] hashes,
       List<WriteRequest> requests,
       boolean diskFull,
-      int[] staleIndexes)
+      int[] staleIndexes,
+      long minWallClockMillis)
       implements GroupCommand {}
 
   /** Advances the clock of a group that has no writes. */

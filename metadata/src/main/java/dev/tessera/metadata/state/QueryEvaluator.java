@@ -10,7 +10,11 @@ import dev.tessera.protocol.metadata.ObjectPage;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.metadata.Upload;
+import dev.tessera.protocol.metadata.VersionEntry;
+import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
+import dev.tessera.protocol.object.VersionId;
+import dev.tessera.protocol.object.VersionInfo;
 import dev.tessera.raft.KeyValueView;
 import dev.tessera.rpc.Codec;
 import java.util.ArrayList;
@@ -26,7 +30,7 @@ public final class QueryEvaluator {
 
   private final KeyValueView view;
   private final EpochRecord record;
-  private final Map<Long, Boolean> closedBuckets = new HashMap<>();
+  private final Map<Long, BucketFence> fences = new HashMap<>();
 
   /** {@code record} must come from the same snapshot, so that ownership matches the rows. */
   public QueryEvaluator(KeyValueView view, EpochRecord record) {
@@ -56,14 +60,31 @@ public final class QueryEvaluator {
     if (!record.ownsRange(query.range())) {
       return new QueryResult.WrongRange();
     }
-    if (closedBuckets.computeIfAbsent(
-        query.getStart().getBucketId(),
-        id -> BucketFence.readFrom(view, BucketFence.getRow(id)).closed())) {
+    BucketFence fence =
+        fences.computeIfAbsent(
+            query.getStart().getBucketId(),
+            id -> BucketFence.readFrom(view, BucketFence.getRow(id)));
+    if (fence.closed()) {
       return new QueryResult.BucketClosed();
     }
     return switch (query) {
-      case Query.GetObject _ ->
-          objectValue == null ? ABSENT : new QueryResult.FoundObject(objectValue);
+      case Query.GetObject get -> {
+        byte[] latest =
+            objectValue == null && fence.isVersioned()
+                ? view.get(RowKeys.getMarkerRow(get.key()))
+                : objectValue;
+        yield latest == null ? ABSENT : new QueryResult.FoundObject(latest);
+      }
+      case Query.GetVersion get -> {
+        ObjectRecord version = findVersion(get.key(), get.versionId());
+        yield version == null
+            ? ABSENT
+            : new QueryResult.FoundObject(ObjectRecord.CODEC.encode(version));
+      }
+      case Query.ListVersions list ->
+          new QueryResult.VersionSegment(listVersions(list), list.range().end());
+      case Query.GetSettings get ->
+          new QueryResult.SettingsSegment(fence.getSettings(), get.range().end());
       case Query.ListObjects list ->
           new QueryResult.ObjectSegment(
               ObjectPage.CODEC.encode(listObjects(list)), list.range().end());
@@ -96,6 +117,43 @@ public final class QueryEvaluator {
           entries,
           cursor.isValid() ? ObjectPage.getPositionAfter(entries, query.range().start()) : null);
     }
+  }
+
+  private @Nullable ObjectRecord findVersion(ObjectKey key, VersionId id) {
+    byte[] current = view.get(RowKeys.getObjectRow(key));
+    return new VersionRows(view)
+        .findVersion(key, current == null ? null : ObjectRecord.CODEC.decode(current), id);
+  }
+
+  private List<VersionEntry> listVersions(Query.ListVersions query) {
+    byte[] delimiter = query.delimiter().getBytes(UTF_8);
+    List<VersionEntry> entries = new ArrayList<>();
+    try (VersionCursor cursor = new VersionCursor(view, query.range(), findSequenceLimit(query))) {
+      VersionCursor.Version version;
+      while (entries.size() < query.maxEntries() && (version = cursor.readNext()) != null) {
+        ObjectKey commonPrefix =
+            CommonPrefixes.findCommonPrefix(version.key(), query.prefix(), delimiter);
+        if (commonPrefix == null) {
+          entries.add(
+              new VersionEntry(
+                  version.key(), version.object().summary(), version.object().getVersion()));
+        } else {
+          entries.add(new VersionEntry(commonPrefix, null, VersionInfo.UNVERSIONED));
+          cursor.seekTo(commonPrefix.getPrefixEnd());
+        }
+      }
+    }
+    return entries;
+  }
+
+  /** The position of a removed null version is unknown, so its key is listed again in full. */
+  private long findSequenceLimit(Query.ListVersions query) {
+    VersionId after = query.afterVersion();
+    if (after != null && after.isNull()) {
+      ObjectRecord version = findVersion(query.getStart(), after);
+      after = version == null ? null : version.getVersion().id();
+    }
+    return after == null ? VersionCursor.NO_LIMIT : after.sequence();
   }
 
   private List<Upload> getUpload(Query.GetUpload query) {

@@ -7,16 +7,21 @@ import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc.BlobOwner;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
+import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
 import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.raft.KeyValueStore;
 import dev.tessera.raft.KeyValueView;
 import dev.tessera.raft.WriteSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Bulk access to the rows of a key range, in pages that never divide the rows of one key. */
+/**
+ * Bulk access to the rows of a key range, in pages. A key may have any number of version rows, so
+ * those are read by row, and all others by key.
+ */
 public final class RangeRows {
   private static final int MAX_PAGE_BYTES = 256 << 10;
   private static final int MAX_CHUNK_BYTES = 1 << 20;
@@ -27,12 +32,22 @@ public final class RangeRows {
   /** A stored row. */
   public record Row(byte[] key, byte[] value) {}
 
-  /** Rows to store after all rows of {@code replacedKeys} have been removed. */
-  public record Chunk(List<ObjectKey> replacedKeys, List<Row> rows) {
+  /**
+   * Rows to store after the objects and uploads of {@code replacedKeys}, and {@code removedRows},
+   * have been removed.
+   */
+  public record Chunk(List<ObjectKey> replacedKeys, List<Row> rows, List<byte[]> removedRows) {
+    public Chunk(List<ObjectKey> replacedKeys, List<Row> rows) {
+      this(replacedKeys, rows, List.of());
+    }
+
     /** Returns chunks that each fit a log entry, and in sequence have the effect of this one. */
     public List<Chunk> splitBySize() {
-      List<Chunk> chunks = new ArrayList<>(List.of(new Chunk(replacedKeys, new ArrayList<>())));
-      long byteCount = replacedKeys.stream().mapToLong(key -> key.bytes().length).sum();
+      List<Chunk> chunks =
+          new ArrayList<>(List.of(new Chunk(replacedKeys, new ArrayList<>(), removedRows)));
+      long byteCount =
+          replacedKeys.stream().mapToLong(key -> key.bytes().length).sum()
+              + removedRows.stream().mapToLong(row -> row.length).sum();
       for (Row row : rows) {
         int rowBytes = row.key().length + row.value().length;
         if (byteCount + rowBytes > MAX_CHUNK_BYTES) {
@@ -57,6 +72,42 @@ public final class RangeRows {
     return new Page(page.end(), new Chunk(List.of(), rows));
   }
 
+  /** Returns the next version rows of {@code range} after {@code afterRow}, or none at its end. */
+  public static Chunk readVersionPage(
+      KeyValueView view, KeyRange range, byte @Nullable [] afterRow) {
+    RowRange all = RowKeys.getVersionRows(range);
+    List<Row> rows = new ArrayList<>();
+    try (KeyValueView.Cursor cursor =
+        view.openCursor(
+            afterRow == null ? all.start() : Arrays.copyOf(afterRow, afterRow.length + 1),
+            all.end())) {
+      for (int byteCount = 0; cursor.isValid() && byteCount < MAX_PAGE_BYTES; cursor.next()) {
+        Row row = new Row(cursor.getKey(), cursor.getValue());
+        rows.add(row);
+        byteCount += row.key().length + row.value().length;
+      }
+    }
+    return new Chunk(List.of(), rows);
+  }
+
+  /** Returns the current state of the version rows {@code rowKeys}. */
+  public static Chunk readVersionRows(KeyValueView view, List<byte[]> rowKeys) {
+    Chunk chunk = new Chunk(List.of(), new ArrayList<>(), new ArrayList<>());
+    for (byte[] rowKey : rowKeys) {
+      byte[] value = view.get(rowKey);
+      if (value == null) {
+        chunk.removedRows().add(rowKey);
+      } else {
+        chunk.rows().add(new Row(rowKey, value));
+      }
+    }
+    return chunk;
+  }
+
+  public static boolean containsVersionRow(KeyRange range, byte[] versionRow) {
+    return range.contains(RowKeys.getVersionKey(versionRow));
+  }
+
   /** Returns the current rows of {@code keys}, and the fences of the buckets in {@code range}. */
   public static Chunk readKeys(KeyValueView view, KeyRange range, List<ObjectKey> keys) {
     List<Row> rows = new ArrayList<>();
@@ -73,20 +124,38 @@ public final class RangeRows {
     return new Chunk(keys, rows);
   }
 
-  /** Counts the objects of one page, and collects the blob references of its objects and parts. */
-  public static ScanPage scanPage(
-      KeyValueView view, KeyRange range, int minGeneration, boolean includeBlobs) {
-    List<Row> objectRows = new ArrayList<>();
-    KeyRange page = readObjectRows(view, range, objectRows);
+  /** Counts the objects of one page, and collects the blob references of its versions and parts. */
+  public static ScanPage scanPage(KeyValueView view, ScanRequest request, int minGeneration) {
+    KeyRange page = limitUploads(view, request.range());
     List<BlobRef> blobs = new ArrayList<>();
     List<BlobOwner> owners = new ArrayList<>();
+    long objectCount = 0;
     long objectBytes = 0;
-    for (Row row : objectRows) {
-      ObjectRecord object = ObjectRecord.CODEC.decode(row.value());
-      objectBytes += object.summary().size();
-      if (blobs.addAll(object.content().blobs())) {
-        owners.add(
-            new BlobOwner(RowKeys.getObjectKey(row.key()), object.content().blobs().size(), false));
+    long sequenceLimit = 0;
+    try (VersionCursor cursor =
+        new VersionCursor(
+            view,
+            page,
+            request.sequenceLimit() == 0 ? VersionCursor.NO_LIMIT : request.sequenceLimit())) {
+      VersionCursor.Version version;
+      for (int byteCount = 0;
+          (version = cursor.readNext()) != null;
+          byteCount += version.byteCount()) {
+        ObjectRecord object = version.object();
+        if (byteCount >= MAX_PAGE_BYTES) {
+          page = new KeyRange(page.start(), version.key());
+          // A version keeps its sequence when it moves between the tables, so no page misses it.
+          sequenceLimit =
+              object.getVersion().isLatest() ? 0 : object.getVersion().id().sequence() + 1;
+          break;
+        }
+        objectCount += object.isCurrentObject() ? 1 : 0;
+        objectBytes += object.summary().size();
+        if (blobs.addAll(object.content().blobs())) {
+          owners.add(
+              new BlobOwner(
+                  version.key(), object.content().blobs().size(), false, object.version()));
+        }
       }
     }
     RowKeys.getPartRows(page)
@@ -95,15 +164,16 @@ public final class RangeRows {
             (row, value) -> {
               List<BlobRef> partBlobs = RowCodecs.PART.decode(value).blobs();
               blobs.addAll(partBlobs);
-              owners.add(new BlobOwner(RowKeys.getPartKey(row), partBlobs.size(), true));
+              owners.add(new BlobOwner(RowKeys.getPartKey(row), partBlobs.size(), true, null));
             });
     return new ScanPage(
         page.end(),
         minGeneration,
-        objectRows.size(),
+        objectCount,
         objectBytes,
-        includeBlobs ? blobs : List.of(),
-        includeBlobs ? owners : List.of());
+        request.includeBlobs() ? blobs : List.of(),
+        request.includeBlobs() ? owners : List.of(),
+        sequenceLimit);
   }
 
   public static long estimateSize(KeyValueStore store, EpochRecord record) {
@@ -112,17 +182,21 @@ public final class RangeRows {
 
   public static long estimateSize(KeyValueStore store, KeyRange range) {
     RowRange rows = RowKeys.getObjectRows(range);
-    return store.estimateSize(rows.start(), rows.end());
+    RowRange versions = RowKeys.getVersionRows(range);
+    return store.estimateSize(rows.start(), rows.end())
+        + store.estimateSize(versions.start(), versions.end());
   }
 
-  /** Returns the first object key in {@code range}, or null if it has no object. */
+  /** Returns the first key in {@code range}, or null if it has no version. */
   public static @Nullable ObjectKey findFirstKey(KeyValueView view, KeyRange range) {
-    try (KeyValueView.Cursor cursor = RowKeys.getObjectRows(range).openCursor(view)) {
-      return cursor.isValid() ? RowKeys.getObjectKey(cursor.getKey()) : null;
+    try (VersionCursor cursor = new VersionCursor(view, range, VersionCursor.NO_LIMIT)) {
+      VersionCursor.Version first = cursor.readNext();
+      return first == null ? null : first.key();
     }
   }
 
   static void writeChunk(Chunk chunk, KeyRange range, KeyValueView view, WriteSet changes) {
+    chunk.removedRows().forEach(changes::delete);
     chunk.replacedKeys().forEach(key -> changes.delete(RowKeys.getObjectRow(key)));
     readUploadRows(view, range, chunk.replacedKeys()).forEach(row -> changes.delete(row.key()));
     for (Row row : chunk.rows()) {
@@ -141,6 +215,7 @@ public final class RangeRows {
     for (RowRange rows :
         List.of(
             RowKeys.getObjectRows(range),
+            RowKeys.getVersionRows(range),
             RowKeys.getUploadRows(range),
             RowKeys.getPartRows(range))) {
       changes.deleteRange(rows.start(), rows.end());
@@ -151,11 +226,7 @@ public final class RangeRows {
    * Adds the object rows of the first page of {@code range} to {@code rows}, and returns that page.
    */
   private static KeyRange readObjectRows(KeyValueView view, KeyRange range, List<Row> rows) {
-    List<Upload> uploads = QueryEvaluator.listUploads(view, range, "", MAX_PAGE_UPLOAD_COUNT);
-    KeyRange page =
-        uploads.size() < MAX_PAGE_UPLOAD_COUNT
-            ? range
-            : new KeyRange(range.start(), uploads.getLast().key().getSuccessor());
+    KeyRange page = limitUploads(view, range);
     try (KeyValueView.Cursor cursor = RowKeys.getObjectRows(page).openCursor(view)) {
       for (int byteCount = 0; cursor.isValid(); cursor.next()) {
         if (byteCount >= MAX_PAGE_BYTES) {
@@ -167,6 +238,14 @@ public final class RangeRows {
       }
     }
     return page;
+  }
+
+  /** Returns the first part of {@code range} that has about one page of uploads. */
+  private static KeyRange limitUploads(KeyValueView view, KeyRange range) {
+    List<Upload> uploads = QueryEvaluator.listUploads(view, range, "", MAX_PAGE_UPLOAD_COUNT);
+    return uploads.size() < MAX_PAGE_UPLOAD_COUNT
+        ? range
+        : new KeyRange(range.start(), uploads.getLast().key().getSuccessor());
   }
 
   private static List<Row> readUploadRows(KeyValueView view, KeyRange range, List<ObjectKey> keys) {

@@ -1,5 +1,6 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.raft.KeyValueView;
@@ -20,12 +21,32 @@ import org.jspecify.annotations.Nullable;
 public final class RequestHistory {
   private static final Codec<Row> CODEC = Codec.of(Row.class);
 
-  /** The status of each mutation of a request. */
-  public record RequestResult(WriteRequest.Id id, List<MutationStatus> statuses) {}
+  /**
+   * The results of the mutations of a request.
+   *
+   * @param statuses stands for {@code results} if those have nothing but a status
+   */
+  public record RequestResult(
+      WriteRequest.Id id, List<MutationStatus> statuses, List<MutationResult> results) {
+    static RequestResult of(WriteRequest.Id id, List<MutationResult> results) {
+      List<MutationStatus> statuses = new ArrayList<>(results.size());
+      for (MutationResult result : results) {
+        if (result.version() != null) {
+          return new RequestResult(id, List.of(), results);
+        }
+        statuses.add(result.status());
+      }
+      return new RequestResult(id, statuses, List.of());
+    }
+
+    List<MutationResult> getResults() {
+      return statuses.isEmpty() ? results : statuses.stream().map(MutationResult::of).toList();
+    }
+  }
 
   record Row(long version, long lastDeadlineMillis, List<RequestResult> results) {}
 
-  private final Map<WriteRequest.Id, List<MutationStatus>> statusesById = new HashMap<>();
+  private final Map<WriteRequest.Id, RequestResult> resultsById = new HashMap<>();
   private final Queue<Row> rows = new ArrayDeque<>();
   private final List<RequestResult> unsavedResults = new ArrayList<>();
   private final byte table;
@@ -36,7 +57,7 @@ public final class RequestHistory {
   }
 
   void restore(KeyValueView view) {
-    statusesById.clear();
+    resultsById.clear();
     rows.clear();
     RowKeys.getNumberedRows(table, 0, Long.MAX_VALUE)
         .forEachRow(
@@ -44,12 +65,13 @@ public final class RequestHistory {
             (_, value) -> {
               Row row = CODEC.decode(value);
               rows.add(row);
-              row.results().forEach(result -> statusesById.put(result.id(), result.statuses()));
+              row.results().forEach(result -> resultsById.put(result.id(), result));
             });
   }
 
-  @Nullable List<MutationStatus> findResult(WriteRequest.Id id) {
-    return statusesById.get(id);
+  @Nullable List<MutationResult> findResult(WriteRequest.Id id) {
+    RequestResult result = resultsById.get(id);
+    return result == null ? null : result.getResults();
   }
 
   List<RequestResult> listNewestResults(int maxCount) {
@@ -57,9 +79,10 @@ public final class RequestHistory {
     return results.subList(Math.max(0, results.size() - maxCount), results.size());
   }
 
-  void addResult(WriteRequest.Id id, List<MutationStatus> statuses, long deadlineMillis) {
-    statusesById.put(id, statuses);
-    unsavedResults.add(new RequestResult(id, statuses));
+  void addResult(WriteRequest.Id id, List<MutationResult> results, long deadlineMillis) {
+    RequestResult result = RequestResult.of(id, results);
+    resultsById.put(id, result);
+    unsavedResults.add(result);
     unsavedDeadlineMillis = Math.max(unsavedDeadlineMillis, deadlineMillis);
   }
 
@@ -67,7 +90,7 @@ public final class RequestHistory {
   void saveBatch(long version, long clockMillis, WriteSet changes) {
     while (!rows.isEmpty() && rows.element().lastDeadlineMillis() < clockMillis) {
       Row expired = rows.remove();
-      expired.results().forEach(result -> statusesById.remove(result.id()));
+      expired.results().forEach(result -> resultsById.remove(result.id()));
       changes.delete(RowKeys.getNumberedRow(table, expired.version()));
     }
     if (!unsavedResults.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
@@ -38,21 +39,21 @@ public final class RetryHistory {
     results.restore(view);
   }
 
-  @Nullable MutationStatus findStatus(Invocation invocation) {
-    List<MutationStatus> statuses =
+  @Nullable MutationResult findResult(Invocation invocation) {
+    List<MutationResult> stored =
         results.findResult(new WriteRequest.Id(invocation.hash(), invocation.attemptNumber()));
-    return statuses == null ? null : statuses.getFirst();
+    return stored == null ? null : stored.getFirst();
   }
 
-  /** Stores {@code status} as the result of the attempts that may precede {@code invocation}. */
-  void addStatus(Invocation invocation, MutationStatus status, long clockMillis) {
+  /** Stores {@code result} for the attempts that may precede {@code invocation}. */
+  void addResult(Invocation invocation, MutationResult result, long clockMillis) {
     int number = invocation.attemptNumber();
     int firstNumber = number == 0 ? 0 : Math.max(1, number - MAX_EARLIER_ATTEMPT_COUNT);
-    if (FINAL_STATUSES.contains(status)) {
+    if (FINAL_STATUSES.contains(result.status())) {
       for (int earlier = firstNumber; earlier < Math.max(1, number); earlier++) {
         results.addResult(
             new WriteRequest.Id(invocation.hash(), earlier),
-            List.of(status),
+            List.of(result),
             clockMillis + RETENTION_MILLIS);
       }
     }
@@ -60,7 +61,7 @@ public final class RetryHistory {
 
   void addMovedResults(List<RequestHistory.RequestResult> moved, long clockMillis) {
     moved.forEach(result ->
-        results.addResult(result.id(), result.statuses(), clockMillis + RETENTION_MILLIS));
+        results.addResult(result.id(), result.getResults(), clockMillis + RETENTION_MILLIS));
   }
 
   void saveBatch(long version, long clockMillis, WriteSet changes) {

@@ -11,8 +11,9 @@ import java.util.Arrays;
 import java.util.function.BiConsumer;
 
 /**
- * The layout of a group's rows. The first byte of a row key names its table. Objects, uploads and
- * parts are ordered by position, so that a key range is one row range in each of those tables.
+ * The layout of a group's rows. The first byte of a row key names its table. Objects, versions,
+ * uploads and parts are ordered by position, so that a key range is one row range in each of those
+ * tables.
  */
 final class RowKeys {
   static final byte[] STATE = {'S'};
@@ -22,11 +23,20 @@ final class RowKeys {
   static final byte REQUEST_HISTORY = 'H';
   static final byte RETRY_HISTORY = 'I';
 
-  /** Current versions. Noncurrent versions would be a table of their own, laid out like uploads. */
+  /** Current objects. */
   private static final byte OBJECTS = 'O';
 
   private static final byte PARTS = 'P';
   private static final byte UPLOADS = 'U';
+
+  /**
+   * For each key: its latest version if that is a delete marker, its noncurrent versions from the
+   * newest, and the sequence of its noncurrent null version.
+   */
+  private static final byte VERSIONS = 'V';
+
+  private static final long MARKER_SUFFIX = 0;
+  private static final long NULL_VERSION_SUFFIX = -1;
 
   private RowKeys() {}
 
@@ -78,6 +88,36 @@ final class RowKeys {
     return new RowRange(getObjectRow(range.start()), getObjectRow(range.end()));
   }
 
+  static RowRange getVersionRows(KeyRange range) {
+    return getEscapedRows(VERSIONS, range);
+  }
+
+  static byte[] getMarkerRow(ObjectKey key) {
+    return encodeVersion(key, MARKER_SUFFIX);
+  }
+
+  static byte[] getNoncurrentRow(ObjectKey key, long sequence) {
+    return encodeVersion(key, Long.MAX_VALUE - sequence);
+  }
+
+  static byte[] getNullVersionRow(ObjectKey key) {
+    return encodeVersion(key, NULL_VERSION_SUFFIX);
+  }
+
+  static boolean isNullVersionRow(byte[] versionRow) {
+    return ByteBuffer.wrap(versionRow).getLong(versionRow.length - Long.BYTES)
+        == NULL_VERSION_SUFFIX;
+  }
+
+  static ObjectKey getVersionKey(byte[] versionRow) {
+    int end = versionRow.length - Long.BYTES - 2;
+    ByteBuffer key = ByteBuffer.allocate(end);
+    for (int index = 1; index < end; index += versionRow[index] == 0 ? 2 : 1) {
+      key.put(versionRow[index]);
+    }
+    return new ObjectKey(Arrays.copyOf(key.array(), key.position()));
+  }
+
   static RowRange getUploadRows(KeyRange range) {
     return getEscapedRows(UPLOADS, range);
   }
@@ -125,6 +165,12 @@ final class RowKeys {
     return new RowRange(
         encodeKey(table, range.start().bytes()).toByteArray(),
         encodeKey(table, range.end().bytes()).toByteArray());
+  }
+
+  private static byte[] encodeVersion(ObjectKey key, long suffix) {
+    ByteArrayOutputStream row = encodeKey(VERSIONS, key.bytes());
+    row.writeBytes(ByteBuffer.allocate(Long.BYTES).putLong(suffix).array());
+    return row.toByteArray();
   }
 
   private static ByteArrayOutputStream encodeUpload(byte table, ObjectKey key, String uploadId) {

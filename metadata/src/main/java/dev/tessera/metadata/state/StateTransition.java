@@ -7,6 +7,7 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.ChangeRecord;
 import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.metadata.WriteRequest;
@@ -32,6 +33,7 @@ final class StateTransition {
   private GarbageQueue garbage;
   private MoveState moves;
   private List<WriteResult> writeResults = List.of();
+  private List<byte[]> versionRows = List.of();
 
   StateTransition(
       GroupState state,
@@ -82,7 +84,7 @@ final class StateTransition {
             garbage,
             moves);
     changes.put(RowKeys.STATE, GroupState.CODEC.encode(state));
-    return new ApplyResult(accepted, state, writeResults);
+    return new ApplyResult(accepted, state, writeResults, versionRows);
   }
 
   private boolean applyBatch(GroupCommand.Batch batch, long term) {
@@ -108,6 +110,7 @@ final class StateTransition {
     for (int index = 0; index < writeResults.size(); index++) {
       markSuperseded(batch.requests().get(index), writeResults.get(index), transaction);
     }
+    versionRows = transaction.listChangedVersionRows();
     garbage = garbage.appendBlobs(transaction.saveTo(changes), clockMillis, changes);
     history.saveBatch(version, clockMillis, changes);
     retries.saveBatch(version, clockMillis, changes);
@@ -119,33 +122,33 @@ final class StateTransition {
    */
   private WriteResult applyRequest(
       WriteRequest request, IntPredicate isStale, BatchTransaction transaction) {
-    List<MutationStatus> earlierResult = history.findResult(request.id());
+    List<MutationResult> earlierResult = history.findResult(request.id());
     if (earlierResult != null) {
       return new WriteResult.Applied(0, earlierResult, new ArrayList<>());
     }
     if (request.deadlineMillis() < clockMillis) {
       return new WriteResult.Expired();
     }
-    List<MutationStatus> statuses = new ArrayList<>(request.mutations().size());
+    List<MutationResult> results = new ArrayList<>(request.mutations().size());
     List<Integer> repeatedIndexes = new ArrayList<>();
     for (int index = 0; index < request.mutations().size(); index++) {
       WriteRequest.Origin origin = request.findOrigin(index);
       WriteRequest.Invocation invocation = origin == null ? null : origin.invocation();
-      MutationStatus status = invocation == null ? null : retries.findStatus(invocation);
-      if (status != null) {
+      MutationResult result = invocation == null ? null : retries.findResult(invocation);
+      if (result != null) {
         repeatedIndexes.add(index);
       } else if (isStale.test(index)) {
-        status = MutationStatus.STALE_STAMP;
+        result = MutationResult.of(MutationStatus.STALE_STAMP);
       } else {
-        status = transaction.applyMutation(request.mutations().get(index));
+        result = transaction.applyMutation(request.mutations().get(index));
         if (invocation != null) {
-          retries.addStatus(invocation, status, clockMillis);
+          retries.addResult(invocation, result, clockMillis);
         }
       }
-      statuses.add(status);
+      results.add(result);
     }
-    history.addResult(request.id(), statuses, request.deadlineMillis());
-    return new WriteResult.Applied(version, statuses, repeatedIndexes);
+    history.addResult(request.id(), results, request.deadlineMillis());
+    return new WriteResult.Applied(version, results, repeatedIndexes);
   }
 
   private static void markSuperseded(

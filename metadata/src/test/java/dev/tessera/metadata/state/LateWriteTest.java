@@ -34,7 +34,7 @@ class LateWriteTest {
 
     WriteResult.Applied late = sendAttempt(group, lateNumber);
 
-    assertThat(late.statuses()).containsExactly(MutationStatus.OK);
+    assertThat(late.getStatuses()).containsExactly(MutationStatus.OK);
     assertThat(late.supersededIndexes()).contains(0);
     assertThat(group.findEtag("key")).isNull();
   }
@@ -59,7 +59,7 @@ class LateWriteTest {
     destination.changeEpoch(
         new RangeChange.Adopt(id, 0, RetryHistory.readNewestResults(group.store)));
 
-    assertThat(sendAttempt(destination, 1).statuses()).containsExactly(MutationStatus.OK);
+    assertThat(sendAttempt(destination, 1).getStatuses()).containsExactly(MutationStatus.OK);
     assertThat(destination.findEtag("key")).isNull();
   }
 
@@ -70,10 +70,10 @@ class LateWriteTest {
     ApplyResult result =
         group.apply(
             new GroupCommand.Batch(
-                group.getState().version() + 1, 0, new int[0], requests, false, new int[] {1}));
+                group.getState().version() + 1, 0, new int[0], requests, false, new int[] {1}, 0));
 
     assertThat(result.writeResults())
-        .extracting(applied -> ((WriteResult.Applied) applied).statuses().getFirst())
+        .extracting(applied -> ((WriteResult.Applied) applied).getStatuses().getFirst())
         .containsExactly(MutationStatus.OK, MutationStatus.STALE_STAMP);
     assertThat(group.findEtag("key")).isNull();
     assertThat(group.getGarbageIds()).isEmpty();

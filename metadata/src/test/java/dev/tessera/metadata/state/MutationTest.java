@@ -77,7 +77,7 @@ class MutationTest {
                     new Mutation.DeleteObject(createKey("key"), new Condition("first", false)),
                     new Mutation.PutObject(createKey("key"), createObject("third", 3), absent)));
 
-    assertThat(result.statuses()).containsExactly(OK, PRECONDITION_FAILED, OK, OK);
+    assertThat(result.getStatuses()).containsExactly(OK, PRECONDITION_FAILED, OK, OK);
     assertThat(result.supersededIndexes()).contains(0).doesNotContain(3);
     assertThat(group.findEtag("key")).isEqualTo("third");
     assertThat(group.getGarbageIds()).containsExactlyInAnyOrder(1L, 2L);

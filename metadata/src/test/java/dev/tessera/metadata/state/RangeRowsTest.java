@@ -42,7 +42,11 @@ class RangeRowsTest {
     for (ObjectKey start = ObjectKey.MIN;
         start.isBefore(ObjectKey.MAX);
         start = pages.getLast().end()) {
-      pages.add(RangeRows.scanPage(source.store, new KeyRange(start, ObjectKey.MAX), 0, true));
+      pages.add(
+          RangeRows.scanPage(
+              source.store,
+              new MetadataRpc.ScanRequest(1, new KeyRange(start, ObjectKey.MAX), true, 0),
+              0));
     }
 
     assertThat(pages).hasSizeGreaterThan(8);
@@ -59,7 +63,7 @@ class RangeRowsTest {
                 .flatMap(page -> page.blobs().stream())
                 .map(blob ->
                     new MetadataRpc.BlobOwner(
-                        createKey("key%03d".formatted(blob.id() / 2)), 1, blob.id() % 2 == 1))
+                        createKey("key%03d".formatted(blob.id() / 2)), 1, blob.id() % 2 == 1, null))
                 .toList());
   }
 

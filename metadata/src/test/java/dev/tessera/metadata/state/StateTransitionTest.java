@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.metadata.ChangeRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
-import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.metadata.WriteRequest;
@@ -62,7 +62,7 @@ class StateTransitionTest {
     group.restart();
 
     assertThat(group.applyRequest(request))
-        .isEqualTo(new WriteResult.Applied(0, List.of(MutationStatus.OK), List.of()));
+        .isEqualTo(new WriteResult.Applied(0, List.of(MutationResult.OK), List.of()));
 
     group.apply(new GroupCommand.Tick(request.deadlineMillis() + 1));
     group.write();

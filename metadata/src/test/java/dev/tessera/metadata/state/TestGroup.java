@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
@@ -18,25 +20,28 @@ import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.UploadRecord;
+import dev.tessera.protocol.object.VersionId;
 import dev.tessera.raft.InMemoryKeyValueStore;
 import dev.tessera.rpc.NodeRef;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** A state machine on an in-memory store, with an open epoch that owns every key. */
-final class TestGroup implements GroupStateMachine.Listener {
-  static final long BUCKET_ID = 7;
+public final class TestGroup implements GroupStateMachine.Listener {
+  public static final long BUCKET_ID = 7;
   static final long TERM = 3;
   private static final NodeRef NODE = new NodeRef(1, "node");
 
-  final InMemoryKeyValueStore store = new InMemoryKeyValueStore();
+  public final InMemoryKeyValueStore store = new InMemoryKeyValueStore();
+  public long minWallClockMillis;
   private GroupStateMachine machine;
   private long logIndex;
   private long requestSequence;
 
-  TestGroup() {
+  public TestGroup() {
     this(KeyRange.ALL);
   }
 
@@ -45,7 +50,7 @@ final class TestGroup implements GroupStateMachine.Listener {
     changeEpoch(new RangeChange.Initialize(List.of(ranges)));
   }
 
-  static ObjectKey createKey(String name) {
+  public static ObjectKey createKey(String name) {
     return ObjectKey.of(BUCKET_ID, name);
   }
 
@@ -53,7 +58,7 @@ final class TestGroup implements GroupStateMachine.Listener {
     return Arrays.stream(ids).mapToObj(id -> new BlobRef(1, 0, id, 1)).toList();
   }
 
-  static ObjectRecord createObject(String etag, long... blobIds) {
+  public static ObjectRecord createObject(String etag, long... blobIds) {
     return new ObjectRecord(
         new ObjectSummary(1, 0, etag),
         new Content(new byte[0], createBlobs(blobIds)),
@@ -67,7 +72,7 @@ final class TestGroup implements GroupStateMachine.Listener {
     return new Mutation.PutObject(createKey(name), createObject(etag, blobIds), Condition.NONE);
   }
 
-  static Mutation createUpload(String name, String uploadId) {
+  public static Mutation createUpload(String name, String uploadId) {
     return new Mutation.CreateUpload(
         createKey(name), new UploadRecord(uploadId, 0, List.of(), List.of(), null, null));
   }
@@ -116,7 +121,13 @@ final class TestGroup implements GroupStateMachine.Listener {
 
   GroupCommand createBatch(long version, int[] hashes, WriteRequest... requests) {
     return new GroupCommand.Batch(
-        version, getState().clockMillis(), hashes, List.of(requests), false, new int[0]);
+        version,
+        getState().clockMillis(),
+        hashes,
+        List.of(requests),
+        false,
+        new int[0],
+        minWallClockMillis);
   }
 
   WriteResult applyRequest(WriteRequest request) {
@@ -126,8 +137,41 @@ final class TestGroup implements GroupStateMachine.Listener {
   }
 
   /** Applies {@code mutations} in one batch. */
-  List<MutationStatus> write(Mutation... mutations) {
-    return ((WriteResult.Applied) applyRequest(createRequest(mutations))).statuses();
+  public List<MutationStatus> write(Mutation... mutations) {
+    return ((WriteResult.Applied) applyRequest(createRequest(mutations))).getStatuses();
+  }
+
+  /** Applies {@code mutation}, and returns the ID of the version that it names. */
+  public VersionId writeVersion(Mutation mutation) {
+    MutationResult result =
+        ((WriteResult.Applied) applyRequest(createRequest(mutation))).results().getFirst();
+    assertThat(result.status()).isEqualTo(MutationStatus.OK);
+    return result.version() == null ? VersionId.NULL : result.version().id();
+  }
+
+  public BucketSettings getSettings() {
+    return ((QueryResult.SettingsSegment)
+            evaluate(new Query.GetSettings(KeyRange.ofBucket(BUCKET_ID))))
+        .settings();
+  }
+
+  public void changeSettings(UnaryOperator<BucketSettings> change) {
+    assertThat(write(new Mutation.ChangeSettings(createKey(""), change.apply(getSettings()))))
+        .containsExactly(MutationStatus.OK);
+  }
+
+  /**
+   * Returns the entity tag of each version in listing order, and {@code marker} for a delete
+   * marker.
+   */
+  public List<String> listVersions() {
+    Query query =
+        new Query.ListVersions(
+            createKey(""), KeyRange.ofBucket(BUCKET_ID), null, "", Integer.MAX_VALUE);
+    return ((QueryResult.VersionSegment) evaluate(query))
+        .entries().stream()
+            .map(entry -> entry.version().deleteMarker() ? "marker" : entry.summary().etag())
+            .toList();
   }
 
   QueryResult evaluate(Query query) {
@@ -141,7 +185,7 @@ final class TestGroup implements GroupStateMachine.Listener {
         : null;
   }
 
-  List<Long> getGarbageIds() {
+  public List<Long> getGarbageIds() {
     return getState().garbage().readPage(store, Long.MAX_VALUE).blobs().stream()
         .map(BlobRef::id)
         .toList();

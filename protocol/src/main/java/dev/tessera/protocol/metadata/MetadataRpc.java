@@ -3,9 +3,11 @@ package dev.tessera.protocol.metadata;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.object.VersionInfo;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcMethod;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The procedures of storage nodes that host metadata groups. */
 public final class MetadataRpc {
@@ -100,14 +102,24 @@ public final class MetadataRpc {
   /** Raises the lowest upload generation that the group accepts in new references. */
   public record RaiseGenerationRequest(int groupId, int minGeneration) {}
 
-  /** Scans from the start of {@code range}, which the group must own; otherwise the call fails. */
-  public record ScanRequest(int groupId, KeyRange range, boolean includeBlobs) {}
+  /**
+   * Scans from the start of {@code range}, which the group must own; otherwise the call fails.
+   *
+   * @param sequenceLimit that of the previous page, or 0
+   */
+  public record ScanRequest(
+      int groupId, KeyRange range, boolean includeBlobs, long sequenceLimit) {}
 
   /**
-   * The objects and parts from the start of the requested range up to {@code end}, in one snapshot.
+   * The versions and parts from the start of the requested range up to {@code end}, in one
+   * snapshot.
    *
    * @param minGeneration the group's limit in that snapshot
    * @param owners the key of each consecutive run of {@code blobs}
+   * @param objectCount the number of current objects
+   * @param objectBytes the size of all versions
+   * @param sequenceLimit 0, or the page also has the versions of key {@code end} from this sequence
+   *     upward
    */
   public record ScanPage(
       ObjectKey end,
@@ -115,8 +127,10 @@ public final class MetadataRpc {
       long objectCount,
       long objectBytes,
       List<BlobRef> blobs,
-      List<BlobOwner> owners) {}
+      List<BlobOwner> owners,
+      long sequenceLimit) {}
 
-  /** An object, or a part of an open upload, that references {@code blobCount} blobs. */
-  public record BlobOwner(ObjectKey key, int blobCount, boolean part) {}
+  /** A version, or a part of an open upload, that references {@code blobCount} blobs. */
+  public record BlobOwner(
+      ObjectKey key, int blobCount, boolean part, @Nullable VersionInfo version) {}
 }

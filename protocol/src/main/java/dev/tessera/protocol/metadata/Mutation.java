@@ -3,11 +3,15 @@ package dev.tessera.protocol.metadata;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.object.Attribute;
+import dev.tessera.protocol.object.ObjectLock;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
+import dev.tessera.protocol.object.Retention;
 import dev.tessera.protocol.object.UploadRecord;
+import dev.tessera.protocol.object.VersionId;
 import dev.tessera.rpc.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One atomic change in a metadata group. */
 public sealed interface Mutation {
@@ -26,6 +30,8 @@ public sealed interface Mutation {
               Attribute.estimateBytes(create.upload().headers())
                   + Attribute.estimateBytes(create.upload().tags());
           case PutPart putPart -> BlobRef.ENCODED_BYTES * putPart.part().blobs().size();
+          case ChangeSettings change -> change.settings().encodedRules().length;
+          case CopySettings copy -> copy.settings().encodedRules().length;
           default -> 0;
         };
   }
@@ -34,13 +40,27 @@ public sealed interface Mutation {
   @Tag(1)
   record PutObject(ObjectKey key, ObjectRecord object, Condition condition) implements Mutation {}
 
-  /** Removes an object. A missing object is {@code OK}, whatever the condition. */
+  /**
+   * Removes an object, or adds a delete marker in a bucket with versioning. A key without versions
+   * is {@code OK}, whatever the condition.
+   *
+   * @param timeMillis the timestamp of a delete marker
+   */
   @Tag(2)
-  record DeleteObject(ObjectKey key, Condition condition) implements Mutation {}
+  record DeleteObject(ObjectKey key, Condition condition, long timeMillis) implements Mutation {
+    public DeleteObject(ObjectKey key, Condition condition) {
+      this(key, condition, 0);
+    }
+  }
 
-  /** Replaces the tags of an object. */
+  /** Replaces the tags of a version, or of the current object if {@code versionId} is null. */
   @Tag(3)
-  record SetTags(ObjectKey key, List<Attribute> tags) implements Mutation {}
+  record SetTags(ObjectKey key, List<Attribute> tags, @Nullable VersionId versionId)
+      implements Mutation {
+    public SetTags(ObjectKey key, List<Attribute> tags) {
+      this(key, tags, null);
+    }
+  }
 
   /** Starts a multipart upload. */
   @Tag(4)
@@ -64,7 +84,7 @@ public sealed interface Mutation {
 
   /**
    * Closes a bucket in the owning group, if that group owns all of [{@code key}, {@code end}) and
-   * that range has no object.
+   * that range has no version.
    *
    * @param attempt the coordinator's number of this attempt to delete the bucket
    */
@@ -77,4 +97,57 @@ public sealed interface Mutation {
    */
   @Tag(9)
   record ReopenBucket(ObjectKey key, ObjectKey end, int attempt) implements Mutation {}
+
+  /** Removes a version for good, unless it is locked. A missing version is {@code OK}. */
+  @Tag(10)
+  record DeleteVersion(
+      ObjectKey key, VersionId versionId, Condition condition, boolean bypassesGovernance)
+      implements Mutation {}
+
+  /**
+   * Stores the next revision of a bucket's settings at {@code key}, the bucket's first position.
+   * Any other revision is {@code PRECONDITION_FAILED}.
+   */
+  @Tag(11)
+  record ChangeSettings(ObjectKey key, BucketSettings settings) implements Mutation {}
+
+  /**
+   * Stores committed settings unless the group has newer ones, if it owns all of [{@code key},
+   * {@code end}).
+   */
+  @Tag(12)
+  record CopySettings(ObjectKey key, ObjectKey end, BucketSettings settings) implements Mutation {}
+
+  /**
+   * Sets or removes the retention of a version, or of the current object if {@code versionId} is
+   * null.
+   */
+  @Tag(13)
+  record SetRetention(
+      ObjectKey key,
+      @Nullable VersionId versionId,
+      @Nullable Retention retention,
+      boolean bypassesGovernance)
+      implements Mutation {}
+
+  /** Sets the legal hold of a version, or of the current object if {@code versionId} is null. */
+  @Tag(14)
+  record SetLegalHold(ObjectKey key, @Nullable VersionId versionId, ObjectLock.LegalHold legalHold)
+      implements Mutation {}
+
+  /**
+   * Applies a lifecycle rule of {@code settingsRevision}: deletes the current object as a client
+   * would, or removes any other version.
+   *
+   * @param fingerprint the version's {@link ObjectRecord#computeFingerprint} when the rule matched
+   */
+  @Tag(15)
+  record ExpireVersion(ObjectKey key, VersionId versionId, long fingerprint, long settingsRevision)
+      implements Mutation {}
+
+  /**
+   * Aborts an upload by a lifecycle rule, if the settings are still at {@code settingsRevision}.
+   */
+  @Tag(16)
+  record ExpireUpload(ObjectKey key, String uploadId, long settingsRevision) implements Mutation {}
 }

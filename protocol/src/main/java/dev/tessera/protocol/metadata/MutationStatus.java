@@ -19,5 +19,15 @@ public enum MutationStatus {
   /** The disk of a replica is nearly full, and the mutation would add data. */
   STORAGE_FULL,
   /** The key may have been written since the request's stamp. The blobs remain usable. */
-  STALE_STAMP
+  STALE_STAMP,
+  NO_SUCH_VERSION,
+  /** The version is a delete marker, which has no tags or lock. */
+  DELETE_MARKER,
+  OBJECT_LOCKED,
+  /** The mutation sets a lock in a bucket without object lock. */
+  LOCK_NOT_ENABLED,
+  /** The leader has not yet learned whether a retention period has ended. */
+  CLOCK_UNKNOWN,
+  /** The write would destroy a version, and its condition forbids that. */
+  OVERWRITE_DENIED
 }

@@ -3,7 +3,9 @@ package dev.tessera.protocol.metadata;
 import dev.tessera.protocol.KeyHashes;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.object.VersionId;
 import dev.tessera.rpc.Tag;
+import org.jspecify.annotations.Nullable;
 
 /** A read of one group. Queries are also cache keys. */
 public sealed interface Query {
@@ -72,7 +74,10 @@ public sealed interface Query {
     }
   }
 
-  /** Answered by {@link QueryResult.FoundObject} or {@link QueryResult.Absent}. */
+  /**
+   * The latest version, which may be a delete marker. Answered by {@link QueryResult.FoundObject}
+   * or {@link QueryResult.Absent}.
+   */
   @Tag(1)
   record GetObject(ObjectKey key) implements Point {}
 
@@ -101,6 +106,46 @@ public sealed interface Query {
       return end.isBefore(range.end())
           ? new ListUploads(prefix, new KeyRange(range.start(), end), afterUploadId, maxEntries)
           : this;
+    }
+  }
+
+  /** Answered by {@link QueryResult.FoundObject} or {@link QueryResult.Absent}. */
+  @Tag(5)
+  record GetVersion(ObjectKey key, VersionId versionId) implements Point {}
+
+  /**
+   * Answered by {@link QueryResult.VersionSegment}.
+   *
+   * @param afterVersion skips the versions of the first position down to this one; null skips none
+   */
+  @Tag(6)
+  record ListVersions(
+      ObjectKey prefix,
+      KeyRange range,
+      @Nullable VersionId afterVersion,
+      String delimiter,
+      int maxEntries)
+      implements Scan {
+    @Override
+    public Query clipTo(ObjectKey end) {
+      return end.isBefore(range.end())
+          ? new ListVersions(
+              prefix, new KeyRange(range.start(), end), afterVersion, delimiter, maxEntries)
+          : this;
+    }
+  }
+
+  /** The settings in a part of a bucket. Answered by {@link QueryResult.SettingsSegment}. */
+  @Tag(7)
+  record GetSettings(KeyRange range) implements Scan {
+    @Override
+    public ObjectKey prefix() {
+      return ObjectKey.of(range.start().getBucketId(), "");
+    }
+
+    @Override
+    public Query clipTo(ObjectKey end) {
+      return end.isBefore(range.end()) ? new GetSettings(new KeyRange(range.start(), end)) : this;
     }
   }
 }

@@ -4,6 +4,7 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.rpc.Tag;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A replica's answer to a {@link Query}. Cached results stay encoded, and are decoded for each use:
@@ -11,6 +12,11 @@ import java.util.List;
  * stands for.
  */
 public sealed interface QueryResult {
+  /** Returns the object of a {@link FoundObject}, and nothing for any other result. */
+  default Optional<ObjectRecord> findObject() {
+    return this instanceof FoundObject found ? Optional.of(found.decodeObject()) : Optional.empty();
+  }
+
   /** The key has this object. */
   @Tag(1)
   record FoundObject(byte[] encodedObject) implements QueryResult {
@@ -42,4 +48,12 @@ public sealed interface QueryResult {
   /** The group did not own the query's range at the version that was read. */
   @Tag(6)
   record WrongRange() implements QueryResult {}
+
+  /** The versions at positions before {@code end}. */
+  @Tag(7)
+  record VersionSegment(List<VersionEntry> entries, ObjectKey end) implements QueryResult {}
+
+  /** The settings that apply at positions before {@code end}. */
+  @Tag(8)
+  record SettingsSegment(BucketSettings settings, ObjectKey end) implements QueryResult {}
 }

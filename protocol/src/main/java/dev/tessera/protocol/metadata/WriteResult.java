@@ -6,14 +6,18 @@ import java.util.List;
 /** The committed result on a {@link WriteRequest}. */
 public sealed interface WriteResult {
   /**
-   * The status of each mutation.
+   * The result of each mutation.
    *
    * @param version the batch's version, or 0 if this repeats an earlier result
    * @param supersededIndexes the mutations whose object is not stored as sent after this batch
    */
   @Tag(1)
-  record Applied(long version, List<MutationStatus> statuses, List<Integer> supersededIndexes)
-      implements WriteResult {}
+  record Applied(long version, List<MutationResult> results, List<Integer> supersededIndexes)
+      implements WriteResult {
+    public List<MutationStatus> getStatuses() {
+      return results.stream().map(MutationResult::status).toList();
+    }
+  }
 
   /** The deadline has passed. An earlier copy of the request may have been applied. */
   @Tag(2)

@@ -3,6 +3,7 @@ package dev.tessera.protocol.object;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.rpc.Codec;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param headers content headers and user metadata
  * @param multipart null unless a multipart upload created the object
+ * @param version null unless the object was written after versioning was enabled, or has been
+ *     noncurrent
+ * @param lock null unless the version has had a retention or a legal hold
  */
 public record ObjectRecord(
     ObjectSummary summary,
@@ -17,8 +21,21 @@ public record ObjectRecord(
     List<Attribute> headers,
     List<Attribute> tags,
     @Nullable ObjectChecksum checksum,
-    @Nullable Multipart multipart) {
+    @Nullable Multipart multipart,
+    @Nullable VersionInfo version,
+    @Nullable ObjectLock lock) {
   public static final Codec<ObjectRecord> CODEC = Codec.of(ObjectRecord.class);
+
+  /** Creates an object without version or lock. */
+  public ObjectRecord(
+      ObjectSummary summary,
+      Content content,
+      List<Attribute> headers,
+      List<Attribute> tags,
+      @Nullable ObjectChecksum checksum,
+      @Nullable Multipart multipart) {
+    this(summary, content, headers, tags, checksum, multipart, null, null);
+  }
 
   /** The upload that created an object, and the parts that it kept. */
   public record Multipart(String uploadId, List<Part> parts) {}
@@ -39,10 +56,40 @@ public record ObjectRecord(
   public ObjectRecord withLastModified(long lastModifiedMillis) {
     ObjectSummary newSummary =
         new ObjectSummary(summary.size(), lastModifiedMillis, summary.etag());
-    return new ObjectRecord(newSummary, content, headers, tags, checksum, multipart);
+    return new ObjectRecord(newSummary, content, headers, tags, checksum, multipart, version, lock);
   }
 
   public ObjectRecord withTags(List<Attribute> newTags) {
-    return new ObjectRecord(summary, content, headers, newTags, checksum, multipart);
+    return new ObjectRecord(summary, content, headers, newTags, checksum, multipart, version, lock);
+  }
+
+  public ObjectRecord withVersion(@Nullable VersionInfo newVersion) {
+    return new ObjectRecord(summary, content, headers, tags, checksum, multipart, newVersion, lock);
+  }
+
+  public ObjectRecord withLock(@Nullable ObjectLock newLock) {
+    return new ObjectRecord(summary, content, headers, tags, checksum, multipart, version, newLock);
+  }
+
+  public VersionInfo getVersion() {
+    return version == null ? VersionInfo.UNVERSIONED : version;
+  }
+
+  public ObjectLock getLock() {
+    return lock == null ? ObjectLock.NONE : lock;
+  }
+
+  public boolean isDeleteMarker() {
+    return getVersion().deleteMarker();
+  }
+
+  /** Returns whether a read without a version ID returns this version's content. */
+  public boolean isCurrentObject() {
+    return getVersion().isLatest() && !isDeleteMarker();
+  }
+
+  /** Returns a hash that changes with any component. */
+  public long computeFingerprint() {
+    return UUID.nameUUIDFromBytes(CODEC.encode(this)).getLeastSignificantBits();
   }
 }

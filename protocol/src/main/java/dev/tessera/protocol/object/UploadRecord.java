@@ -14,4 +14,16 @@ public record UploadRecord(
     List<Attribute> headers,
     List<Attribute> tags,
     @Nullable String checksumAlgorithm,
-    @Nullable String checksumType) {}
+    @Nullable String checksumType,
+    @Nullable ObjectLock lock) {
+  /** Creates an upload that requests no lock. */
+  public UploadRecord(
+      String uploadId,
+      long initiatedMillis,
+      List<Attribute> headers,
+      List<Attribute> tags,
+      @Nullable String checksumAlgorithm,
+      @Nullable String checksumType) {
+    this(uploadId, initiatedMillis, headers, tags, checksumAlgorithm, checksumType, null);
+  }
+}

@@ -42,6 +42,7 @@ public final class S3Response {
             .writeElement("Message", replaceControlCharacters(exception.getDetail()))
             .writeElement("RequestId", requestId);
     S3Response response = new S3Response(exception.getError().getStatus()).setXml(document);
+    exception.getHeaders().forEach(response::setHeader);
     return response.status == 503
         ? response.setHeader("x-amz-retry-after", Integer.toString(RETRY_AFTER_MILLIS))
         : response;

@@ -57,6 +57,23 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
     return children.stream().filter(child -> child.name.equals(childName)).toList();
   }
 
+  /** Returns the first child named {@code childName}, or null. */
+  public @Nullable XmlElement findChild(String childName) {
+    return getChildren(childName).stream().findFirst().orElse(null);
+  }
+
+  /** Returns this element, or throws if a child is repeated or not among {@code allowedNames}. */
+  public XmlElement checkChildren(String... allowedNames) {
+    List<String> unusedNames = new ArrayList<>(List.of(allowedNames));
+    for (XmlElement child : children) {
+      if (!unusedNames.remove(child.name)) {
+        throw S3Error.MALFORMED_XML.withMessage(
+            name + " has an unknown or repeated element " + child.name + ".");
+      }
+    }
+    return this;
+  }
+
   /** Returns the text of each child named {@code childName}. */
   public List<String> getTexts(String childName) {
     return getChildren(childName).stream().map(XmlElement::text).toList();

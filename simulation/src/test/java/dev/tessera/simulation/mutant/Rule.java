@@ -105,7 +105,8 @@ enum Rule {
   SUPERSEDED_WRITE_NOT_CACHED(
       replaceValue("GroupWriter", "!result.supersededIndexes().contains(index)", "true")),
   READ_OWNERSHIP_CHECK(replaceValue("QueryEvaluator", "!record.ownsRange(query.range())", "false")),
-  WRITE_OWNERSHIP_CHECK(skipStatement("BatchTransaction", "return MutationStatus.WRONG_RANGE;")),
+  WRITE_OWNERSHIP_CHECK(
+      skipStatement("BatchTransaction", "return MutationResult.of(MutationStatus.WRONG_RANGE);")),
 
   REQUEST_DEDUPLICATION(replaceValue("StateTransition", "earlierResult != null", "false")),
   REQUEST_ID_BEFORE_OWNERSHIP(
@@ -114,7 +115,7 @@ enum Rule {
           "history.findResult(request.id())",
           "$OFF && !record.ownsRange(dev.tessera.protocol.KeyRange.ofKey(request.mutations().getFirst().key())) ? null : $0")),
   REQUEST_HISTORY_RESTORED(
-      skipStatement("RequestHistory", "row.results().forEach(result -> statusesById.put(")),
+      skipStatement("RequestHistory", "row.results().forEach(result -> resultsById.put(")),
   WRITE_DEADLINE(
       replaceValue("StateTransition", "request.deadlineMillis() < clockMillis", "false")),
   CLOCK_GAP_CLOSES_CONNECTIONS(
@@ -125,9 +126,19 @@ enum Rule {
   STAMP_ONLY_WHILE_CONNECTED(
       replaceValue("GroupWriter", "!write.source().requester().isWaiting()", "false")),
   DIRTY_KEY_COPY(skipStatement("RangeCopy", "dirtyKeys.add(mutation.key());")),
+  DIRTY_VERSION_COPY(skipStatement("RangeCopy", "dirtyVersionRows.add(row);")),
+  SETTINGS_IN_EVERY_RANGE(
+      replaceValue("BucketSettingsClient", "repairFrom(bucket, next)", "completedFuture(next)")),
+  SETTINGS_MOVE_WITH_RANGE(
+      replaceValue(
+          "RangeRows",
+          "BucketFence.CODEC.decode(row.value())",
+          "new BucketFence(BucketFence.CODEC.decode(row.value()).attempt(), BucketFence.CODEC.decode(row.value()).closed(), null)")),
   FAILED_PROPOSAL_ABORTS_COPY(
-      new Patch("RangeCopy", "trackingLost |= !applied", "if ($OFF && !applied) return; $0")),
-  FAILURE_DURING_START_MOVE_ABORTS_COPY(replaceValue("RangeMover", "!proposalFailed", "true")),
+      new Patch(
+          "RangeCopy", "trackingLost |= result == null", "if ($OFF && result == null) return; $0")),
+  FAILURE_DURING_START_MOVE_ABORTS_COPY(
+      skipStatement("RangeMover", "rangeCopy.trackWrites(List.of(), null);")),
   CHUNK_IMPORTED_ONCE(
       replaceValue("StateTransition", "command.chunkIndex() == incoming.nextChunkIndex()", "true")),
   IMPORT_BEGINS_ONCE(replaceValue("StateTransition", "moves.hasSeen(begin.id())", "false")),
@@ -148,7 +159,8 @@ enum Rule {
           "other.attempt > attempt || (other.attempt == attempt && !other.closed)",
           "true")),
   CLOSE_REQUIRES_EMPTY_RANGE(
-      skipStatement("BatchTransaction", "return MutationStatus.BUCKET_NOT_EMPTY;")),
+      skipStatement(
+          "BatchTransaction", "return MutationResult.of(MutationStatus.BUCKET_NOT_EMPTY);")),
   REOPEN_CHECKS_WHOLE_RANGE(
       replaceValue("BatchTransaction", "new KeyRange(key, reopen.end())", "KeyRange.ofKey(key)")),
   EMPTY_LISTING_VALIDATED(

@@ -1,0 +1,147 @@
+package dev.tessera.gateway.operation;
+
+import dev.tessera.gateway.metadata.BucketSettingsClient;
+import dev.tessera.protocol.metadata.BucketSettings;
+import dev.tessera.protocol.metadata.LifecycleRule;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.server.S3Response;
+import dev.tessera.s3.xml.XmlElement;
+import dev.tessera.s3.xml.XmlWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** The operations on a bucket's versioning state, object lock configuration and lifecycle rules. */
+record BucketSettingsOperations(Store store) {
+  private static final String VERSIONING_ROOT = "VersioningConfiguration";
+  private static final int MAX_DOCUMENT_BYTES = 4 << 10;
+
+  CompletableFuture<S3Response> getVersioning(Request request) {
+    return getSettings(request)
+        .thenApply(settings ->
+            S3Response.ofXml(
+                new XmlWriter(VERSIONING_ROOT)
+                    .writeElement(
+                        "Status",
+                        switch (settings.versioning()) {
+                          case NEVER_ENABLED -> null;
+                          case ENABLED -> "Enabled";
+                          case SUSPENDED -> "Suspended";
+                        })));
+  }
+
+  CompletableFuture<S3Response> putVersioning(Request request) {
+    return store
+        .readXml(request, MAX_DOCUMENT_BYTES, VERSIONING_ROOT)
+        .thenApply(BucketSettingsOperations::parseVersioning)
+        .thenCompose(versioning ->
+            changeSettings(
+                request,
+                settings -> {
+                  if (settings.lockEnabled() && versioning != BucketSettings.Versioning.ENABLED) {
+                    throw S3Error.INVALID_BUCKET_STATE.withMessage(
+                        "Versioning cannot be suspended in a bucket with object lock.");
+                  }
+                  return settings.withVersioning(versioning);
+                }))
+        .thenApply(_ -> new S3Response(200));
+  }
+
+  CompletableFuture<S3Response> getLockConfiguration(Request request) {
+    return getSettings(request)
+        .thenApply(settings -> {
+          if (!settings.lockEnabled()) {
+            throw S3Error.OBJECT_LOCK_CONFIGURATION_NOT_FOUND.withMessage(
+                "The bucket has no object lock configuration.");
+          }
+          return S3Response.ofXml(LockDocuments.writeConfiguration(settings.defaultRetention()));
+        });
+  }
+
+  CompletableFuture<S3Response> putLockConfiguration(Request request) {
+    return store
+        .readXml(request, MAX_DOCUMENT_BYTES, LockDocuments.CONFIGURATION_ROOT)
+        .thenCompose(document -> {
+          BucketSettings.DefaultRetention bucketDefault =
+              LockDocuments.parseConfiguration(document);
+          return changeSettings(
+              request,
+              settings -> {
+                if (settings.versioning() != BucketSettings.Versioning.ENABLED) {
+                  throw S3Error.INVALID_BUCKET_STATE.withMessage(
+                      "Object lock requires that versioning is enabled.");
+                }
+                return settings.withLock(bucketDefault);
+              });
+        })
+        .thenApply(_ -> new S3Response(200));
+  }
+
+  /** Enables versioning and object lock in the bucket that {@code request} has created. */
+  CompletableFuture<BucketSettings> enableLock(Request request) {
+    return changeSettings(request, settings -> settings.withLock(settings.defaultRetention()));
+  }
+
+  CompletableFuture<S3Response> getLifecycle(Request request) {
+    return getSettings(request)
+        .thenApply(settings -> {
+          List<LifecycleRule> rules = settings.decodeRules();
+          if (rules.isEmpty()) {
+            throw S3Error.NO_SUCH_LIFECYCLE_CONFIGURATION.withMessage(
+                "The bucket has no lifecycle configuration.");
+          }
+          return S3Response.ofXml(LifecycleDocuments.writeRules(rules));
+        });
+  }
+
+  CompletableFuture<S3Response> putLifecycle(Request request) {
+    return store
+        .readBody(request, LifecycleDocuments.MAX_DOCUMENT_BYTES, LifecycleDocuments::parseRules)
+        .thenCompose(rules -> changeSettings(request, settings -> settings.withRules(rules)))
+        .thenApply(_ -> new S3Response(200));
+  }
+
+  CompletableFuture<S3Response> deleteLifecycle(Request request) {
+    return store
+        .readEmptyBody(request)
+        .thenCompose(_ -> changeSettings(request, settings -> settings.withRules(List.of())))
+        .thenApply(_ -> new S3Response(204));
+  }
+
+  CompletableFuture<BucketSettings> getSettings(Request request) {
+    return store
+        .buckets()
+        .withBucket(
+            request.head.bucket(),
+            bucket -> new BucketSettingsClient(store.metadata()).getSettings(bucket.id()));
+  }
+
+  private CompletableFuture<BucketSettings> changeSettings(
+      Request request, UnaryOperator<BucketSettings> change) {
+    return store
+        .buckets()
+        .withBucket(
+            request.head.bucket(),
+            bucket ->
+                new BucketSettingsClient(store.metadata())
+                    .changeSettings(
+                        bucket.id(),
+                        change,
+                        mutation ->
+                            request
+                                .recheckAuthorization()
+                                .thenCompose(_ -> store.writeMutation(request, mutation))));
+  }
+
+  private static BucketSettings.Versioning parseVersioning(XmlElement document) {
+    String mfaDelete = document.checkChildren("Status", "MfaDelete").findText("MfaDelete");
+    if (mfaDelete != null && !mfaDelete.equals("Disabled")) {
+      throw S3Error.NOT_IMPLEMENTED.withMessage("MfaDelete=" + mfaDelete + " is not supported.");
+    }
+    return switch (document.getText("Status")) {
+      case "Enabled" -> BucketSettings.Versioning.ENABLED;
+      case "Suspended" -> BucketSettings.Versioning.SUSPENDED;
+      default -> throw S3Error.MALFORMED_XML.withMessage("Status must be Enabled or Suspended.");
+    };
+  }
+}

@@ -1,0 +1,249 @@
+package dev.tessera.metadata.state;
+
+import dev.tessera.protocol.KeyHashes;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.metadata.BucketSettings;
+import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.object.Content;
+import dev.tessera.protocol.object.ObjectLock;
+import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.protocol.object.ObjectSummary;
+import dev.tessera.protocol.object.VersionId;
+import dev.tessera.protocol.object.VersionInfo;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates the mutations of one batch that create, change or remove versions. */
+final class VersionChanges {
+  private final ObjectChanges objects;
+  private final VersionRows rows;
+  private final List<BlobRef> garbage;
+  private final GroupCommand.Batch batch;
+  private final LockRules locks;
+
+  /** {@code garbage} receives the blobs of removed versions. */
+  VersionChanges(
+      ObjectChanges objects, VersionRows rows, List<BlobRef> garbage, GroupCommand.Batch batch) {
+    this.objects = objects;
+    this.rows = rows;
+    this.garbage = garbage;
+    this.batch = batch;
+    this.locks = new LockRules(batch.minWallClockMillis());
+  }
+
+  /**
+   * Makes {@code object} the latest version. With suspended versioning, it replaces the null
+   * version.
+   */
+  MutationResult addVersion(
+      Mutation mutation, ObjectRecord object, boolean isMarker, BucketSettings settings) {
+    ObjectKey key = mutation.key();
+    boolean enabled = settings.versioning() == BucketSettings.Versioning.ENABLED;
+    ObjectRecord latest = findVersion(key, null);
+    ObjectRecord replaced = enabled ? null : findVersion(key, VersionId.NULL);
+    if (replaced != null) {
+      garbage.addAll(replaced.content().blobs());
+      unlinkVersion(mutation, replaced);
+    }
+    long timeMillis = object.summary().lastModifiedMillis();
+    long sequence = 1;
+    if (latest != null) {
+      VersionInfo previous = latest.getVersion();
+      timeMillis = Math.max(timeMillis, latest.summary().lastModifiedMillis());
+      sequence = previous.id().sequence() + 1;
+      if (enabled || !previous.id().isNull()) {
+        unlinkVersion(mutation, latest);
+        rows.putVersion(
+            key, latest.withVersion(previous.withNoncurrentSince(Math.max(1, timeMillis))));
+      }
+    }
+    VersionInfo info =
+        new VersionInfo(new VersionId(sequence, enabled ? createNonce(key) : 0), isMarker, 0);
+    ObjectRecord version =
+        locks.applyDefault(
+            object.withVersion(info).withLastModified(timeMillis), settings.defaultRetention());
+    if (!isMarker
+        && version.summary().equals(object.summary())
+        && version.getLock().equals(object.getLock())) {
+      objects.getSlot(key).setObject(version, mutation);
+    } else {
+      storeVersion(key, version);
+    }
+    return new MutationResult(MutationStatus.OK, info);
+  }
+
+  /** Returns whether a new object at {@code key} would destroy the content of a version. */
+  boolean isDestructive(ObjectKey key, BucketSettings settings) {
+    ObjectRecord replaced =
+        settings.versioning() == BucketSettings.Versioning.ENABLED
+            ? null
+            : findVersion(key, VersionId.NULL);
+    return replaced != null && !replaced.isDeleteMarker();
+  }
+
+  /** Deletes a key of a bucket with versioning. */
+  MutationResult addMarker(Mutation.DeleteObject mutation, BucketSettings settings) {
+    ObjectRecord latest = findVersion(mutation.key(), null);
+    Condition condition = mutation.condition();
+    if (latest == null && condition.ifMatch() != null) {
+      return MutationResult.OK;
+    } else if (latest != null
+        && (latest.isDeleteMarker()
+            ? condition.ifMatch() != null
+            : !condition.permitsReplacing(latest))) {
+      return MutationResult.of(MutationStatus.PRECONDITION_FAILED);
+    }
+    return addMarker(mutation, mutation.timeMillis(), settings);
+  }
+
+  MutationResult deleteVersion(Mutation.DeleteVersion mutation) {
+    ObjectRecord version = findVersion(mutation.key(), mutation.versionId());
+    if (version == null) {
+      return MutationResult.OK;
+    }
+    return mutation.condition().permitsReplacing(version)
+        ? removeVersion(mutation, version, mutation.bypassesGovernance())
+        : MutationResult.of(MutationStatus.PRECONDITION_FAILED);
+  }
+
+  /** Does nothing if the rules or the version have changed since the leader read them. */
+  MutationResult expireVersion(Mutation.ExpireVersion mutation, BucketSettings settings) {
+    ObjectKey key = mutation.key();
+    ObjectRecord version = findVersion(key, mutation.versionId());
+    if (version == null
+        || settings.revision() != mutation.settingsRevision()
+        || version.computeFingerprint() != mutation.fingerprint()) {
+      return MutationResult.of(MutationStatus.PRECONDITION_FAILED);
+    }
+    if (version.getVersion().isLatest()
+        && settings.versioning() != BucketSettings.Versioning.NEVER_ENABLED) {
+      if (!version.isDeleteMarker()) {
+        return addMarker(mutation, batch.minWallClockMillis(), settings);
+      } else if (rows.findPredecessor(key, version) != null) {
+        return MutationResult.of(MutationStatus.PRECONDITION_FAILED);
+      }
+    }
+    return removeVersion(mutation, version, false);
+  }
+
+  MutationResult setTags(Mutation.SetTags mutation) {
+    return changeObject(
+        mutation.key(),
+        mutation.versionId(),
+        object -> updateVersion(mutation.key(), object.withTags(mutation.tags())));
+  }
+
+  MutationResult setRetention(Mutation.SetRetention mutation) {
+    return changeObject(
+        mutation.key(),
+        mutation.versionId(),
+        object -> {
+          ObjectLock lock = object.getLock();
+          MutationStatus status =
+              locks.checkRetentionChange(lock, mutation.retention(), mutation.bypassesGovernance());
+          return status == MutationStatus.OK
+              ? updateVersion(
+                  mutation.key(),
+                  object.withLock(new ObjectLock(mutation.retention(), lock.legalHold())))
+              : MutationResult.of(status);
+        });
+  }
+
+  MutationResult setLegalHold(Mutation.SetLegalHold mutation) {
+    return changeObject(
+        mutation.key(),
+        mutation.versionId(),
+        object ->
+            updateVersion(
+                mutation.key(),
+                object.withLock(
+                    new ObjectLock(object.getLock().retention(), mutation.legalHold()))));
+  }
+
+  private MutationResult addMarker(Mutation mutation, long timeMillis, BucketSettings settings) {
+    if (batch.diskFull()) {
+      return MutationResult.of(MutationStatus.STORAGE_FULL);
+    }
+    ObjectRecord marker =
+        new ObjectRecord(
+            new ObjectSummary(0, timeMillis, ""),
+            new Content(new byte[0], List.of()),
+            List.of(),
+            List.of(),
+            null,
+            null);
+    return addVersion(mutation, marker, true, settings);
+  }
+
+  /** Removes a version for good. If it was the latest, its predecessor becomes the latest. */
+  private MutationResult removeVersion(
+      Mutation mutation, ObjectRecord version, boolean bypassesGovernance) {
+    MutationStatus status = locks.checkRemoval(version.getLock(), bypassesGovernance);
+    if (status != MutationStatus.OK) {
+      return MutationResult.of(status);
+    }
+    garbage.addAll(version.content().blobs());
+    unlinkVersion(mutation, version);
+    ObjectRecord predecessor =
+        version.getVersion().isLatest() && version.version() != null
+            ? rows.findPredecessor(mutation.key(), version)
+            : null;
+    if (predecessor != null) {
+      unlinkVersion(mutation, predecessor);
+      storeVersion(
+          mutation.key(), predecessor.withVersion(predecessor.getVersion().withNoncurrentSince(0)));
+    }
+    return new MutationResult(MutationStatus.OK, version.version());
+  }
+
+  /** Applies {@code change} to version {@code id}, or to the current object if that is null. */
+  private MutationResult changeObject(
+      ObjectKey key, @Nullable VersionId id, Function<ObjectRecord, MutationResult> change) {
+    ObjectRecord object = id == null ? objects.getSlot(key).getObject() : findVersion(key, id);
+    if (object == null) {
+      return MutationResult.of(
+          id == null ? MutationStatus.NO_SUCH_KEY : MutationStatus.NO_SUCH_VERSION);
+    }
+    return object.isDeleteMarker()
+        ? MutationResult.of(MutationStatus.DELETE_MARKER)
+        : change.apply(object);
+  }
+
+  private MutationResult updateVersion(ObjectKey key, ObjectRecord version) {
+    storeVersion(key, version);
+    return new MutationResult(MutationStatus.OK, version.version());
+  }
+
+  /** Returns version {@code id}, or the latest version if that is null. */
+  private @Nullable ObjectRecord findVersion(ObjectKey key, @Nullable VersionId id) {
+    ObjectRecord current = objects.getSlot(key).getObject();
+    return id == null ? rows.findLatest(key, current) : rows.findVersion(key, current, id);
+  }
+
+  private void storeVersion(ObjectKey key, ObjectRecord version) {
+    if (version.isCurrentObject()) {
+      objects.getSlot(key).setAdjustedObject(version);
+    } else {
+      rows.putVersion(key, version);
+    }
+  }
+
+  /** Removes the row of {@code version}, and keeps its blobs. */
+  private void unlinkVersion(Mutation mutation, ObjectRecord version) {
+    if (version.isCurrentObject()) {
+      objects.getSlot(mutation.key()).setObject(null, mutation);
+    } else {
+      rows.removeVersion(mutation.key(), version.getVersion());
+    }
+  }
+
+  /** A sequence is reused only after a client has seen its version, and so in a later batch. */
+  private long createNonce(ObjectKey key) {
+    return (batch.version() * 0x9e3779b97f4a7c15L + KeyHashes.hashKey(key)) << 1 | 1;
+  }
+}

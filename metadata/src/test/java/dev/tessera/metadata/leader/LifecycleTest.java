@@ -1,0 +1,179 @@
+package dev.tessera.metadata.leader;
+
+import static dev.tessera.metadata.state.TestGroup.BUCKET_ID;
+import static dev.tessera.metadata.state.TestGroup.createKey;
+import static dev.tessera.metadata.state.TestGroup.createObject;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.metadata.state.TestGroup;
+import dev.tessera.metadata.state.VersionCursor;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.BucketSettings;
+import dev.tessera.protocol.metadata.BucketSettings.Versioning;
+import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.metadata.LifecycleRule;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.object.Attribute;
+import dev.tessera.protocol.object.ObjectLock;
+import dev.tessera.protocol.object.Retention;
+import dev.tessera.protocol.object.VersionId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LifecycleTest {
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+  private static final long NOON_MILLIS = DAY_MILLIS / 2;
+  private static final LifecycleRule.Filter ALL = createFilter(null, List.of(), -1, -1);
+
+  private final TestGroup group = new TestGroup();
+  private long lastBlobId;
+
+  @Test
+  void expiresMatchingObjectsAtTheMidnightAfterTheirAge() {
+    List<Attribute> tags = List.of(new Attribute("class", "temporary"));
+    setRules(
+        new LifecycleRule("tagged", true, createFilter("logs/", tags, 0, 2), 2, 0, false, 0, 0, 0),
+        new LifecycleRule(
+            "large", true, createFilter("logs/a", List.of(), 1, -1), 1, 0, false, 0, 0, 0),
+        new LifecycleRule("disabled", false, ALL, 1, 0, false, 0, 0, 0));
+    putObject("logs/a", NOON_MILLIS);
+    putObject("logs/b", NOON_MILLIS);
+    putObject("other", NOON_MILLIS);
+    group.write(
+        new Mutation.SetTags(createKey("logs/b"), tags),
+        new Mutation.SetTags(createKey("other"), tags));
+
+    expireAt(3 * DAY_MILLIS - 1);
+    assertThat(group.listVersions()).hasSize(3);
+    expireAt(3 * DAY_MILLIS);
+    assertThat(group.listVersions()).containsExactly("logs/a-1", "other-3");
+    assertThat(group.getGarbageIds()).containsExactly(2L);
+  }
+
+  @Test
+  void addsAMarkerThenRemovesTheVersionThenTheMarker() {
+    group.changeSettings(settings -> settings.withVersioning(Versioning.ENABLED));
+    setRules(new LifecycleRule("id", true, ALL, 1, 0, false, 5, 0, 0));
+    putObject("key", NOON_MILLIS);
+
+    expireAt(2 * DAY_MILLIS);
+    expireAt(7 * DAY_MILLIS - 1);
+    assertThat(group.listVersions()).containsExactly("marker", "key-1");
+    expireAt(7 * DAY_MILLIS);
+    assertThat(group.listVersions()).containsExactly("marker");
+    expireAt(7 * DAY_MILLIS);
+    assertThat(group.listVersions()).isEmpty();
+  }
+
+  @Test
+  void keepsTheNewerNoncurrentVersionsAcrossPages() {
+    group.changeSettings(settings -> settings.withVersioning(Versioning.ENABLED));
+    setRules(new LifecycleRule("id", true, ALL, 0, 0, false, 1, 2, 0));
+    for (int count = 0; count < 500; count++) {
+      putObject(count < 250 ? "a" : "b", NOON_MILLIS);
+    }
+    expireAt(2 * DAY_MILLIS);
+    assertThat(group.listVersions())
+        .containsExactly("a-250", "a-249", "a-248", "b-500", "b-499", "b-498");
+  }
+
+  @Test
+  void keepsAVersionThatIsLockedOrChangedOrWhoseRuleChangedAfterTheScan() {
+    group.changeSettings(settings -> settings.withLock(null));
+    setRules(new LifecycleRule("id", true, ALL, 0, 0, false, 1, 0, 0));
+    VersionId held = putObject("key", NOON_MILLIS);
+    VersionId retained = putObject("key", NOON_MILLIS);
+    putObject("key", NOON_MILLIS);
+    putObject("key", NOON_MILLIS);
+    List<Mutation> expirations = scanAt(2 * DAY_MILLIS);
+    group.write(
+        new Mutation.SetLegalHold(createKey("key"), held, ObjectLock.LegalHold.ON),
+        new Mutation.SetRetention(
+            createKey("key"),
+            retained,
+            new Retention(Retention.Mode.GOVERNANCE, 9 * DAY_MILLIS),
+            false));
+
+    assertThat(group.write(expirations.get(1), expirations.get(2)))
+        .containsOnly(MutationStatus.PRECONDITION_FAILED);
+    group.changeSettings(settings -> settings.withRules(settings.decodeRules()));
+    assertThat(group.write(expirations.getFirst()))
+        .containsOnly(MutationStatus.PRECONDITION_FAILED);
+    expireAt(8 * DAY_MILLIS);
+    assertThat(group.listVersions()).containsExactly("key-4", "key-2", "key-1");
+
+    // The state machine checks the lock itself, whatever time the scan has used.
+    expirations = scanAt(9 * DAY_MILLIS);
+    assertThat(group.write(expirations.getFirst())).containsOnly(MutationStatus.OBJECT_LOCKED);
+    expireAt(9 * DAY_MILLIS);
+    assertThat(group.listVersions()).containsExactly("key-4", "key-1");
+  }
+
+  @Test
+  void abortsUploadsByRuleOrElseAfterSevenDays() {
+    setRules(
+        new LifecycleRule(
+            "short", true, createFilter("short", List.of(), -1, -1), 0, 0, false, 0, 0, 1),
+        new LifecycleRule(
+            "long", true, createFilter("long", List.of(), -1, -1), 0, 0, false, 0, 0, 30));
+    List.of("short", "long", "default")
+        .forEach(name -> group.write(TestGroup.createUpload(name, "u")));
+
+    assertThat(abortUploadsAt(DAY_MILLIS - 1)).isEmpty();
+    assertThat(abortUploadsAt(DAY_MILLIS)).containsExactly(createKey("short"));
+    assertThat(abortUploadsAt(29 * DAY_MILLIS)).containsExactly(createKey("default"));
+    assertThat(abortUploadsAt(30 * DAY_MILLIS)).containsExactly(createKey("long"));
+  }
+
+  private List<ObjectKey> abortUploadsAt(long nowMillis) {
+    List<Mutation> aborts =
+        UploadExpiry.readPage(group.store, ObjectKey.MIN, "", nowMillis).aborts();
+    group.write(aborts.toArray(Mutation[]::new));
+    return aborts.stream().map(Mutation::key).toList();
+  }
+
+  private void expireAt(long nowMillis) {
+    group.minWallClockMillis = nowMillis;
+    assertThat(group.write(scanAt(nowMillis).toArray(Mutation[]::new)))
+        .allMatch(status -> status == MutationStatus.OK);
+  }
+
+  private List<Mutation> scanAt(long nowMillis) {
+    BucketSettings settings = group.getSettings();
+    ExpiryRules rules = new ExpiryRules(BUCKET_ID, settings, nowMillis);
+    List<Mutation> expirations = new ArrayList<>();
+    for (KeyRange range : rules.listRanges()) {
+      for (var scan =
+              new VersionExpiry.Scan(rules, settings.revision(), range, VersionCursor.NO_LIMIT, 0);
+          scan != null; ) {
+        VersionExpiry.Page page = VersionExpiry.readPage(group.store, scan);
+        assertThat(page.expirations()).hasSizeLessThanOrEqualTo(100);
+        expirations.addAll(page.expirations());
+        scan = page.rest();
+      }
+    }
+    return expirations;
+  }
+
+  private VersionId putObject(String name, long timeMillis) {
+    lastBlobId++;
+    return group.writeVersion(
+        new Mutation.PutObject(
+            createKey(name),
+            createObject(name + "-" + lastBlobId, lastBlobId).withLastModified(timeMillis),
+            Condition.NONE));
+  }
+
+  private void setRules(LifecycleRule... rules) {
+    group.changeSettings(settings -> settings.withRules(List.of(rules)));
+  }
+
+  private static LifecycleRule.Filter createFilter(
+      String prefix, List<Attribute> tags, long sizeGreaterThan, long sizeLessThan) {
+    return new LifecycleRule.Filter(prefix, tags, sizeGreaterThan, sizeLessThan, false);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.tessera.protocol.metadata;
+
+import dev.tessera.protocol.object.Retention;
+import dev.tessera.rpc.Codec;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings that decide what a write may destroy. Each group that owns a part of the bucket
+ * stores them. The owner of the bucket's first position orders their changes.
+ *
+ * @param revision the number of changes so far; of two copies, the higher revision wins
+ * @param lockEnabled implies that versioning is enabled, and is never cleared
+ * @param encodedRules the lifecycle rules, which stay encoded because each batch reads the settings
+ */
+public record BucketSettings(
+    long revision,
+    Versioning versioning,
+    boolean lockEnabled,
+    @Nullable DefaultRetention defaultRetention,
+    byte[] encodedRules) {
+  public static final BucketSettings INITIAL =
+      new BucketSettings(0, Versioning.NEVER_ENABLED, false, null, new byte[0]);
+
+  private static final Codec<Rules> RULES_CODEC = Codec.of(Rules.class);
+
+  /** The order is stored. */
+  public enum Versioning {
+    NEVER_ENABLED,
+    ENABLED,
+    SUSPENDED
+  }
+
+  /** The retention of new versions that request none. One of the two periods is 0. */
+  public record DefaultRetention(Retention.Mode mode, int days, int years) {
+    public Retention createRetention(long startMillis) {
+      OffsetDateTime start = Instant.ofEpochMilli(startMillis).atOffset(ZoneOffset.UTC);
+      return new Retention(mode, start.plusDays(days).plusYears(years).toInstant().toEpochMilli());
+    }
+  }
+
+  record Rules(List<LifecycleRule> rules) {}
+
+  public List<LifecycleRule> decodeRules() {
+    return encodedRules.length == 0 ? List.of() : RULES_CODEC.decode(encodedRules).rules();
+  }
+
+  /** Returns the next revision, with {@code newVersioning}. */
+  public BucketSettings withVersioning(Versioning newVersioning) {
+    return new BucketSettings(
+        revision + 1, newVersioning, lockEnabled, defaultRetention, encodedRules);
+  }
+
+  /** Returns the next revision, with object lock and versioning enabled. */
+  public BucketSettings withLock(@Nullable DefaultRetention newDefault) {
+    return new BucketSettings(revision + 1, Versioning.ENABLED, true, newDefault, encodedRules);
+  }
+
+  /** Returns the next revision, with {@code rules}. */
+  public BucketSettings withRules(List<LifecycleRule> rules) {
+    return new BucketSettings(
+        revision + 1,
+        versioning,
+        lockEnabled,
+        defaultRetention,
+        rules.isEmpty() ? new byte[0] : RULES_CODEC.encode(new Rules(rules)));
+  }
+}
