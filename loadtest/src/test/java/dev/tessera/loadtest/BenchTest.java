@@ -91,11 +91,11 @@ class BenchTest {
   }
 
   @Test
-  void acceptsWritesWithUnknownOutcomeThatTakeEffectLate() {
+  void countsLateWritesAsViolations() {
     BenchReport report = runMain(createSession(), Defect.UNKNOWN_OUTCOMES, 20_000);
 
     assertThat(getLoad(report).findings().counts()).containsOnlyKeys(Anomaly.LATE_WRITE);
-    assertThat(report.violations()).isZero();
+    assertThat(report.violations()).isPositive();
   }
 
   @Test

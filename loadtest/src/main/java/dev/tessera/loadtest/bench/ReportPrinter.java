@@ -126,13 +126,7 @@ public final class ReportPrinter {
   private void printFindings(Findings.Summary findings) {
     findings
         .counts()
-        .forEach((anomaly, count) ->
-            output.printf(
-                Locale.ROOT,
-                "  %s: %,d%s%n",
-                anomaly,
-                count,
-                anomaly.isViolation() ? "" : " (not a violation)"));
+        .forEach((anomaly, count) -> output.printf(Locale.ROOT, "  %s: %,d%n", anomaly, count));
     for (Findings.Finding finding : findings.examples()) {
       output.printf(
           "    %s %s %s: %s%n",

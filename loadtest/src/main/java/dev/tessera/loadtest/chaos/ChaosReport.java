@@ -16,9 +16,6 @@ public record ChaosReport(
     List<PromiseResult> verdicts, List<FaultReport> faults, int rangeMoves, BenchReport bench) {
   private static final double MAX_FAILOVER_MILLIS = 5000;
 
-  /** After a shorter pause, a gateway may still commit the writes that it had received. */
-  private static final double MIN_FENCED_PAUSE_SECONDS = 20;
-
   public static ChaosReport of(BenchReport bench, List<Injection> injections, int rangeMoves) {
     Optional<PhaseReport> load = bench.findPhase(Session.LOAD_PHASE);
     List<FaultReport> faults = new ArrayList<>();
@@ -35,6 +32,7 @@ public record ChaosReport(
             bench,
             Anomaly.STALE_READ,
             Anomaly.RESURRECTION,
+            Anomaly.LATE_WRITE,
             Anomaly.LOST_WRITE,
             Anomaly.LIST_OMISSION,
             Anomaly.INVALID_RESPONSE);
@@ -97,24 +95,15 @@ public record ChaosReport(
 
   private static PromiseResult evaluateFencing(List<FaultReport> faults) {
     long violationCount = faults.stream().mapToLong(FaultReport::violations).sum();
-    List<FaultReport> longGatewayPauses =
-        faults.stream()
-            .filter(fault ->
-                fault.fault().pausesGateway()
-                    && fault.healSeconds() - fault.startSeconds() >= MIN_FENCED_PAUSE_SECONDS)
-            .toList();
-    long lateWriteCount = longGatewayPauses.stream().mapToLong(FaultReport::lateWrites).sum();
+    // A late write may be read long after its fault has ended.
+    long lateWriteCount = faults.stream().mapToLong(FaultReport::lateWrites).sum();
     return PromiseResult.of(
         "P5 fencing",
         !faults.isEmpty(),
         violationCount + lateWriteCount > 0,
         format(
-            "%d pauses: %,d violations; %d gateway pauses of %.0f s or more: %,d late writes",
-            faults.size(),
-            violationCount,
-            longGatewayPauses.size(),
-            MIN_FENCED_PAUSE_SECONDS,
-            lateWriteCount));
+            "%d pauses: %,d violations, %,d late writes",
+            faults.size(), violationCount, lateWriteCount));
   }
 
   private static long countAnomalies(BenchReport bench, Anomaly... anomalies) {

@@ -111,10 +111,6 @@ public enum Fault {
     return name().contains("WITNESS");
   }
 
-  boolean pausesGateway() {
-    return this == PAUSE_GATEWAY || this == PAUSE_WITNESS_AND_GATEWAY;
-  }
-
   /** Returns whether a node wakes that may believe an old epoch to be current. */
   boolean wakesOutdatedNode() {
     return (isPause() || isCutOff() || this == MOVE_RANGE_THEN_PAUSE)

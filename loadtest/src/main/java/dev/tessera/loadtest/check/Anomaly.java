@@ -16,13 +16,6 @@ public enum Anomaly {
   CORRUPT_CONTENT,
   /** A response breaks the S3 protocol, such as a LIST that is out of order. */
   INVALID_RESPONSE,
-  /**
-   * An attempt with an unknown outcome took effect after a later write was acknowledged. This is
-   * linearizable, so it is not a violation.
-   */
-  LATE_WRITE;
-
-  public boolean isViolation() {
-    return this != LATE_WRITE;
-  }
+  /** An attempt with an unknown outcome took effect after a later write was acknowledged. */
+  LATE_WRITE
 }

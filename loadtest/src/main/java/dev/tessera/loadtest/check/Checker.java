@@ -11,7 +11,7 @@ import java.io.IOException;
  *
  * <p>A reader takes the key's state before it sends the first byte, and a writer updates the state
  * after it has received the acknowledgement. Both errors in timing widen the set of permitted
- * answers, so a linearizable store causes no violation.
+ * answers, so a linearizable store without late writes causes no violation.
  */
 public final class Checker {
   /** The value of a read that found no object. Every other value is the version of a PUT. */
@@ -44,7 +44,9 @@ public final class Checker {
     long state = table.getState(key);
     int version = KeyState.getIssuedVersion(state);
     unresolvedWrites.add(
-        key, KeyState.hasFlag(state, KeyState.PUT_PENDING) ? version : ABSENT, version);
+        key,
+        KeyState.hasFlag(state, KeyState.PUT_PENDING) ? version : ABSENT,
+        KeyState.getAcknowledgedVersion(state));
   }
 
   public Etag getEtag(int key, int version) {

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 public final class Findings {
   private static final int MAX_EXAMPLES_PER_ANOMALY = 10;
 
-  /** One wrong or suspect answer. */
+  /** One wrong answer. */
   public record Finding(Anomaly anomaly, long epochMillis, String key, String description) {}
 
   /**
@@ -34,10 +34,7 @@ public final class Findings {
     }
 
     public long countViolations() {
-      return counts.entrySet().stream()
-          .filter(entry -> entry.getKey().isViolation())
-          .mapToLong(Map.Entry::getValue)
-          .sum();
+      return counts.values().stream().mapToLong(Long::longValue).sum();
     }
   }
 

@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Write attempts with an unknown outcome. Each may take effect once, at any later time.
+ * Write attempts with an unknown outcome. Each may take effect once, until the next acknowledgement
+ * of a write of its key. After that, it is a late write.
  *
  * <p>A read has a window: the versions from the one acknowledged at its start to the one issued at
  * its end. An acknowledged write separates two reads with disjoint windows, so the same value in
@@ -29,7 +30,10 @@ final class UnresolvedWrites {
 
   private static final class Attempts {
     int count;
-    int highestVersion;
+
+    /** The version that was acknowledged when the latest attempt ended. */
+    int acknowledgedVersion;
+
     long latestEpochMillis;
     final List<Window> disjointWindows = new ArrayList<>();
   }
@@ -37,11 +41,11 @@ final class UnresolvedWrites {
   /** Attempts by key and by the value that a read would return. */
   private final Map<Integer, Map<Integer, Attempts>> attemptsByKey = new HashMap<>();
 
-  synchronized void add(int key, int value, int version) {
+  synchronized void add(int key, int value, int acknowledgedVersion) {
     Attempts attempts = getOrCreateAttempts(key, value);
     attempts.count++;
     attempts.latestEpochMillis = System.currentTimeMillis();
-    attempts.highestVersion = Math.max(attempts.highestVersion, version);
+    attempts.acknowledgedVersion = Math.max(attempts.acknowledgedVersion, acknowledgedVersion);
   }
 
   /** Returns when the latest attempt with this value ended. */
@@ -58,8 +62,14 @@ final class UnresolvedWrites {
     if (attempts == null) {
       return Explanation.NONE;
     }
-    for (Window window : attempts.disjointWindows) {
+    boolean isLate = attempts.acknowledgedVersion < firstVersion;
+    for (int index = 0; index < attempts.disjointWindows.size(); index++) {
+      Window window = attempts.disjointWindows.get(index);
       if (window.firstVersion <= lastVersion && firstVersion <= window.lastVersion) {
+        if (isLate && window.firstVersion <= attempts.acknowledgedVersion) {
+          attempts.disjointWindows.set(index, new Window(firstVersion, lastVersion));
+          return Explanation.LATE_WRITE;
+        }
         return Explanation.EXPLAINED;
       }
     }
@@ -67,7 +77,7 @@ final class UnresolvedWrites {
       return Explanation.NONE;
     }
     attempts.disjointWindows.add(new Window(firstVersion, lastVersion));
-    return attempts.highestVersion < firstVersion ? Explanation.LATE_WRITE : Explanation.EXPLAINED;
+    return isLate ? Explanation.LATE_WRITE : Explanation.EXPLAINED;
   }
 
   synchronized void writeTo(DataOutput output) throws IOException {
@@ -78,7 +88,7 @@ final class UnresolvedWrites {
         output.writeInt(keyEntry.getKey());
         output.writeInt(valueEntry.getKey());
         output.writeInt(attempts.count);
-        output.writeInt(attempts.highestVersion);
+        output.writeInt(attempts.acknowledgedVersion);
         output.writeLong(attempts.latestEpochMillis);
         output.writeInt(attempts.disjointWindows.size());
         for (Window window : attempts.disjointWindows) {
@@ -94,7 +104,7 @@ final class UnresolvedWrites {
     while (input.readBoolean()) {
       Attempts attempts = getOrCreateAttempts(input.readInt(), input.readInt());
       attempts.count = input.readInt();
-      attempts.highestVersion = input.readInt();
+      attempts.acknowledgedVersion = input.readInt();
       attempts.latestEpochMillis = input.readLong();
       for (int remaining = input.readInt(); remaining > 0; remaining--) {
         attempts.disjointWindows.add(new Window(input.readInt(), input.readInt()));

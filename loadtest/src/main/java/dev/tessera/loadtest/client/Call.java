@@ -14,7 +14,7 @@ public interface Call {
     return null;
   }
 
-  /** Reports an attempt that the server may have executed, or may still execute at any time. */
+  /** Reports an attempt that the server may have executed, or may still execute. */
   default void onUnknownOutcome() {}
 
   /** Checks a response that is not retryable, and returns whether the request succeeded. */

@@ -163,10 +163,7 @@ public final class PhaseRunner {
       Findings.Summary summary = findings.getSummary();
       progress.println(line + " | violations " + summary.countViolations());
       // The report would lose these if the run were killed.
-      summary.examples().stream()
-          .skip(printedExampleCount)
-          .filter(example -> example.anomaly().isViolation())
-          .forEach(progress::println);
+      summary.examples().stream().skip(printedExampleCount).forEach(progress::println);
       printedExampleCount = summary.examples().size();
       progress.flush();
       onSample.run();

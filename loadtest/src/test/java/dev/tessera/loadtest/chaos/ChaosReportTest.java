@@ -74,8 +74,8 @@ class ChaosReportTest {
   }
 
   @Test
-  void failsFencingOnLateWriteAfterLongGatewayPause() {
-    assertThat(evaluateLateWrite(4, 5)).isEqualTo(PASS);
+  void failsFencingOnLateWriteAfterPauseOfAnyDuration() {
+    assertThat(evaluateLateWrite(4, 5)).isEqualTo(FAIL);
     assertThat(evaluateLateWrite(4, 32)).isEqualTo(FAIL);
     assertThat(evaluateLateWrite(1, 32)).as("an attempt from before the pause").isEqualTo(PASS);
   }
@@ -92,9 +92,7 @@ class ChaosReportTest {
   void failsOnEveryKindOfViolation() {
     for (Anomaly anomaly : Anomaly.values()) {
       loadFindings.add(anomaly, "key", "answer");
-      assertThat(createReport(Map.of()).hasFailure())
-          .as(anomaly.name())
-          .isEqualTo(anomaly.isViolation());
+      assertThat(createReport(Map.of()).hasFailure()).as(anomaly.name()).isTrue();
     }
   }
 

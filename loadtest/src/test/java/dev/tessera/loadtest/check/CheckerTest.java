@@ -46,7 +46,7 @@ class CheckerTest {
   }
 
   @Test
-  void permitsUnresolvedPutToTakeEffectOnlyOnce() {
+  void reportsEachUnresolvedPutAsLateOnlyOnce() {
     table.tryBeginPut(KEY);
     checker.addUnresolvedWrite(KEY);
     table.acknowledgePut(KEY, checker.getEtag(KEY, 1));
@@ -64,7 +64,37 @@ class CheckerTest {
   }
 
   @Test
-  void permitsAbandonedDeleteToTakeEffectAfterLaterPut() {
+  void reportsAbandonedPutThatTakesEffectAfterLaterDelete() {
+    putObject();
+    table.tryBeginPut(KEY);
+    checker.addUnresolvedWrite(KEY);
+    table.abandonWrite(KEY);
+    deleteObject();
+
+    readValue(3);
+
+    assertThat(findings.getSummary().countViolations()).isOne();
+    assertFindings(Anomaly.LATE_WRITE);
+  }
+
+  @Test
+  void permitsAbandonedDeleteOnlyUntilLaterPutIsAcknowledged() {
+    putObject();
+    table.tryBeginDelete(KEY);
+    checker.addUnresolvedWrite(KEY);
+    table.abandonWrite(KEY);
+    table.tryBeginPut(KEY);
+    readValue(Checker.ABSENT);
+    assertFindings();
+
+    table.acknowledgePut(KEY, checker.getEtag(KEY, 3));
+    readValue(Checker.ABSENT);
+    readValue(Checker.ABSENT);
+    assertFindings(Anomaly.LATE_WRITE);
+  }
+
+  @Test
+  void reportsAbandonedDeleteThatTakesEffectAfterLaterPut() {
     putObject();
     table.tryBeginDelete(KEY);
     checker.addUnresolvedWrite(KEY);
