@@ -81,6 +81,9 @@ class GroupRestartIT {
     cluster.runCommand("group", "restart", confirmation).requireSuccess();
     await().atMost(TIMEOUT).until(() -> cluster.runCommand("status").exitStatus() == 0);
     cluster.runCommand("cluster", "status").requireSuccess();
+    assertThat(cluster.runCommand("audit").requireSuccess().lines())
+        .filteredOn(line -> line.contains("RestartGroup"))
+        .hasSize(2);
     assertSurvivingHistory(writer);
     CheckedWriter laterWriter = new CheckedWriter(2, () -> client);
     laterWriter.awaitWrites(50);

@@ -8,9 +8,12 @@ import dev.tessera.protocol.cluster.AuditEvent;
 import dev.tessera.protocol.cluster.AuditEvent.Category;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.ClusterState;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.object.Attribute;
+import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -66,7 +69,8 @@ final class AuditEvents {
       case StateChange.PutNode(NodeInfo node) -> describeNode(node);
       case StateChange.RemoveNode(int nodeId) ->
           findNode(nodeId).ifPresent(node -> addNodeEvent("RemoveNode", node));
-      case StateChange.PutGroup _, StateChange.PutVolume _ -> {}
+      case StateChange.PutGroup(GroupPlacement group) -> describeGroup(group);
+      case StateChange.PutVolume _ -> {}
     }
   }
 
@@ -111,6 +115,20 @@ final class AuditEvents {
     subtractList(listDocumentNames(previous), listDocumentNames(bucket))
         .forEach(
             name -> addEvent(Category.BUCKET, "DeleteBucketConfiguration", bucket.name(), name));
+  }
+
+  private void describeGroup(GroupPlacement group) {
+    GroupRestart restart = group.restart();
+    if (restart != null
+        && state.map().groups().stream()
+            .noneMatch(
+                previous -> previous.id() == group.id() && restart.equals(previous.restart()))) {
+      addEvent(
+          Category.NODE,
+          "RestartGroup",
+          "group-" + group.id(),
+          "survivorIds=" + restart.survivors().stream().map(NodeRef::id).toList());
+    }
   }
 
   private void describeNode(NodeInfo node) {
