@@ -104,8 +104,11 @@ class StatePublicationTest {
     network.runFor(2_000);
     SimulatedRaftGroup backup = cluster.raft.copyDisks();
     isolateNodes("storage[12]");
-    cluster.admin.executeCommand(new Command.CreateBucket("unconfirmed", Long.MAX_VALUE));
-    network.runFor(2_000);
+    // The minority has more changes than the restored coordinators commit.
+    for (int index = 0; index < 20; index++) {
+      cluster.admin.executeCommand(new Command.CreateBucket("bucket" + index, Long.MAX_VALUE));
+    }
+    network.runFor(5_000);
 
     isolateNodes("storage3|gateway1");
     ADDRESSES.forEach(cluster::killNode);
