@@ -16,6 +16,13 @@ nothing to object requests.
 
 Events are derived from the state changes, not from the commands, so a new command or a decision of the planner cannot omit its record.
 
+## Changes that a metadata group commits
+
+Retention, legal holds and a bucket's versioning and lifecycle settings cannot share an entry with their record. A record written afterwards is lost if the
+gateway dies or the coordinators are down, so it is written first, and a refusal adds a second one. The price is that these changes
+need the coordinators. Each event loop sends one batch at a time, of up to 1,000 events. Uploads that carry a lock are not
+recorded: that would put the coordinators on the write path, and such an upload changes no existing lock.
+
 ## The bound
 
 One ring would let a client that extends the retention of many objects evict the record of a key's creation, so each category has its own.

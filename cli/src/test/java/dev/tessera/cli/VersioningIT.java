@@ -83,6 +83,9 @@ class VersioningIT {
           .extracting(ObjectVersion::versionId)
           .containsExactly(lockedId);
       assertThat(readVersion(other, lockedId)).isEqualTo(original);
+      assertThat(cluster.runCommand("audit").requireSuccess())
+          .contains("PutBucketLifecycleConfiguration")
+          .containsPattern("DeleteObjectRejected +" + BUCKET + "/key .*versionId=" + lockedId);
     }
   }
 

@@ -10,6 +10,7 @@ import dev.tessera.gateway.operation.Backends;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.AccessKey.Grant;
 import dev.tessera.protocol.cluster.AccessKey.Permission;
+import dev.tessera.protocol.cluster.AuditEvent;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.netty.EventLoops;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -62,6 +64,8 @@ abstract class GatewayFixture {
   final Map<String, AccessKey> accessKeys = new ConcurrentHashMap<>();
   final Map<String, AccessKey> keysAfterRefresh = new ConcurrentHashMap<>();
   final MeterRegistry metrics = new SimpleMeterRegistry();
+  final List<AuditEvent> auditEvents = new CopyOnWriteArrayList<>();
+  volatile boolean auditLogAvailable = true;
   volatile boolean keysAvailable = true;
   Gateway gateway;
   InetSocketAddress address;
@@ -91,8 +95,8 @@ abstract class GatewayFixture {
                     blobs.createClient(loop),
                     registry,
                     () ->
-                        CompletableFuture.runAsync(
-                            () -> accessKeys.putAll(keysAfterRefresh), loop)),
+                        CompletableFuture.runAsync(() -> accessKeys.putAll(keysAfterRefresh), loop),
+                    events -> CompletableFuture.runAsync(() -> appendAuditEvents(events), loop)),
             id -> {
               if (!keysAvailable) {
                 throw new RpcException(RpcException.Code.UNAVAILABLE, "The key set is outdated");
@@ -120,6 +124,13 @@ abstract class GatewayFixture {
       gateway.close();
       loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
+  }
+
+  private void appendAuditEvents(List<AuditEvent> events) {
+    if (!auditLogAvailable) {
+      throw new RpcException(RpcException.Code.UNAVAILABLE, "No coordinator answers");
+    }
+    auditEvents.addAll(events);
   }
 
   long getReservedBytes() {

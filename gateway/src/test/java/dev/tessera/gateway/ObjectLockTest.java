@@ -6,11 +6,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 
 class ObjectLockTest extends GatewayFixture {
   private static final String LOCKED = "locked";
@@ -117,6 +120,55 @@ class ObjectLockTest extends GatewayFixture {
                 sign("PUT", "/locked/key?tagging", "", "x-amz-object-lock-legal-hold", "ON")))
         .isEqualTo("501 NotImplemented");
     assertThat(metadata.objects).hasSize(1);
+  }
+
+  @Test
+  void auditsEachChangeBeforeItCommits() {
+    String id = putRetained("GOVERNANCE");
+    setRetention(id, "GOVERNANCE", tomorrow.plusSeconds(1), false);
+    setLegalHold("ON");
+    assertError(403, "AccessDenied", () -> deleteVersion(id, true));
+    setLegalHold("OFF");
+    auditLogAvailable = false;
+    assertError(503, "ServiceUnavailable", () -> deleteVersion(id, true));
+    assertThat(metadata.objects).hasSize(1);
+    putRetained("GOVERNANCE");
+    auditLogAvailable = true;
+    deleteVersion(id, true);
+
+    assertThat(auditEvents)
+        .allMatch(event -> event.actor().equals("accessKeyId=ADMIN client=127.0.0.1"));
+    assertThat(auditEvents)
+        .extracting(event -> event.category() + " " + event.action() + " " + event.target())
+        .containsExactly(
+            "BUCKET PutObjectLockConfiguration locked",
+            "RETENTION PutObjectRetention locked/key",
+            "RETENTION PutObjectLegalHold locked/key",
+            "BYPASS DeleteObject locked/key",
+            "BYPASS DeleteObjectRejected locked/key",
+            "BYPASS PutObjectLegalHold locked/key",
+            "BYPASS DeleteObject locked/key");
+    assertThat(auditEvents.get(1).detail())
+        .contains(id, "mode=GOVERNANCE retainUntil=" + tomorrow.plusSeconds(1));
+  }
+
+  @Test
+  void auditsEachKeyOfABatchThatBypassesGovernance() {
+    List<ObjectIdentifier> versions =
+        IntStream.range(0, 1_000)
+            .mapToObj(
+                index -> ObjectIdentifier.builder().key("key" + index).versionId("null").build())
+            .toList();
+    s3.deleteObjects(request ->
+        request
+            .bucket(LOCKED)
+            .bypassGovernanceRetention(true)
+            .delete(delete -> delete.objects(versions)));
+    assertThat(auditEvents)
+        .filteredOn(event -> event.action().equals("DeleteObjects"))
+        .extracting(event -> event.target())
+        .containsExactlyInAnyOrderElementsOf(
+            versions.stream().map(version -> "locked/" + version.key()).toList());
   }
 
   private String putRetained(String mode) {

@@ -6,6 +6,7 @@ import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.AccessKey.Grant;
 import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.protocol.cluster.Action;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -43,13 +44,22 @@ class RightsTest extends GatewayFixture {
     "DeleteObjectTagging, DELETE, /photos/key?tagging, ''",
     "DeleteObject, DELETE, /photos/key, ''",
     "DeleteObjectVersion, DELETE, /photos/key?versionId=null, ''",
-    "DeleteObject BypassGovernanceRetention, DELETE, /photos/key?x-amz-bypass-governance-retention=true, ''",
     "DeleteObject, POST, /photos?delete, " + DELETE_KEY,
     "DeleteObjectVersion, POST, /photos?delete, " + DELETE_VERSION,
     "PutBucketVersioning, PUT, /photos?versioning, <VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>",
     "PutLifecycleConfiguration, DELETE, /photos?lifecycle, ''",
     "CreateBucket PutBucketVersioning PutBucketObjectLockConfiguration, PUT, /another?x-amz-bucket-object-lock-enabled=true, ''",
     "PutBucketCORS, DELETE, /photos?cors, ''",
+    "PutBucketVersioning, PUT, /photos?versioning, <VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>",
+    "PutLifecycleConfiguration, DELETE, /photos?lifecycle, ''",
+    "GetObjectLegalHold, GET, /locked/key?legal-hold, ''",
+    "GetObjectRetention, GET, /locked/key?retention, ''",
+    "PutObjectLegalHold, PUT, /locked/key?legal-hold, <LegalHold><Status>OFF</Status></LegalHold>",
+    "PutObjectRetention, PUT, /locked/key?retention, <Retention><Mode>GOVERNANCE</Mode><RetainUntilDate>2099-01-01T00:00:00Z</RetainUntilDate></Retention>",
+    "PutObject PutObjectLegalHold, PUT, /locked/new?x-amz-object-lock-legal-hold=ON, content",
+    "PutObject PutObjectRetention, PUT, /locked/new?x-amz-object-lock-mode=COMPLIANCE&x-amz-object-lock-retain-until-date=2099-01-01T00%3A00%3A00Z, content",
+    "PutBucketObjectLockConfiguration, PUT, /locked?object-lock, <ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>",
+    "CreateBucket PutBucketVersioning PutBucketObjectLockConfiguration, PUT, /another?x-amz-bucket-object-lock-enabled=true, ''",
     "CreateBucket, PUT, /another, ''"
   })
   void needsExactlyTheseActions(String actionNames, String method, String target, String body)
@@ -57,6 +67,7 @@ class RightsTest extends GatewayFixture {
     put("key", "content");
     s3.putObject(
         request -> request.bucket(BUCKET).key("tagged").tagging("a=b"), RequestBody.empty());
+    putGovernedObject("ON");
     List<Action> required =
         Stream.of(actionNames.split(" "))
             .map(name -> Action.findByName(name).orElseThrow())
@@ -116,6 +127,64 @@ class RightsTest extends GatewayFixture {
         .isEqualTo("412 PreconditionFailed");
     assertThat(metadata.objects).isEqualTo(expectedObjects);
     assertThat(getText("key")).isEqualTo("original");
+  }
+
+  @Test
+  void uploadPermissionAddsVersionsAndDestroysNone() throws Exception {
+    put("key", "original");
+    setVersioning("Enabled");
+    setRights(Permission.UPLOAD, List.of());
+    put("key", "second");
+    String secondId = s3.headObject(request -> request.bucket(BUCKET).key("key")).versionId();
+    assertThat(getOutcome(sign("DELETE", "/photos/key?versionId=" + secondId, "")))
+        .isEqualTo("403 AccessDenied");
+    assertError(403, "AccessDenied", () -> setVersioning("Suspended"));
+    setRights(Permission.ADMIN, List.of());
+    setVersioning("Suspended");
+    setRights(Permission.UPLOAD, List.of());
+    // This write would replace the null version, which is no longer the current one.
+    assertError(403, "AccessDenied", () -> put("key", "third"));
+    assertThat(s3.listObjectVersions(request -> request.bucket(BUCKET)).versions())
+        .extracting(version -> version.versionId())
+        .containsExactly(secondId, "null");
+    assertThat(send(sign("GET", "/photos/key?versionId=null", "")).body()).isEqualTo("original");
+  }
+
+  @Test
+  void bypassHeaderHasNoEffectWithoutItsAction() throws Exception {
+    put("key", "content");
+    String version = "/locked/key?versionId=" + putGovernedObject("OFF");
+    String[] bypass = {"x-amz-bypass-governance-retention", "true"};
+    setRights(Permission.WRITE, List.of(Action.PUT_OBJECT_RETENTION));
+    assertThat(getOutcome(sign("DELETE", "/photos/key?versionId=null", "", bypass)))
+        .isEqualTo("204");
+    assertThat(getOutcome(sign("DELETE", version, "", bypass))).isEqualTo("403 AccessDenied");
+    assertThat(getOutcome(sign("PUT", version + "&retention", "<Retention/>", bypass)))
+        .isEqualTo("403 AccessDenied");
+    setRights(Permission.WRITE, List.of(Action.BYPASS_GOVERNANCE_RETENTION));
+    assertThat(getOutcome(sign("DELETE", version, "", bypass))).isEqualTo("204");
+  }
+
+  private void setVersioning(String status) {
+    s3.putBucketVersioning(request ->
+        request
+            .bucket(BUCKET)
+            .versioningConfiguration(configuration -> configuration.status(status)));
+  }
+
+  /** Returns the version ID of {@code locked/key}. */
+  private String putGovernedObject(String legalHold) {
+    s3.createBucket(request -> request.bucket("locked").objectLockEnabledForBucket(true));
+    return s3.putObject(
+            request ->
+                request
+                    .bucket("locked")
+                    .key("key")
+                    .objectLockMode("GOVERNANCE")
+                    .objectLockRetainUntilDate(Instant.now().plusSeconds(3_600))
+                    .objectLockLegalHoldStatus(legalHold),
+            RequestBody.empty())
+        .versionId();
   }
 
   private void setRights(Permission permission, List<Action> actions) {

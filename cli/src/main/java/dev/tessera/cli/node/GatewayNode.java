@@ -168,7 +168,8 @@ public final class GatewayNode extends NodeCommand {
               blobCache,
               meters),
           coordinator.createBucketRegistry(loop.scheduler()),
-          () -> coordinator.refreshState(loop.scheduler()));
+          () -> coordinator.refreshState(loop.scheduler()),
+          events -> coordinator.appendAuditEvents(loop.scheduler(), events));
     };
   }
 

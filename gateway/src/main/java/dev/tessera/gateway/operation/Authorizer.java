@@ -40,7 +40,15 @@ final class Authorizer {
   static void authorizeDeletion(Request request, String name, @Nullable String versionId) {
     Action action = versionId == null ? Action.DELETE_OBJECT : Action.DELETE_OBJECT_VERSION;
     requireAction(request, action, request.head.bucket(), name);
-    authorizeHeaders(request, action, request.head, name);
+  }
+
+  /**
+   * Returns whether the request asks to bypass governance retention, and may. Without the right the
+   * header has no effect, so only a locked version is refused.
+   */
+  static boolean bypassesGovernance(Request request, String name) {
+    return LockDocuments.parseFlag(request.head, LockDocuments.BYPASS_GOVERNANCE)
+        && isAllowed(request, Action.BYPASS_GOVERNANCE_RETENTION, request.head.bucket(), name);
   }
 
   /** Checks a copy that carries the tags of its source over to the request's key. */
@@ -165,8 +173,6 @@ final class Authorizer {
         requireAction(request, Action.PUT_BUCKET_VERSIONING, bucket, name);
         requireAction(request, Action.PUT_BUCKET_OBJECT_LOCK_CONFIGURATION, bucket, name);
       }
-    } else if (LockDocuments.parseFlag(head, LockDocuments.BYPASS_GOVERNANCE)) {
-      requireAction(request, Action.BYPASS_GOVERNANCE_RETENTION, bucket, name);
     }
   }
 

@@ -2,8 +2,11 @@ package dev.tessera.gateway.operation;
 
 import dev.tessera.gateway.blob.BlobClient;
 import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.protocol.cluster.AuditEvent;
 import dev.tessera.protocol.cluster.BucketRegistry;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -11,9 +14,11 @@ import java.util.function.Supplier;
  *
  * @param refreshAccessKeys completes on the loop once the access key lookup is up to date; it is
  *     called when the lookup finds no key or is unavailable
+ * @param appendAuditEvents completes on the loop once the events are durable
  */
 public record Backends(
     MetadataClient metadata,
     BlobClient blobs,
     BucketRegistry buckets,
-    Supplier<CompletableFuture<?>> refreshAccessKeys) {}
+    Supplier<CompletableFuture<?>> refreshAccessKeys,
+    Function<List<AuditEvent>, CompletableFuture<?>> appendAuditEvents) {}

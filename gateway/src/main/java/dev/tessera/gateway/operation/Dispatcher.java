@@ -59,7 +59,8 @@ public final class Dispatcher implements RequestHandler {
         new Store(
             backends.metadata(),
             new BucketResolver(backends.buckets(), backends.metadata()),
-            transfers);
+            transfers,
+            new ChangeAuditor(backends.appendAuditEvents()));
     authenticator = new Authenticator(accessKeys, backends.refreshAccessKeys());
     bucketSettings = new BucketSettingsOperations(store);
     locks = new ObjectLocks(store, bucketSettings);

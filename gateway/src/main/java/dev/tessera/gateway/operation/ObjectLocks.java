@@ -68,13 +68,18 @@ record ObjectLocks(Store store, BucketSettingsOperations settings) {
 
   CompletableFuture<S3Response> putRetention(Request request) {
     VersionId id = VersionHeaders.findVersionId(request.head);
-    boolean bypasses = LockDocuments.parseFlag(request.head, LockDocuments.BYPASS_GOVERNANCE);
     return store
         .readXml(request, MAX_DOCUMENT_BYTES, "Retention")
         .thenCompose(document -> {
           Retention retention = LockDocuments.parseRetention(document, store.getCurrentMillis());
           return commitChange(
-              request, key -> new Mutation.SetRetention(key, id, retention, bypasses));
+              request,
+              key ->
+                  new Mutation.SetRetention(
+                      key,
+                      id,
+                      retention,
+                      Authorizer.bypassesGovernance(request, request.head.key())));
         });
   }
 

@@ -97,7 +97,9 @@ record ObjectWrites(Store store) {
         .readEmptyBody(request)
         .thenCompose(_ ->
             store.admitAndCommit(
-                request, request.head.key(), key -> createDeletion(request, key, id, condition)))
+                request,
+                request.head.key(),
+                key -> createDeletion(request, request.head.key(), key, id, condition)))
         .thenApply(result ->
             VersionHeaders.setVersion(
                 new S3Response(204),
@@ -153,14 +155,11 @@ record ObjectWrites(Store store) {
   }
 
   private Mutation createDeletion(
-      Request request, ObjectKey key, @Nullable VersionId id, Condition condition) {
+      Request request, String name, ObjectKey key, @Nullable VersionId id, Condition condition) {
     return id == null
         ? new Mutation.DeleteObject(key, condition, store.getCurrentMillis())
         : new Mutation.DeleteVersion(
-            key,
-            id,
-            condition,
-            LockDocuments.parseFlag(request.head, LockDocuments.BYPASS_GOVERNANCE));
+            key, id, condition, Authorizer.bypassesGovernance(request, name));
   }
 
   /** The result of one entry of DeleteObjects, with the version that it added or removed. */
@@ -181,7 +180,7 @@ record ObjectWrites(Store store) {
               key -> {
                 // This runs after the access key has been read again.
                 Authorizer.authorizeDeletion(request, name, object.findText("VersionId"));
-                return createDeletion(request, key, id, condition);
+                return createDeletion(request, name, key, id, condition);
               });
         })
         .handle((result, failure) ->

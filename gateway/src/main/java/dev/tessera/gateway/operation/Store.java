@@ -9,6 +9,7 @@ import dev.tessera.gateway.transfer.ContentWriter;
 import dev.tessera.gateway.transfer.StoredContent;
 import dev.tessera.gateway.transfer.TransferResources;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.cluster.AuditEvent;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.object.ObjectRecord;
@@ -30,7 +31,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The steps that operations share: reading a body, storing bytes and committing a mutation. */
-record Store(MetadataClient metadata, BucketResolver buckets, TransferResources transfers) {
+record Store(
+    MetadataClient metadata,
+    BucketResolver buckets,
+    TransferResources transfers,
+    ChangeAuditor auditor) {
   /** An object up to this size is stored in its metadata record, without a blob. */
   static final int MAX_INLINE_BYTES = 1024;
 
@@ -93,8 +98,16 @@ record Store(MetadataClient metadata, BucketResolver buckets, TransferResources 
         });
   }
 
-  /** Commits under the request's deadline, unless its client has already given up. */
+  /** Commits {@code mutation}, after its audit record if it needs one. */
   CompletableFuture<MutationResult> writeMutation(Request request, Mutation mutation) {
+    AuditEvent event = ChangeAuditor.findEvent(request, mutation);
+    return event == null
+        ? sendMutation(request, mutation)
+        : auditor.recordAndWrite(request, event, () -> sendMutation(request, mutation));
+  }
+
+  /** Commits under the request's deadline, unless its client has already given up. */
+  private CompletableFuture<MutationResult> sendMutation(Request request, Mutation mutation) {
     if (!request.isWaiting()) {
       throw S3Error.REQUEST_TIMEOUT.withMessage("The connection closed before the commit.");
     }
