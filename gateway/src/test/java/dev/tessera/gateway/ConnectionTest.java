@@ -19,7 +19,7 @@ class ConnectionTest extends GatewayFixture {
       connection.send(
           sign("PUT", "/photos/key", "first")
               + sign("GET", "/photos/key", "")
-              + sign("PUT", "/photos/key?acl", "rejected")
+              + sign("PUT", "/photos/key?torrent", "rejected")
               + sign("HEAD", "/photos/missing", "")
               + sign("DELETE", "/photos/key", "")
               + sign("GET", "/photos/key", ""));

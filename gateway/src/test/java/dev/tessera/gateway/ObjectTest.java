@@ -339,15 +339,14 @@ class ObjectTest extends GatewayFixture {
     put("key", "content");
     for (String request :
         List.of(
-            sign("PUT", "/photos/key?acl", "new"),
+            sign("PUT", "/photos/key?torrent", "new"),
             sign("PUT", "/photos/key?futureFeature=1", "new"),
             sign("PUT", "/photos/key?partNumber=1", "new"),
             sign("DELETE", "/photos/key?futureFeature", ""),
             sign("DELETE", "/photos?policy", ""),
-            sign("GET", "/photos?replication", ""),
+            sign("GET", "/photos?inventory", ""),
             sign("PUT", "/photos/key", "new", "x-amz-server-side-encryption", "AES256"),
             sign("PUT", "/photos/key", "new", "x-amz-object-lock-future", "ON"),
-            sign("PUT", "/photos/key", "new", "x-amz-acl", "public-read"),
             sign("PUT", "/photos/key", "new", "x-amz-write-offset-bytes", "7"),
             sign("PUT", "/photos/key", "new", "If-None-Match", "\"tag\""))) {
       assertThat(getOutcome(request)).as(request).isEqualTo("501 NotImplemented");

@@ -6,6 +6,8 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,11 +70,14 @@ class RequestIsolationTest extends GatewayFixture {
     ListAppender<ILoggingEvent> events = new ListAppender<>();
     events.start();
     logger.addAppender(events);
+    List<String> requestIds = new ArrayList<>();
     long startNanos = System.nanoTime();
     try {
       for (int index = 0; index < 30; index++) {
         blobs.beforeAccess = RequestIsolationTest::throwDefect;
-        assertError(500, "InternalError", () -> get("key"));
+        var failure = send(sign("GET", "/photos/key", ""));
+        assertThat(failure.getOutcome()).isEqualTo("500 InternalError");
+        requestIds.add(failure.headers().get("x-amz-request-id"));
         // A failure after the first buffer can only close the connection.
         AtomicInteger readCount = new AtomicInteger();
         blobs.beforeAccess =
@@ -82,7 +87,8 @@ class RequestIsolationTest extends GatewayFixture {
               }
             };
         try (RawConnection connection = new RawConnection(address)) {
-          connection.send(sign("GET", "/photos/key", "")).receiveHead();
+          var head = connection.send(sign("GET", "/photos/key", "")).receiveHead();
+          requestIds.add(head.headers().get("x-amz-request-id"));
           assertThat(connection.countRemainingBytes()).isEqualTo(MIB);
         }
       }
@@ -91,7 +97,10 @@ class RequestIsolationTest extends GatewayFixture {
     }
     int intervalCount =
         1 + (int) (Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() / 10);
-    assertThat(events.list).hasSizeLessThanOrEqualTo(2 * intervalCount);
+    // Other test classes log at the same time.
+    assertThat(List.copyOf(events.list))
+        .filteredOn(event -> requestIds.stream().anyMatch(event.getFormattedMessage()::contains))
+        .hasSizeLessThanOrEqualTo(2 * intervalCount);
   }
 
   @Test

@@ -58,6 +58,12 @@ public enum Operation {
   LIST_PARTS("GET", Target.OBJECT, "uploadId", "max-parts part-number-marker encoding-type"),
   COMPLETE_MULTIPART_UPLOAD("POST", Target.OBJECT, "uploadId", ""),
   ABORT_MULTIPART_UPLOAD("DELETE", Target.OBJECT, "uploadId", ""),
+  GET_OBJECT_ACL("GET", Target.OBJECT, "acl", "versionId"),
+  PUT_OBJECT_ACL("PUT", Target.OBJECT, "acl", "versionId"),
+  PUT_BUCKET_ACL("PUT", Target.BUCKET, "acl", ""),
+
+  /** GetBucketAcl, and the read of any other {@link FixedSetting}. */
+  GET_BUCKET_SETTING("GET", Target.BUCKET, "acl", ""),
   PREFLIGHT("OPTIONS", Target.BUCKET, "", "");
 
   /** What a request path names. */

@@ -26,6 +26,7 @@ public final class Router {
           "legal-hold",
           "object-lock",
           "encryption",
+          "events",
           "tagging",
           "torrent",
           "website",
@@ -52,6 +53,9 @@ public final class Router {
       return Operation.PREFLIGHT;
     }
     Operation operation = findOperation(request, target);
+    if (operation == Operation.LIST_OBJECTS && FixedSetting.find(request) != null) {
+      return Operation.GET_BUCKET_SETTING;
+    }
     for (int index = 0; index < request.query().size(); index++) {
       checkParameter(operation, request.query().get(index));
     }

@@ -12,7 +12,6 @@ public final class UnsupportedHeaders {
       List.of(
           "x-amz-server-side-encryption",
           "x-amz-copy-source-server-side-encryption",
-          "x-amz-grant-",
           "x-amz-if-match-",
           "x-amz-write-offset-bytes",
           "x-amz-rename-source",
@@ -23,9 +22,7 @@ public final class UnsupportedHeaders {
 
   /** Headers that are accepted only with a value that describes what the server does anyway. */
   private static final Map<String, Set<String>> ACCEPTED_VALUES =
-      Map.of(
-          "x-amz-acl", Set.of("private", "bucket-owner-full-control", "bucket-owner-read"),
-          "x-amz-object-ownership", Set.of("BucketOwnerEnforced"));
+      Map.of("x-amz-object-ownership", Set.of("BucketOwnerEnforced"));
 
   private static final Set<String> LOCK_HEADERS =
       Set.of(
@@ -39,6 +36,19 @@ public final class UnsupportedHeaders {
           Operation.POST_OBJECT,
           Operation.COPY_OBJECT,
           Operation.CREATE_MULTIPART_UPLOAD);
+
+  /** Each promises at most the durability and availability of STANDARD, which all objects get. */
+  private static final Set<String> STORAGE_CLASSES =
+      Set.of(
+          "",
+          "STANDARD",
+          "REDUCED_REDUNDANCY",
+          "STANDARD_IA",
+          "ONEZONE_IA",
+          "INTELLIGENT_TIERING",
+          "GLACIER_IR",
+          "GLACIER",
+          "DEEP_ARCHIVE");
 
   private UnsupportedHeaders() {}
 
@@ -69,13 +79,14 @@ public final class UnsupportedHeaders {
         throw createUnsupported(name);
       }
     }
+    DisabledAcls.checkHeader(name, value, operation);
     Set<String> acceptedValues = ACCEPTED_VALUES.get(name);
     if (acceptedValues != null && !value.isEmpty() && !acceptedValues.contains(value)) {
       throw createUnsupported(name + ": " + value);
     }
-    if (name.equals("x-amz-storage-class") && !value.isEmpty() && !value.equals("STANDARD")) {
+    if (name.equals("x-amz-storage-class") && !STORAGE_CLASSES.contains(value)) {
       throw S3Error.INVALID_STORAGE_CLASS.withMessage(
-          "x-amz-storage-class=" + value + " is not available; the only class is STANDARD.");
+          "x-amz-storage-class=" + value + " is unknown; use STANDARD.");
     }
   }
 

@@ -18,7 +18,7 @@ final class Authorizer {
   /** Checks the path and headers of {@code head}. Operations check the other keys that it names. */
   static void authorizeRequest(Request request, Operation operation, S3Request head) {
     switch (operation) {
-      case HEAD_BUCKET -> requireBucketAccess(request, head.bucket());
+      case HEAD_BUCKET, GET_BUCKET_SETTING -> requireBucketAccess(request, head.bucket());
       case DELETE_OBJECTS -> requireAnyDeletion(request, head.bucket());
       default -> {
         Action action = selectAction(operation, head);
@@ -101,7 +101,7 @@ final class Authorizer {
 
   private static Action selectAction(Operation operation, S3Request head) {
     return switch (operation) {
-      case GET_OBJECT, HEAD_OBJECT ->
+      case GET_OBJECT, HEAD_OBJECT, GET_OBJECT_ACL ->
           hasVersionId(head) ? Action.GET_OBJECT_VERSION : Action.GET_OBJECT;
       case GET_OBJECT_ATTRIBUTES ->
           hasVersionId(head) ? Action.GET_OBJECT_VERSION_ATTRIBUTES : Action.GET_OBJECT_ATTRIBUTES;
@@ -114,6 +114,7 @@ final class Authorizer {
       case DELETE_OBJECT ->
           hasVersionId(head) ? Action.DELETE_OBJECT_VERSION : Action.DELETE_OBJECT;
       case PUT_OBJECT,
+          PUT_OBJECT_ACL,
           POST_OBJECT,
           COPY_OBJECT,
           CREATE_MULTIPART_UPLOAD,
@@ -127,7 +128,7 @@ final class Authorizer {
       case LIST_OBJECT_VERSIONS -> Action.LIST_BUCKET_VERSIONS;
       case LIST_MULTIPART_UPLOADS -> Action.LIST_BUCKET_MULTIPART_UPLOADS;
       case LIST_BUCKETS -> Action.LIST_ALL_MY_BUCKETS;
-      case CREATE_BUCKET -> Action.CREATE_BUCKET;
+      case CREATE_BUCKET, PUT_BUCKET_ACL -> Action.CREATE_BUCKET;
       case DELETE_BUCKET -> Action.DELETE_BUCKET;
       case GET_BUCKET_LOCATION -> Action.GET_BUCKET_LOCATION;
       case GET_BUCKET_VERSIONING -> Action.GET_BUCKET_VERSIONING;
@@ -143,7 +144,7 @@ final class Authorizer {
       case PUT_OBJECT_LEGAL_HOLD -> Action.PUT_OBJECT_LEGAL_HOLD;
       case GET_BUCKET_CORS -> Action.GET_BUCKET_CORS;
       case PUT_BUCKET_CORS, DELETE_BUCKET_CORS -> Action.PUT_BUCKET_CORS;
-      case HEAD_BUCKET, DELETE_OBJECTS, PREFLIGHT, ASSUME_ROLE ->
+      case HEAD_BUCKET, GET_BUCKET_SETTING, DELETE_OBJECTS, PREFLIGHT, ASSUME_ROLE ->
           throw S3Error.ACCESS_DENIED.withMessage(
               "No action allows operation=" + operation.getApiName() + " with this signature.");
     };

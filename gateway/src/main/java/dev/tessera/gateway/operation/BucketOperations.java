@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.protocol.cluster.Action;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.S3Request;
 import dev.tessera.s3.server.S3Response;
 import dev.tessera.s3.xml.XmlElement;
@@ -97,12 +99,36 @@ record BucketOperations(
         .thenCompose(created -> {
           // In its default region, Amazon S3 lets an owner create a bucket again.
           if (created.isEmpty() && !region.equals(DEFAULT_REGION)) {
-            throw S3Error.BUCKET_ALREADY_OWNED_BY_YOU.withMessage(
-                "bucket=" + name + " already exists.");
+            throw createExistenceError(name);
           }
           return enablesLock ? enableLock(request, created.isPresent()) : completedFuture(true);
         })
         .thenApply(_ -> new S3Response(200).setHeader(HttpHeaderNames.LOCATION, "/" + name));
+  }
+
+  /** Returns whether the request's key has a grant on the bucket, but may not create it. */
+  static boolean canOnlyUseBucket(Request request) {
+    String name = request.head.bucket();
+    return Authorizer.hasAnyGrant(request, name)
+        && !Authorizer.isAllowed(request, Action.CREATE_BUCKET, name, "");
+  }
+
+  /** Clients such as rclone create the bucket before an upload, and continue only if it exists. */
+  CompletableFuture<S3Response> refuseCreation(Request request) {
+    String name = request.head.bucket();
+    return requireBucket(request)
+        .handle((_, failure) -> {
+          if (failure == null) {
+            throw createExistenceError(name);
+          }
+          throw Failures.hasError(failure, S3Error.NO_SUCH_BUCKET)
+              ? Authorizer.createDenial(request, Action.CREATE_BUCKET, name)
+              : Failures.toS3Exception(failure, request.exchange.getRequestId());
+        });
+  }
+
+  private static S3Exception createExistenceError(String name) {
+    return S3Error.BUCKET_ALREADY_OWNED_BY_YOU.withMessage("bucket=" + name + " already exists.");
   }
 
   CompletableFuture<S3Response> headBucket(Request request) {
@@ -167,7 +193,7 @@ record BucketOperations(
   }
 
   /** Proves that the bucket exists, without a coordinator if it is cached. */
-  private CompletableFuture<?> requireBucket(Request request) {
+  CompletableFuture<?> requireBucket(Request request) {
     return store.buckets().withBucket(request.head.bucket(), store.buckets()::isEmpty);
   }
 

@@ -199,7 +199,7 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
 
   private static XmlWriter createResult(String root, ObjectSummary summary) {
     return new XmlWriter(root)
-        .writeTimestamp("LastModified", summary.lastModifiedMillis())
+        .writeLastModified(summary.lastModifiedMillis())
         .writeEtag(summary.etag());
   }
 

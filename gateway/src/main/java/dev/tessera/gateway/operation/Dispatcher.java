@@ -26,6 +26,7 @@ public final class Dispatcher implements RequestHandler {
   private final Store store;
   private final Authenticator authenticator;
   private final BucketOperations buckets;
+  private final FixedSettings fixedSettings;
   private final ObjectReads reads;
   private final ObjectWrites writes;
   private final ObjectListing objectListing;
@@ -66,6 +67,7 @@ public final class Dispatcher implements RequestHandler {
     locks = new ObjectLocks(store, bucketSettings);
     versionListing = new VersionListing(store);
     buckets = new BucketOperations(store, bucketSettings, backends.buckets(), settings.region);
+    fixedSettings = new FixedSettings(store, buckets);
     reads = new ObjectReads(store);
     writes = new ObjectWrites(store);
     objectListing = new ObjectListing(store);
@@ -136,6 +138,9 @@ public final class Dispatcher implements RequestHandler {
         .authenticateRequest(request)
         .thenCompose(_ -> {
           Operation operation = routeRequest(request);
+          if (operation == Operation.CREATE_BUCKET && BucketOperations.canOnlyUseBucket(request)) {
+            return buckets.refuseCreation(request);
+          }
           request.checkAuthorization(
               () -> Authorizer.authorizeRequest(request, operation, request.head));
           return executeOperation(request, operation);
@@ -191,6 +196,9 @@ public final class Dispatcher implements RequestHandler {
       case GET_BUCKET_CORS -> cors.getConfiguration(request);
       case PUT_BUCKET_CORS -> cors.putConfiguration(request);
       case DELETE_BUCKET_CORS -> cors.deleteConfiguration(request);
+      case GET_BUCKET_SETTING -> fixedSettings.getSetting(request);
+      case GET_OBJECT_ACL -> fixedSettings.getObjectAcl(request);
+      case PUT_OBJECT_ACL, PUT_BUCKET_ACL -> fixedSettings.putAcl(request);
       case PREFLIGHT -> cors.respondToPreflight(request);
     };
   }

@@ -15,7 +15,10 @@ record ListingQuery(String prefix, String delimiter, int maxEntries, boolean url
   static final int MAX_ENTRIES = 1000;
 
   /** All access keys act for one owner. */
-  static final String OWNER_DETAILS = "<ID>tessera</ID><DisplayName>tessera</DisplayName>";
+  static final String OWNER_ID = "tessera";
+
+  static final String OWNER_DETAILS =
+      "<ID>" + OWNER_ID + "</ID><DisplayName>" + OWNER_ID + "</DisplayName>";
 
   static ListingQuery parse(S3Request head, String maxEntriesParameter) {
     String encoding = head.getParameter("encoding-type");

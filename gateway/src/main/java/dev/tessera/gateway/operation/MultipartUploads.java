@@ -177,7 +177,7 @@ record MultipartUploads(Store store) {
           for (PartRecord part : page) {
             xml.openElement("Part")
                 .writeElement("PartNumber", part.number())
-                .writeTimestamp("LastModified", part.summary().lastModifiedMillis())
+                .writeLastModified(part.summary().lastModifiedMillis())
                 .writeEtag(part.summary().etag())
                 .writeElement("Size", part.summary().size());
             Checksums.writeValue(xml, part.checksum()).closeElement("Part");

@@ -118,7 +118,7 @@ record ObjectListing(Store store) {
       if (summary != null) {
         query
             .writeName(xml.writeMarkup("<Contents>"), "Key", entry.name())
-            .writeTimestamp("LastModified", summary.lastModifiedMillis())
+            .writeLastModified(summary.lastModifiedMillis())
             .writeEtag(summary.etag())
             .writeElement("Size", summary.size())
             .writeMarkup(objectEnd);

@@ -79,7 +79,7 @@ record VersionListing(Store store) {
             .writeName(xml.openElement(element), "Key", entry.key().getName())
             .writeElement("VersionId", version.id().format())
             .writeElement("IsLatest", version.isLatest())
-            .writeTimestamp("LastModified", summary.lastModifiedMillis());
+            .writeLastModified(summary.lastModifiedMillis());
         if (!version.deleteMarker()) {
           xml.writeEtag(summary.etag())
               .writeElement("Size", summary.size())

@@ -10,8 +10,11 @@ import java.util.List;
 
 /** Builds the canonical request of Signature Version 4, with one character per byte. */
 final class CanonicalRequest {
-  private static final Comparator<QueryParameter> QUERY_ORDER =
-      Comparator.comparing(QueryParameter::name).thenComparing(QueryParameter::value);
+  /** MinIO's Go client keeps the values of a repeated parameter in the order of the URL. */
+  static final Comparator<QueryParameter> NAME_ORDER = Comparator.comparing(QueryParameter::name);
+
+  static final Comparator<QueryParameter> STANDARD_ORDER =
+      NAME_ORDER.thenComparing(QueryParameter::value);
 
   private CanonicalRequest() {}
 
@@ -19,11 +22,12 @@ final class CanonicalRequest {
       StringBuilder text,
       S3Request request,
       String path,
+      Comparator<QueryParameter> queryOrder,
       SignedHeaders signedHeaders,
       String payloadHash) {
     text.append(request.method().name()).append('\n').append(path).append('\n');
     if (!request.query().isEmpty()) {
-      appendQuery(text, request.query());
+      appendQuery(text, request.query(), queryOrder);
     }
     text.append('\n');
     for (AsciiString name : signedHeaders.names()) {
@@ -42,7 +46,8 @@ final class CanonicalRequest {
     text.append('\n').append(signedHeaders.text()).append('\n').append(payloadHash);
   }
 
-  private static void appendQuery(StringBuilder text, List<QueryParameter> query) {
+  private static void appendQuery(
+      StringBuilder text, List<QueryParameter> query, Comparator<QueryParameter> order) {
     List<QueryParameter> encoded = new ArrayList<>(query.size());
     for (QueryParameter parameter : query) {
       if (!parameter.name().equals(SignatureVerifier.SIGNATURE_PARAMETER)) {
@@ -52,7 +57,7 @@ final class CanonicalRequest {
                 PercentEncoding.encodeQueryComponent(parameter.value())));
       }
     }
-    encoded.sort(QUERY_ORDER);
+    encoded.sort(order);
     String separator = "";
     for (QueryParameter parameter : encoded) {
       text.append(separator).append(parameter.name()).append('=').append(parameter.value());

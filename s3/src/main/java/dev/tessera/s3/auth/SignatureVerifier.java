@@ -1,5 +1,7 @@
 package dev.tessera.s3.auth;
 
+import static dev.tessera.s3.auth.CanonicalRequest.NAME_ORDER;
+import static dev.tessera.s3.auth.CanonicalRequest.STANDARD_ORDER;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +13,7 @@ import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.S3Request;
 import java.security.MessageDigest;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.Set;
 
@@ -61,10 +64,14 @@ public final class SignatureVerifier {
     SigningKey key = cached ? requireNonNull(cachedKey) : new SigningKey(signer.credential, secret);
     // Clients sign either the path as they sent it or its canonical encoding. Both name one key.
     if (!key.matchesSignature(
-        createStringToSign(request, request.rawPath(), claim, key), claim.signature)) {
+        createStringToSign(request, request.rawPath(), STANDARD_ORDER, claim, key),
+        claim.signature)) {
       String path = PercentEncoding.encodePath(PercentEncoding.decodePath(request.rawPath()));
-      key.verifySignature(
-          createStringToSign(request, path, claim, key), claim.signature, "request");
+      if (!key.matchesSignature(
+          createStringToSign(request, path, STANDARD_ORDER, claim, key), claim.signature)) {
+        key.verifySignature(
+            createStringToSign(request, path, NAME_ORDER, claim, key), claim.signature, "request");
+      }
     }
     signer.signedHeaders.checkCoverage(request.headers());
     signer.signedHeaders.normalizeValues(request.headers());
@@ -85,10 +92,14 @@ public final class SignatureVerifier {
   }
 
   private String createStringToSign(
-      S3Request request, String path, SignatureClaim claim, SigningKey key) {
+      S3Request request,
+      String path,
+      Comparator<QueryParameter> queryOrder,
+      SignatureClaim claim,
+      SigningKey key) {
     canonicalRequest.setLength(0);
     CanonicalRequest.append(
-        canonicalRequest, request, path, claim.signer.signedHeaders, claim.payloadHash);
+        canonicalRequest, request, path, queryOrder, claim.signer.signedHeaders, claim.payloadHash);
     byte[] digest = sha256.digest(canonicalRequest.toString().getBytes(ISO_8859_1));
     return ALGORITHM
         + "\n"

@@ -73,6 +73,11 @@ public final class XmlWriter {
     return writeMarkup("<ETag>&quot;").writeMarkup(etag).writeMarkup("&quot;</ETag>");
   }
 
+  /** Writes whole seconds, because clients compare the value with the Last-Modified header. */
+  public XmlWriter writeLastModified(long epochMillis) {
+    return writeTimestamp("LastModified", epochMillis - Math.floorMod(epochMillis, 1000));
+  }
+
   public XmlWriter writeTimestamp(String name, long epochMillis) {
     openElement(name).reserveBytes(Timestamps.ISO_LENGTH);
     Timestamps.writeIso(bytes, length, epochMillis);
