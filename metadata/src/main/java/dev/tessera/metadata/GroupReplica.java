@@ -12,7 +12,6 @@ import dev.tessera.metadata.state.RangeRows;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc.EpochStatus;
-import dev.tessera.raft.KeyValueStore;
 import dev.tessera.raft.KeyValueView;
 import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.raft.StateMachine;
@@ -119,14 +118,19 @@ public final class GroupReplica {
       long minVersion, long maxWaitMillis, BiFunction<KeyValueView, GroupState, T> reader) {
     return versionWaiters
         .awaitVersion(minVersion, node.scheduler().getMillis() + maxWaitMillis)
-        .thenApplyAsync(
-            _ -> {
-              try (KeyValueStore.Snapshot snapshot = stateMachine.getStore().openSnapshot()) {
-                GroupState state = GroupState.readFrom(snapshot);
-                return reader.apply(stateMachine.addRowCache(snapshot, state), state);
-              }
-            },
-            node.readExecutor());
+        .thenApplyAsync(_ -> stateMachine.readSnapshot(reader), node.readExecutor());
+  }
+
+  /**
+   * Like {@link #readSnapshot}, but runs {@code reader} on the calling thread if the cache has all
+   * that it reads. So {@code reader} may be aborted once, at a read.
+   */
+  <T> CompletableFuture<T> readCacheOrSnapshot(
+      long minVersion, long maxWaitMillis, BiFunction<KeyValueView, GroupState, T> reader) {
+    T result = stateMachine.readCache(minVersion, reader);
+    return result == null
+        ? readSnapshot(minVersion, maxWaitMillis, reader)
+        : completedFuture(result);
   }
 
   void expireReads() {

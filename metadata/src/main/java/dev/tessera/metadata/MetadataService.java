@@ -21,6 +21,7 @@ import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
+import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
@@ -196,15 +197,15 @@ public final class MetadataService {
   private CompletableFuture<ReadResponse> evaluateQueries(ReadRequest request) {
     long arrivalMillis = node.scheduler().getMillis();
     return getReplica(request.groupId())
-        .readSnapshot(
+        .readCacheOrSnapshot(
             request.minVersion(),
             request.maxWaitMillis(),
             (view, state) -> {
               checkWaitTime(request, arrivalMillis);
-              metadataReads.increment(request.queries().size());
-              return new ReadResponse(
-                  state.version(),
-                  new QueryEvaluator(view, state.record()).evaluateAll(request.queries()));
+              List<QueryResult> results =
+                  new QueryEvaluator(view, state.record()).evaluateAll(request.queries());
+              metadataReads.increment(results.size());
+              return new ReadResponse(state.version(), results);
             });
   }
 

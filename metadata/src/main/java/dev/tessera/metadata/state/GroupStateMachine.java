@@ -5,6 +5,7 @@ import dev.tessera.raft.KeyValueView;
 import dev.tessera.raft.StateMachine;
 import dev.tessera.raft.WriteSet;
 import dev.tessera.rpc.RpcException;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The deterministic state machine of one replica. Other threads read its state and snapshots. */
@@ -26,7 +27,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   private volatile GroupState state = GroupState.INITIAL;
 
   private final ObjectRowCache rowCache;
-  private volatile ObjectRowCache.Generation cachedRows;
+  private volatile CacheGeneration cachedRows;
 
   public GroupStateMachine(Listener listener, ObjectRowCache rowCache) {
     this.rowCache = rowCache;
@@ -47,9 +48,32 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     return current;
   }
 
-  /** Returns a faster equivalent of {@code view}, whose state is {@code viewState}. */
-  public KeyValueView addRowCache(KeyValueView view, GroupState viewState) {
-    return cachedRows.wrapView(view, viewState.version());
+  /** Runs {@code reader} on a snapshot, with the cache before it. It may wait for the disk. */
+  public <T> T readSnapshot(BiFunction<KeyValueView, GroupState, T> reader) {
+    // A generation starts after the write that ends its predecessor, so the snapshot is not older.
+    CacheGeneration generation = cachedRows;
+    try (KeyValueStore.Snapshot snapshot = getStore().openSnapshot()) {
+      GroupState snapshotState = GroupState.readFrom(snapshot);
+      return reader.apply(
+          generation.wrapView(snapshot, snapshotState.version(), /* fillsObjects= */ true),
+          snapshotState);
+    }
+  }
+
+  /**
+   * Runs {@code reader} on the cache alone, at the last applied state. Returns null if that is
+   * below {@code minVersion}, or at the first miss.
+   */
+  public <T> @Nullable T readCache(
+      long minVersion, BiFunction<KeyValueView, GroupState, T> reader) {
+    CacheGeneration generation = cachedRows;
+    GroupState current = state;
+    if (store == null || current.version() < minVersion) {
+      return null;
+    }
+    return MissingView.runOrNull(view ->
+        reader.apply(
+            generation.wrapView(view, current.version(), /* fillsObjects= */ false), current));
   }
 
   @Override
@@ -67,11 +91,19 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     KeyValueStore current = getStore();
     WriteSet changes = new WriteSet();
     GroupCommand command = GroupCommand.CODEC.decode(entry);
+    KeyValueView view = cachedRows.wrapView(current, state.version(), /* fillsObjects= */ false);
     ApplyResult result =
-        new StateTransition(state, addRowCache(current, state), history, retries, changes)
+        new StateTransition(state, view, history, retries, changes)
             .applyCommand(command, index, term);
-    updateRowCache(command, result.state().version(), changes);
-    current.write(changes, index);
+    if (command instanceof GroupCommand.Batch
+        || changes.getChanges().stream().noneMatch(GroupStateMachine::mayChangeCachedRows)) {
+      cachedRows.addBatch(result.state().version(), changes);
+      current.write(changes, index);
+    } else {
+      cachedRows.close();
+      current.write(changes, index);
+      cachedRows = rowCache.startGeneration(result.state().version());
+    }
     publishState(result.state());
     return result;
   }
@@ -86,18 +118,10 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     listener.onLeaderStop();
   }
 
-  private void updateRowCache(GroupCommand command, long version, WriteSet changes) {
-    if (command instanceof GroupCommand.Batch) {
-      cachedRows.addBatch(version, changes);
-    } else if (changes.getChanges().stream().anyMatch(GroupStateMachine::mayChangeObjects)) {
-      cachedRows = rowCache.startGeneration(version);
-    }
-  }
-
-  private static boolean mayChangeObjects(WriteSet.Change change) {
+  private static boolean mayChangeCachedRows(WriteSet.Change change) {
     return switch (change) {
-      case WriteSet.Put put -> RowKeys.isObjectRow(put.key());
-      case WriteSet.Delete delete -> RowKeys.isObjectRow(delete.key());
+      case WriteSet.Put put -> CacheGeneration.isCachedRow(put.key());
+      case WriteSet.Delete delete -> CacheGeneration.isCachedRow(delete.key());
       case WriteSet.DeleteRange _ -> true;
     };
   }

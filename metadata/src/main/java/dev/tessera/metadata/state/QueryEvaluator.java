@@ -86,14 +86,19 @@ public final class QueryEvaluator {
       case Query.GetSettings get ->
           new QueryResult.SettingsSegment(fence.getSettings(), get.range().end());
       case Query.ListObjects list ->
-          new QueryResult.ObjectSegment(
-              ObjectPage.CODEC.encode(listObjects(list)), list.range().end());
+          new QueryResult.ObjectSegment(readPage(list), list.range().end());
       case Query.GetUpload get -> new QueryResult.UploadSegment(getUpload(get), get.range().end());
       case Query.ListUploads list ->
           new QueryResult.UploadSegment(
               listUploads(view, list.range(), list.afterUploadId(), list.maxEntries()),
               list.range().end());
     };
+  }
+
+  private byte[] readPage(Query.ListObjects query) {
+    return view instanceof CachedView cached
+        ? cached.readPage(query, () -> listObjects(query))
+        : ObjectPage.CODEC.encode(listObjects(query));
   }
 
   private ObjectPage listObjects(Query.ListObjects query) {

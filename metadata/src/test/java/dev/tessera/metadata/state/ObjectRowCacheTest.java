@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.raft.InMemoryKeyValueStore;
 import dev.tessera.raft.KeyValueStore;
+import dev.tessera.raft.KeyValueView;
 import dev.tessera.raft.WriteSet;
 import java.lang.foreign.Arena;
 import java.util.ArrayDeque;
@@ -26,7 +27,7 @@ class ObjectRowCacheTest {
   @Test
   void agreesWithOldAndNewSnapshotsWhileItEvicts() {
     Random random = new Random(1);
-    ObjectRowCache.Generation generation = cache.startGeneration(0);
+    CacheGeneration generation = cache.startGeneration(0);
     Deque<KeyValueStore.Snapshot> snapshots = new ArrayDeque<>();
     for (long version = 1; version <= 500; version++) {
       WriteSet changes = new WriteSet();
@@ -48,7 +49,7 @@ class ObjectRowCacheTest {
       }
       long snapshotVersion = version;
       for (KeyValueStore.Snapshot snapshot : snapshots) {
-        assertThat(generation.wrapView(snapshot, snapshotVersion--).getAll(ROWS).toArray())
+        assertThat(generation.wrapView(snapshot, snapshotVersion--, true).getAll(ROWS).toArray())
             .isEqualTo(snapshot.getAll(ROWS).toArray());
       }
     }
@@ -58,12 +59,31 @@ class ObjectRowCacheTest {
   void answersOnlyForItsOwnGenerationAndVersions() {
     WriteSet changes = new WriteSet();
     changes.put(ROWS.getFirst(), new byte[] {7});
-    ObjectRowCache.Generation generation = cache.startGeneration(0);
+    CacheGeneration generation = cache.startGeneration(0);
     generation.addBatch(5, changes);
     // The store lacks the row, so a value can only come from the cache.
-    assertThat(generation.wrapView(store, 5).getAll(ROWS).getFirst()).containsExactly(7);
-    assertThat(generation.wrapView(store, 4).getAll(ROWS).getFirst()).isNull();
-    assertThat(generation.wrapView(store, 6).getAll(ROWS).getFirst()).isNull();
-    assertThat(cache.startGeneration(5).wrapView(store, 5).getAll(ROWS).getFirst()).isNull();
+    assertThat(generation.wrapView(store, 5, false).getAll(ROWS).getFirst()).containsExactly(7);
+    assertThat(generation.wrapView(store, 4, false).getAll(ROWS).getFirst()).isNull();
+    assertThat(generation.wrapView(store, 6, false).getAll(ROWS).getFirst()).isNull();
+    assertThat(cache.startGeneration(5).wrapView(store, 5, false).getAll(ROWS).getFirst()).isNull();
+  }
+
+  @Test
+  void acceptsNoFillFromASnapshotThatPrecedesABatchOrTheClose() {
+    byte[] row = ROWS.getFirst();
+    CacheGeneration generation = cache.startGeneration(1);
+    KeyValueView view = generation.wrapView(store, 1, true);
+    generation.addBatch(2, new WriteSet());
+    view.get(row);
+    assertThat(generation.findRow(row, 2)).isNull();
+
+    view = generation.wrapView(store, 2, true);
+    view.get(row);
+    assertThat(generation.findRow(row, 2)).isEmpty();
+
+    generation.close();
+    view.get(ROWS.getLast());
+    assertThat(generation.findRow(ROWS.getLast(), 2)).isNull();
+    assertThat(generation.covers(2)).isFalse();
   }
 }

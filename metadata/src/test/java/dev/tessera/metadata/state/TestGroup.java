@@ -22,11 +22,13 @@ import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.UploadRecord;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.raft.InMemoryKeyValueStore;
+import dev.tessera.raft.KeyValueView;
 import dev.tessera.rpc.NodeRef;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
 /** A state machine on an in-memory store, with an open epoch that owns every key. */
@@ -175,7 +177,21 @@ public final class TestGroup implements GroupStateMachine.Listener {
   }
 
   QueryResult evaluate(Query query) {
-    return new QueryEvaluator(store, getState().record()).evaluateAll(List.of(query)).getFirst();
+    QueryResult expected = createReader(query).apply(store, getState());
+    assertThat(machine.readSnapshot(createReader(query)))
+        .usingRecursiveComparison()
+        .isEqualTo(expected);
+    return expected;
+  }
+
+  /** Returns null unless the cache alone answers {@code query} at {@code minVersion} or later. */
+  QueryResult evaluateFromCache(Query query, long minVersion) {
+    return machine.readCache(minVersion, createReader(query));
+  }
+
+  private static BiFunction<KeyValueView, GroupState, QueryResult> createReader(Query query) {
+    return (view, state) ->
+        new QueryEvaluator(view, state.record()).evaluateAll(List.of(query)).getFirst();
   }
 
   /** Returns the entity tag of an object, or null. */

@@ -105,6 +105,10 @@ enum Rule {
   SUPERSEDED_WRITE_NOT_CACHED(
       replaceValue("GroupWriter", "!result.supersededIndexes().contains(index)", "true")),
   READ_OWNERSHIP_CHECK(replaceValue("QueryEvaluator", "!record.ownsRange(query.range())", "false")),
+  CACHED_PAGES_PATCHED(
+      replaceValue("CacheGeneration", "hasPages && RowKeys.isObjectRow(row)", "false")),
+  CACHED_COMMON_PREFIX_DROPPED(
+      replaceValue("EncodedPage", "commonPrefix != null && change.row() == null", "false")),
   WRITE_OWNERSHIP_CHECK(
       skipStatement("BatchTransaction", "return MutationResult.of(MutationStatus.WRONG_RANGE);")),
 
