@@ -139,7 +139,10 @@ class BenchTest {
     second.loadState(stateFile);
     assertThat(stateFile).doesNotExist();
     BenchReport intact = second.runSteps(second::verifyDataSets);
-    assertThat(intact.violations()).isZero();
+    // The store applies the first run's delayed writes at random times, also during this run.
+    assertThat(intact.phases())
+        .allSatisfy(
+            phase -> assertThat(phase.findings().counts().keySet()).isSubsetOf(Anomaly.LATE_WRITE));
     assertThat(intact.findPhase("verify-get").orElseThrow().countSucceeded())
         .isGreaterThan(OBJECT_COUNT);
 

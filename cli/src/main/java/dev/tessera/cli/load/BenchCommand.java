@@ -97,7 +97,7 @@ public final class BenchCommand implements Callable<Integer> {
           new Session(
               target,
               servers,
-              workload.threads,
+              workload.getThreadCount(),
               workload.seed,
               history,
               command.commandLine().getErr());

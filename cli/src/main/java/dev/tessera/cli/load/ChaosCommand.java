@@ -260,7 +260,7 @@ public final class ChaosCommand implements Callable<Integer> {
           new Session(
               TargetEnvironment.read(cluster.directory()).createTarget(workload.bucket),
               List.of(),
-              workload.threads,
+              workload.getThreadCount(),
               workload.seed,
               history,
               getProgress());

@@ -24,6 +24,12 @@ final class WorkloadOptions {
   private static final int OPEN_LOOP_CONNECTIONS = 4096;
   private static final int LIST_PAGE_SIZE = 1000;
 
+  /** Keeps an event loop about half busy. Less busy loops pay for a wake-up on each request. */
+  private static final int RATE_PER_THREAD = 25_000;
+
+  /** The object bytes that take as long to generate, hash and send as a small request. */
+  private static final int BYTES_PER_REQUEST_COST = 16 << 10;
+
   @Option(
       names = "--rate",
       paramLabel = "N",
@@ -41,8 +47,14 @@ final class WorkloadOptions {
               + " in an open loop.")
   @Nullable Integer connections;
 
-  @Option(names = "--threads", paramLabel = "N", description = "Event loops of the generator.")
-  int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4);
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description =
+          "Event loops of the generator. Default: a quarter of the cores; with --rate, one for each "
+              + RATE_PER_THREAD
+              + " requests/s, up to half of the cores; chaos 2.")
+  @Nullable Integer threads;
 
   @Option(
       names = "--warm-up",
@@ -142,6 +154,22 @@ final class WorkloadOptions {
     return options;
   }
 
+  /** Returns the event loops of a closed loop, such as the preload. */
+  int getThreadCount() {
+    return requireNonNullElse(threads, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4));
+  }
+
+  private int computeMainThreadCount(SizeDistribution distribution) {
+    if (threads != null || rate == 0) {
+      return getThreadCount();
+    }
+    double sizeFactor = Math.max(1, distribution.computeMeanBytes() / BYTES_PER_REQUEST_COST);
+    return Math.clamp(
+        (long) Math.ceil(rate * sizeFactor / RATE_PER_THREAD),
+        1,
+        Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
+  }
+
   /** Throws {@link IllegalArgumentException} if a value is out of range. */
   BenchSettings createSettings(Duration duration, BenchSettings.ScenarioSettings scenario) {
     if (sizes.size() != 1 && sizes.size() != 3) {
@@ -165,7 +193,7 @@ final class WorkloadOptions {
             distribution),
         new Workload(Mix.parse(mix), skew, recency, readBack, LIST_PAGE_SIZE),
         new Pace(
-            threads,
+            computeMainThreadCount(distribution),
             requireNonNullElse(
                 connections, rate == 0 ? CLOSED_LOOP_CONNECTIONS : OPEN_LOOP_CONNECTIONS),
             rate),

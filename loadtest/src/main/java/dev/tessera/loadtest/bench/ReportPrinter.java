@@ -90,6 +90,12 @@ public final class ReportPrinter {
         traffic.failed(),
         traffic.unsent(),
         traffic.responses503());
+    if (traffic.readSendDelayP99Millis() > 0) {
+      output.printf(
+          Locale.ROOT,
+          "  p99 of the reads' wait in the generator: %.2f ms%n",
+          traffic.readSendDelayP99Millis());
+    }
     if (!traffic.failedAttempts().isEmpty()) {
       output.println("  failed attempts: " + traffic.failedAttempts());
     }

@@ -221,7 +221,7 @@ public final class Scenarios {
 
   private Pace createPace(int defaultConnections, @Nullable Double rate, double defaultRate) {
     return new Pace(
-        Math.ceilDiv(settings.pace().threads(), 2),
+        Math.ceilDiv(session.getThreadCount(), 2),
         getConnections(defaultConnections),
         requireNonNullElse(rate, defaultRate));
   }

@@ -122,6 +122,10 @@ public final class Session {
     StateFile.write(file, dataSets);
   }
 
+  int getThreadCount() {
+    return threads;
+  }
+
   /** Returns the findings of the current phase. */
   public Findings getFindings() {
     return findings;

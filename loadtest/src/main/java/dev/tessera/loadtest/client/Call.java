@@ -9,6 +9,9 @@ public interface Call {
   /** Returns the request of an attempt, immediately before its first byte is sent. */
   HttpRequest createRequest();
 
+  /** Returns whether the request only reads. Reads and writes use separate connections. */
+  boolean isRead();
+
   /** Returns the consumer of this response's body, or null to collect the body as text. */
   default @Nullable Consumer<ByteBuffer> openBody(HttpResponse response) {
     return null;

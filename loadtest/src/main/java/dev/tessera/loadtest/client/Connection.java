@@ -6,12 +6,17 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A keep-alive connection with at most one request in flight. */
 final class Connection extends ByteToMessageDecoder {
   final int endpointIndex;
+
+  /** The list that holds this connection while it is idle. */
+  final ArrayDeque<Connection> pool;
+
   private final S3Client client;
   private @Nullable Channel channel;
   private @Nullable Exchange exchange;
@@ -22,7 +27,8 @@ final class Connection extends ByteToMessageDecoder {
   private long lastActivityNanos;
   private boolean isResponsePartial;
 
-  Connection(S3Client client, int endpointIndex) {
+  Connection(S3Client client, int endpointIndex, ArrayDeque<Connection> pool) {
+    this.pool = pool;
     this.client = client;
     this.endpointIndex = endpointIndex;
   }
@@ -45,8 +51,9 @@ final class Connection extends ByteToMessageDecoder {
     }
   }
 
-  boolean isWaitingSince(long nanos) {
-    return exchange != null && lastActivityNanos - nanos < 0;
+  /** Returns the time since the attempt in flight last made progress, or 0 if there is none. */
+  long getWaitNanos(long nowNanos) {
+    return exchange == null ? 0 : nowNanos - lastActivityNanos;
   }
 
   /** Closes the connection and fails the attempt in flight, if any. */
@@ -67,11 +74,8 @@ final class Connection extends ByteToMessageDecoder {
   private void writeRequest(Channel output, Call call) {
     HttpRequest request = call.createRequest();
     parser = new ResponseParser(call, request.method().equals("HEAD"));
-    byte[] head = client.formatHead(request, endpointIndex);
-    byte[] body = request.payload().bytes();
     output.writeAndFlush(
-        output.alloc().directBuffer(head.length + body.length).writeBytes(head).writeBytes(body),
-        output.voidPromise());
+        client.encodeRequest(request, endpointIndex, output.alloc()), output.voidPromise());
   }
 
   @Override
@@ -93,7 +97,7 @@ final class Connection extends ByteToMessageDecoder {
     if (response.closesConnection || input.isReadable()) {
       abort("closed");
     } else {
-      client.releaseConnection(this);
+      pool.addLast(this);
     }
     client.onResponse(current, response);
   }

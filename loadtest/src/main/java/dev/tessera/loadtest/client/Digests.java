@@ -21,7 +21,7 @@ public final class Digests {
     return HexFormat.of().formatHex(SHA_256.get().digest(bytes));
   }
 
-  private static MessageDigest createDigest(String algorithm) {
+  static MessageDigest createDigest(String algorithm) {
     try {
       return MessageDigest.getInstance(algorithm);
     } catch (NoSuchAlgorithmException e) {

@@ -7,7 +7,7 @@ import java.net.URLEncoder;
 /**
  * An unsigned S3 request.
  *
- * @param key the object key, which must need no percent-encoding; empty for the bucket itself
+ * @param key the object key, not encoded; empty for the bucket itself
  * @param query the canonical query string: encoded, sorted by name, with {@code =} after each name
  * @param headers further header lines, each ending in CRLF; they are not signed
  */

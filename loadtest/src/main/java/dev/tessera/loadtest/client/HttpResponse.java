@@ -1,7 +1,12 @@
 package dev.tessera.loadtest.client;
 
+import java.util.stream.IntStream;
+
 /** The parts of a response that the checks need. */
 public final class HttpResponse {
+  private static final String[] SUCCESS_DESCRIPTIONS =
+      IntStream.range(0, 400).mapToObj(Integer::toString).toArray(String[]::new);
+
   final int status;
   long contentLength = -1;
   String etag = "";
@@ -41,6 +46,8 @@ public final class HttpResponse {
 
   /** Returns the status and the S3 error code, such as {@code 503 SlowDown}. */
   public String describe() {
-    return status < 400 ? Integer.toString(status) : (status + " " + getElement("Code")).strip();
+    return status < SUCCESS_DESCRIPTIONS.length
+        ? SUCCESS_DESCRIPTIONS[status]
+        : (status + " " + getElement("Code")).strip();
   }
 }

@@ -1,13 +1,12 @@
 package dev.tessera.loadtest.client;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.HexFormat;
 import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -21,86 +20,78 @@ final class RequestSigner {
       "host;x-amz-checksum-crc32;x-amz-content-sha256;x-amz-date;x-amz-sdk-checksum-algorithm";
 
   private final Target target;
+  private final String bucketPath;
+  private final MessageDigest sha256 = Digests.createDigest("SHA-256");
+  private final AsciiBuilder path = new AsciiBuilder();
+  private final AsciiBuilder text = new AsciiBuilder();
   private long epochSecond = -1;
   private String timestamp = "";
-  private String scope = "";
+  private String stringToSignStart = "";
+  private String authorizationStart = "";
   private Mac mac = createMac(new byte[1]);
 
   RequestSigner(Target target) {
     this.target = target;
+    this.bucketPath = "/" + target.bucket();
   }
 
-  /** Returns the request line and the headers, with the empty line that ends them. */
-  byte[] formatHead(HttpRequest request, String host, long nowEpochSecond) {
+  /**
+   * Returns the request line and the headers, with the empty line that ends them. The result is
+   * valid until the next call.
+   */
+  AsciiBuilder formatHead(HttpRequest request, String host, long nowEpochSecond) {
     if (nowEpochSecond != epochSecond) {
       deriveSigningKey(nowEpochSecond);
     }
+    path.clear().append(bucketPath);
+    if (!request.key().isEmpty()) {
+      path.append("/").appendEncodedPath(request.key());
+    }
     Payload payload = request.payload();
-    String path =
-        request.key().isEmpty()
-            ? "/" + target.bucket()
-            : "/" + target.bucket() + "/" + request.key();
-    String headerNames = payload.crc32() == null ? SIGNED_HEADERS : SIGNED_HEADERS_WITH_CHECKSUM;
-    String canonicalRequest =
-        request.method()
-            + "\n"
-            + path
-            + "\n"
-            + request.query()
-            + "\n"
-            + formatSignedHeaders(host, payload, ":", "\n")
-            + "\n"
-            + headerNames
-            + "\n"
-            + payload.sha256();
-    String stringToSign =
-        "AWS4-HMAC-SHA256\n"
-            + timestamp
-            + "\n"
-            + scope
-            + "\n"
-            + Digests.computeSha256Hex(canonicalRequest.getBytes(ISO_8859_1));
-    String signature = HexFormat.of().formatHex(mac.doFinal(stringToSign.getBytes(ISO_8859_1)));
-    boolean hasBody = request.method().equals("PUT") || request.method().equals("POST");
-    String head =
-        request.method()
-            + " "
-            + path
-            + (request.query().isEmpty() ? "" : "?")
-            + request.query()
-            + " HTTP/1.1\r\n"
-            + formatSignedHeaders(host, payload, ": ", "\r\n")
-            + "Authorization: AWS4-HMAC-SHA256 Credential="
-            + target.accessKeyId()
-            + "/"
-            + scope
-            + ", SignedHeaders="
-            + headerNames
-            + ", Signature="
-            + signature
-            + "\r\nAccept-Encoding: identity\r\nUser-Agent: tessera-bench\r\n"
-            + (hasBody ? "Content-Length: " + payload.bytes().length + "\r\n" : "")
-            + request.headers()
-            + "\r\n";
-    return head.getBytes(ISO_8859_1);
+    byte[] signature = computeSignature(request, host);
+    text.clear().append(request.method()).append(" ").append(path);
+    if (!request.query().isEmpty()) {
+      text.append("?").append(request.query());
+    }
+    text.append(" HTTP/1.1\r\n");
+    appendSignedHeaders(host, payload, ": ", "\r\n");
+    text.append(authorizationStart)
+        .append(getSignedHeaderNames(payload))
+        .append(", Signature=")
+        .appendHex(signature)
+        .append("\r\nAccept-Encoding: identity\r\nUser-Agent: tessera-bench\r\n");
+    if (request.method().equals("PUT") || request.method().equals("POST")) {
+      text.append("Content-Length: " + payload.bytes().length + "\r\n");
+    }
+    return text.append(request.headers()).append("\r\n");
   }
 
-  private String formatSignedHeaders(String host, Payload payload, String colon, String newline) {
-    boolean hasChecksum = payload.crc32() != null;
-    return "host"
-        + colon
-        + host
-        + newline
-        + (hasChecksum ? "x-amz-checksum-crc32" + colon + payload.crc32() + newline : "")
-        + "x-amz-content-sha256"
-        + colon
-        + payload.sha256()
-        + newline
-        + "x-amz-date"
-        + colon
-        + timestamp
-        + newline
-        + (hasChecksum ? "x-amz-sdk-checksum-algorithm" + colon + "CRC32" + newline : "");
+  private byte[] computeSignature(HttpRequest request, String host) {
+    Payload payload = request.payload();
+    text.clear().append(request.method()).append("\n").append(path).append("\n");
+    text.append(request.query()).append("\n");
+    appendSignedHeaders(host, payload, ":", "\n");
+    text.append("\n").append(getSignedHeaderNames(payload)).append("\n").append(payload.sha256());
+    sha256.update(text.getBytes(), 0, text.getLength());
+    text.clear().append(stringToSignStart).appendHex(sha256.digest());
+    mac.update(text.getBytes(), 0, text.getLength());
+    return mac.doFinal();
+  }
+
+  private static String getSignedHeaderNames(Payload payload) {
+    return payload.crc32() == null ? SIGNED_HEADERS : SIGNED_HEADERS_WITH_CHECKSUM;
+  }
+
+  private void appendSignedHeaders(String host, Payload payload, String colon, String newline) {
+    text.append("host").append(colon).append(host).append(newline);
+    if (payload.crc32() != null) {
+      text.append("x-amz-checksum-crc32").append(colon).append(payload.crc32()).append(newline);
+    }
+    text.append("x-amz-content-sha256").append(colon).append(payload.sha256()).append(newline);
+    text.append("x-amz-date").append(colon).append(timestamp).append(newline);
+    if (payload.crc32() != null) {
+      text.append("x-amz-sdk-checksum-algorithm").append(colon).append("CRC32").append(newline);
+    }
   }
 
   private void deriveSigningKey(long nowEpochSecond) {
@@ -108,7 +99,14 @@ final class RequestSigner {
     timestamp = TIMESTAMP_FORMAT.format(Instant.ofEpochSecond(nowEpochSecond));
     List<String> scopeParts =
         List.of(timestamp.substring(0, 8), target.region(), "s3", "aws4_request");
-    scope = String.join("/", scopeParts);
+    String scope = String.join("/", scopeParts);
+    stringToSignStart = "AWS4-HMAC-SHA256\n" + timestamp + "\n" + scope + "\n";
+    authorizationStart =
+        "Authorization: AWS4-HMAC-SHA256 Credential="
+            + target.accessKeyId()
+            + "/"
+            + scope
+            + ", SignedHeaders=";
     mac = createMac(("AWS4" + target.secretAccessKey()).getBytes(UTF_8));
     for (String part : scopeParts) {
       mac = createMac(mac.doFinal(part.getBytes(UTF_8)));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.DecoderException;
+import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 final class ResponseParser {
   private static final int MAX_LINE_BYTES = 16 * 1024;
   private static final int MAX_TEXT_BODY_BYTES = 16 * 1024 * 1024;
+
+  private static final String CONTENT_LENGTH = "content-length:";
+  private static final String ETAG = "etag:";
+  private static final String TRANSFER_ENCODING = "transfer-encoding:";
+  private static final String CONNECTION = "connection:";
+  private static final HttpResponse NO_RESPONSE = new HttpResponse(0);
 
   private enum State {
     STATUS_LINE,
@@ -26,7 +33,7 @@ final class ResponseParser {
   private final Call call;
   private final boolean isHeadRequest;
   private State state = State.STATUS_LINE;
-  private HttpResponse response = new HttpResponse(0);
+  private HttpResponse response = NO_RESPONSE;
   private @Nullable Consumer<ByteBuffer> bodyConsumer;
   private @Nullable StringBuilder text;
   private long remainingBytes;
@@ -53,14 +60,8 @@ final class ResponseParser {
     int length = (int) Math.min(remainingBytes, input.readableBytes());
     if (bodyConsumer != null) {
       bodyConsumer.accept(input.nioBuffer(input.readerIndex(), length));
-    } else {
-      if (text == null) {
-        text = new StringBuilder(length);
-      }
-      if (text.length() + length > MAX_TEXT_BODY_BYTES) {
-        throw new DecoderException("response body exceeds " + MAX_TEXT_BODY_BYTES + " bytes");
-      }
-      text.append(input.toString(input.readerIndex(), length, ISO_8859_1));
+    } else if (length > 0) {
+      appendText(input.toString(input.readerIndex(), length, ISO_8859_1));
     }
     input.skipBytes(length);
     remainingBytes -= length;
@@ -69,6 +70,21 @@ final class ResponseParser {
     }
     state = response.isChunked ? State.CHUNK_END : State.COMPLETE;
     return true;
+  }
+
+  /** Copies nothing if the body has only one part. */
+  private void appendText(String part) {
+    if (response.body.isEmpty()) {
+      response.body = part;
+      return;
+    }
+    if (text == null) {
+      text = new StringBuilder(response.body);
+    }
+    if (text.length() + part.length() > MAX_TEXT_BODY_BYTES) {
+      throw new DecoderException("response body exceeds " + MAX_TEXT_BODY_BYTES + " bytes");
+    }
+    text.append(part);
   }
 
   private boolean readLine(ByteBuf input) {
@@ -83,11 +99,10 @@ final class ResponseParser {
     int length = lineFeedIndex - 1 - start;
     switch (state) {
       case STATUS_LINE -> {
-        String line = input.toString(start, length, ISO_8859_1);
-        if (!line.startsWith("HTTP/1.")) {
+        if (length < 12 || !hasPrefix(input, start, length, "http/1.")) {
           throw new DecoderException("response does not start with a status line");
         }
-        response = new HttpResponse(Integer.parseInt(line, 9, 12, 10));
+        response = new HttpResponse((int) parseDecimal(input, start + 9, start + 12));
         state = State.HEADERS;
       }
       case HEADERS -> {
@@ -110,19 +125,16 @@ final class ResponseParser {
   }
 
   private void readHeader(ByteBuf input, int start, int length) {
-    int initial = input.getByte(start) | 0x20;
-    if (initial != 'c' && initial != 'e' && initial != 't') {
-      return;
-    }
-    String line = input.toString(start, length, ISO_8859_1);
-    if (hasName(line, "content-length:")) {
-      response.contentLength = Long.parseUnsignedLong(getValue(line));
-    } else if (hasName(line, "etag:")) {
-      response.etag = getValue(line);
-    } else if (hasName(line, "transfer-encoding:")) {
+    int end = start + length;
+    if (hasPrefix(input, start, length, CONTENT_LENGTH)) {
+      response.contentLength = parseDecimal(input, start + CONTENT_LENGTH.length(), end);
+    } else if (hasPrefix(input, start, length, ETAG)) {
+      response.etag = getValue(input, start + ETAG.length(), end);
+    } else if (hasPrefix(input, start, length, TRANSFER_ENCODING)) {
       response.isChunked = true;
-    } else if (hasName(line, "connection:")) {
-      response.closesConnection = getValue(line).equalsIgnoreCase("close");
+    } else if (hasPrefix(input, start, length, CONNECTION)) {
+      response.closesConnection =
+          getValue(input, start + CONNECTION.length(), end).equalsIgnoreCase("close");
     }
   }
 
@@ -140,13 +152,25 @@ final class ResponseParser {
     }
   }
 
-  private static boolean hasName(String line, String nameAndColon) {
-    return line.length() >= nameAndColon.length()
-        && line.charAt(nameAndColon.length() - 1) == ':'
-        && line.regionMatches(true, 0, nameAndColon, 0, nameAndColon.length());
+  /** Compares without regard to case. {@code prefix} is in lowercase. */
+  private static boolean hasPrefix(ByteBuf input, int start, int length, String prefix) {
+    if (length < prefix.length()) {
+      return false;
+    }
+    for (int index = 0; index < prefix.length(); index++) {
+      if (AsciiString.toLowerCase((char) input.getByte(start + index)) != prefix.charAt(index)) {
+        return false;
+      }
+    }
+    return true;
   }
 
-  private static String getValue(String line) {
-    return line.substring(line.indexOf(':') + 1).strip();
+  private static String getValue(ByteBuf input, int start, int end) {
+    int first = input.getByte(start) == ' ' ? start + 1 : start;
+    return input.toString(first, end - first, ISO_8859_1).strip();
+  }
+
+  private static long parseDecimal(ByteBuf input, int start, int end) {
+    return Long.parseUnsignedLong(getValue(input, start, end));
   }
 }

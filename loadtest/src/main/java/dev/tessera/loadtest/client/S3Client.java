@@ -1,6 +1,8 @@
 package dev.tessera.loadtest.client;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -19,12 +21,16 @@ import java.util.random.RandomGenerator;
  */
 public final class S3Client {
   public static final int NO_ENDPOINT = -1;
-  private static final long TIMEOUT_CHECK_INTERVAL_MILLIS = 25;
+  private static final long MIN_TIMEOUT_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final class Endpoint {
     final String host;
-    final ArrayDeque<Connection> idleConnections = new ArrayDeque<>();
+
+    /** Apart from those of writes, so that slow writes do not make a read wait for a handshake. */
+    final ArrayDeque<Connection> idleReadConnections = new ArrayDeque<>();
+
+    final ArrayDeque<Connection> idleWriteConnections = new ArrayDeque<>();
     boolean isSuspected;
     long nextProbeNanos;
 
@@ -40,6 +46,7 @@ public final class S3Client {
   private final RequestSigner signer;
   private final List<Endpoint> endpoints;
   private final ReusingReadAllocator readAllocator = new ReusingReadAllocator();
+  private final ReusableBuffer writeBuffer = new ReusableBuffer();
   private final Set<Connection> connections = new HashSet<>();
 
   public S3Client(
@@ -55,11 +62,7 @@ public final class S3Client {
                 new Endpoint(
                     NetUtil.toSocketAddressString(address.getHostString(), address.getPort())))
             .toList();
-    eventLoop.scheduleWithFixedDelay(
-        this::abortTimedOutAttempts,
-        TIMEOUT_CHECK_INTERVAL_MILLIS,
-        TIMEOUT_CHECK_INTERVAL_MILLIS,
-        TimeUnit.MILLISECONDS);
+    eventLoop.execute(this::abortTimedOutAttempts);
   }
 
   /** Starts a call, on an endpoint other than {@code excludedEndpointIndex} if one is available. */
@@ -71,12 +74,15 @@ public final class S3Client {
     exchange.attemptCount++;
     exchange.attemptStartNanos = System.nanoTime();
     exchange.endpointIndex = chooseEndpoint(exchange);
-    Connection idle = endpoints.get(exchange.endpointIndex).idleConnections.pollLast();
+    Endpoint endpoint = endpoints.get(exchange.endpointIndex);
+    ArrayDeque<Connection> pool =
+        exchange.call.isRead() ? endpoint.idleReadConnections : endpoint.idleWriteConnections;
+    Connection idle = pool.pollLast();
     if (idle != null) {
       idle.start(exchange);
       return;
     }
-    Connection connection = new Connection(this, exchange.endpointIndex);
+    Connection connection = new Connection(this, exchange.endpointIndex, pool);
     connections.add(connection);
     connection.start(exchange);
     ChannelFuture connected =
@@ -120,18 +126,20 @@ public final class S3Client {
     return chosenIndex;
   }
 
-  byte[] formatHead(HttpRequest request, int endpointIndex) {
-    return signer.formatHead(
-        request, endpoints.get(endpointIndex).host, System.currentTimeMillis() / 1000);
-  }
-
-  void releaseConnection(Connection connection) {
-    endpoints.get(connection.endpointIndex).idleConnections.addLast(connection);
+  ByteBuf encodeRequest(HttpRequest request, int endpointIndex, ByteBufAllocator allocator) {
+    AsciiBuilder head =
+        signer.formatHead(
+            request, endpoints.get(endpointIndex).host, System.currentTimeMillis() / 1000);
+    byte[] body = request.payload().bytes();
+    return writeBuffer
+        .acquireBuffer(allocator, head.getLength() + body.length)
+        .writeBytes(head.getBytes(), 0, head.getLength())
+        .writeBytes(body);
   }
 
   void removeConnection(Connection connection) {
     if (connections.remove(connection)) {
-      endpoints.get(connection.endpointIndex).idleConnections.remove(connection);
+      connection.pool.remove(connection);
     }
   }
 
@@ -174,11 +182,22 @@ public final class S3Client {
     exchange.listener.onCallEnd(exchange.endpointIndex, isSuccess);
   }
 
+  /** Runs again when the oldest remaining attempt can time out. */
   private void abortTimedOutAttempts() {
-    long cutoffNanos = System.nanoTime() - retryPolicy.attemptTimeout().toNanos();
-    connections.stream()
-        .filter(connection -> connection.isWaitingSince(cutoffNanos))
-        .toList()
-        .forEach(connection -> connection.abort("timeout"));
+    long nowNanos = System.nanoTime();
+    long timeoutNanos = retryPolicy.attemptTimeout().toNanos();
+    long longestWaitNanos = 0;
+    for (Connection connection : List.copyOf(connections)) {
+      long waitNanos = connection.getWaitNanos(nowNanos);
+      if (waitNanos >= timeoutNanos) {
+        connection.abort("timeout");
+      } else {
+        longestWaitNanos = Math.max(longestWaitNanos, waitNanos);
+      }
+    }
+    eventLoop.schedule(
+        this::abortTimedOutAttempts,
+        Math.max(MIN_TIMEOUT_CHECK_INTERVAL_NANOS, timeoutNanos - longestWaitNanos),
+        TimeUnit.NANOSECONDS);
   }
 }

@@ -26,6 +26,10 @@ final class Statistics {
 
   final Map<Operation, OperationStatistics> operations = new EnumMap<>(Operation.class);
   final Map<String, Long> failedAttempts = new TreeMap<>();
+
+  /** From the intended start of an open-loop read until the generator sends it. */
+  final Histogram readSendDelayMicros = new Histogram(SIGNIFICANT_DIGITS);
+
   long longestRequestNanos;
 
   /** Open-loop arrivals that still waited for a connection when the traffic stopped. */
@@ -52,6 +56,7 @@ final class Statistics {
     other.operations.forEach((operation, statistics) -> getOperation(operation).add(statistics));
     other.failedAttempts.forEach((result, count) -> failedAttempts.merge(result, count, Long::sum));
     longestRequestNanos = Math.max(longestRequestNanos, other.longestRequestNanos);
+    readSendDelayMicros.add(other.readSendDelayMicros);
     unsentCount += other.unsentCount;
   }
 }

@@ -13,6 +13,8 @@ import org.HdrHistogram.Histogram;
  * @param unsent open-loop arrivals that still waited for a connection at the end
  * @param acceptedShare succeeded requests as a share of succeeded, failed and unsent ones
  * @param longestOutageMillis the longest time that any request took, failed ones included
+ * @param readSendDelayP99Millis how long open-loop reads waited in the generator: for its event
+ *     loop, its collector or a connection
  * @param failedAttempts counts by status and S3 error code, or by transport error
  */
 public record TrafficReport(
@@ -25,6 +27,7 @@ public record TrafficReport(
     double acceptedShare,
     double requestsPerSecond,
     double longestOutageMillis,
+    double readSendDelayP99Millis,
     long responses503,
     Map<String, Long> failedAttempts,
     Map<String, OperationReport> operations,
@@ -103,6 +106,7 @@ public record TrafficReport(
         (double) succeeded / Math.max(1, succeeded + sum.failedCount + statistics.unsentCount),
         succeeded / seconds,
         statistics.longestRequestNanos / 1e6,
+        getMillis(statistics.readSendDelayMicros, 99),
         statistics.count503s(),
         statistics.failedAttempts,
         operations,

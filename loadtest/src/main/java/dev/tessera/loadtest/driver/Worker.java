@@ -6,13 +6,16 @@ import dev.tessera.loadtest.workload.Request;
 import dev.tessera.loadtest.workload.RequestSource;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Paces the requests of one event loop, on which every method runs. The open-loop backlog takes no
- * memory: it is the distance from the next arrival time to now, and it counts as latency.
+ * Paces the requests of one event loop, on which every method runs. In an open loop, the time in
+ * the backlog counts as latency. Reads and writes arrive as two independent Poisson processes,
+ * whose sum is one, and writes cannot take every connection, so that slow writes do not delay
+ * reads.
  */
 final class Worker {
   /** Arrivals closer together than this share a timer event. */
@@ -20,6 +23,7 @@ final class Worker {
 
   private static final long IDLE_RETRY_NANOS = 1_000_000;
   private static final int MAX_SKIPPED_REQUEST_COUNT = 64;
+  private static final double MAX_WRITE_SHARE_OF_CONNECTIONS = 0.75;
 
   final EventLoop eventLoop;
   final CompletableFuture<Void> finished = new CompletableFuture<>();
@@ -27,14 +31,21 @@ final class Worker {
   private final RequestSource source;
   private final RandomGenerator random;
   private final int connectionLimit;
+  private final int writeConnectionLimit;
 
   private final @Nullable History history;
   private Statistics statistics = new Statistics();
-  private double meanArrivalGapNanos;
+  private boolean isOpenLoop;
+
+  /** All arrivals, unless the source mixes reads and writes. */
+  private Arrivals readArrivals;
+
+  private Arrivals writeArrivals;
   private int inFlightCount;
+  private int inFlightWriteCount;
   private long scheduleStartNanos;
-  private long nextArrivalNanos;
-  private boolean isTimerSet;
+  private @Nullable Future<?> timer;
+  private long timerNanos;
   private boolean isStopped;
 
   Worker(
@@ -50,23 +61,33 @@ final class Worker {
     this.random = random;
     this.connectionLimit = connectionLimit;
 
+    this.writeConnectionLimit =
+        Math.max(1, (int) (connectionLimit * MAX_WRITE_SHARE_OF_CONNECTIONS));
     this.history = history;
+    this.readArrivals = new Arrivals(0, 0, random);
+    this.writeArrivals = readArrivals;
   }
 
   /** Starts or restarts the arrival schedule, with no backlog and empty statistics. */
   void restartSchedule(double ratePerConnection) {
-    meanArrivalGapNanos = ratePerConnection == 0 ? 0 : 1e9 / (ratePerConnection * connectionLimit);
+    double rate = ratePerConnection * connectionLimit;
+    double writeRate = rate * source.getMixedWriteShare();
+    isOpenLoop = rate > 0;
     statistics = new Statistics();
     scheduleStartNanos = System.nanoTime();
-    nextArrivalNanos = scheduleStartNanos + drawArrivalGapNanos();
+    readArrivals = new Arrivals(rate - writeRate, scheduleStartNanos, random);
+    writeArrivals = new Arrivals(writeRate, scheduleStartNanos, random);
     sendDueRequests();
   }
 
   /** Sends nothing new. {@link #finished} completes once the requests in flight have ended. */
   void stop() {
-    long backlogNanos = System.nanoTime() - nextArrivalNanos;
-    if (isOpenLoop() && !isStopped && inFlightCount == connectionLimit && backlogNanos > 0) {
-      statistics.unsentCount += (long) (backlogNanos / meanArrivalGapNanos);
+    long nowNanos = System.nanoTime();
+    if (!isStopped && inFlightCount == connectionLimit) {
+      statistics.unsentCount += readArrivals.estimateBacklog(nowNanos);
+    }
+    if (!isStopped && (inFlightCount == connectionLimit || !canSendWrite())) {
+      statistics.unsentCount += writeArrivals.estimateBacklog(nowNanos);
     }
     isStopped = true;
     sendDueRequests();
@@ -78,32 +99,38 @@ final class Worker {
     return drained;
   }
 
-  private boolean isOpenLoop() {
-    return meanArrivalGapNanos > 0;
-  }
-
-  private long drawArrivalGapNanos() {
-    return Math.round(random.nextExponential() * meanArrivalGapNanos);
+  private boolean canSendWrite() {
+    return inFlightWriteCount < writeConnectionLimit;
   }
 
   private void sendDueRequests() {
     int skippedRequestCount = 0;
     while (inFlightCount < connectionLimit && !isStopped && !source.isExhausted()) {
-      long intendedStartNanos = nextArrivalNanos;
-      if (isOpenLoop()) {
-        long delayNanos = nextArrivalNanos - System.nanoTime();
-        if (delayNanos > 0) {
-          setTimer(Math.max(delayNanos, MIN_TIMER_NANOS));
+      Request request;
+      long intendedStartNanos;
+      if (isOpenLoop) {
+        boolean isWrite =
+            canSendWrite() && writeArrivals.getNextNanos() - readArrivals.getNextNanos() < 0;
+        Arrivals arrivals = isWrite ? writeArrivals : readArrivals;
+        intendedStartNanos = arrivals.getNextNanos();
+        long nowNanos = System.nanoTime();
+        if (intendedStartNanos - nowNanos > 0) {
+          setTimer(nowNanos, Math.max(intendedStartNanos - nowNanos, MIN_TIMER_NANOS));
           return;
         }
-        nextArrivalNanos += drawArrivalGapNanos();
+        arrivals.skipToNextArrival();
+        request = source.createRequest(isWrite);
+        if (request != null && request.isRead()) {
+          statistics.readSendDelayMicros.recordValue((nowNanos - intendedStartNanos) / 1000);
+        }
+      } else {
+        request = source.createRequest();
+        intendedStartNanos = System.nanoTime();
       }
-      Request request = source.createRequest();
       if (request != null) {
-        sendRequest(
-            request, isOpenLoop() ? intendedStartNanos : System.nanoTime(), S3Client.NO_ENDPOINT);
+        sendRequest(request, intendedStartNanos, S3Client.NO_ENDPOINT);
       } else if (++skippedRequestCount == MAX_SKIPPED_REQUEST_COUNT) {
-        setTimer(IDLE_RETRY_NANOS);
+        setTimer(System.nanoTime(), IDLE_RETRY_NANOS);
         return;
       }
     }
@@ -112,21 +139,28 @@ final class Worker {
     }
   }
 
-  private void setTimer(long delayNanos) {
-    if (!isTimerSet) {
-      isTimerSet = true;
-      eventLoop.schedule(
-          () -> {
-            isTimerSet = false;
-            sendDueRequests();
-          },
-          delayNanos,
-          TimeUnit.NANOSECONDS);
+  /** Keeps a timer that fires no later than the new one. */
+  private void setTimer(long nowNanos, long delayNanos) {
+    if (timer != null) {
+      if (timerNanos - (nowNanos + delayNanos) <= MIN_TIMER_NANOS) {
+        return;
+      }
+      timer.cancel(false);
     }
+    timerNanos = nowNanos + delayNanos;
+    timer =
+        eventLoop.schedule(
+            () -> {
+              timer = null;
+              sendDueRequests();
+            },
+            delayNanos,
+            TimeUnit.NANOSECONDS);
   }
 
   private void sendRequest(Request request, long intendedStartNanos, int excludedEndpointIndex) {
     inFlightCount++;
+    inFlightWriteCount += request.isRead() ? 0 : 1;
     client.sendCall(
         request,
         excludedEndpointIndex,
@@ -153,6 +187,7 @@ final class Worker {
       Request request, long intendedStartNanos, int endpointIndex, boolean isSuccess) {
     long nowNanos = System.nanoTime();
     inFlightCount--;
+    inFlightWriteCount -= request.isRead() ? 0 : 1;
     // A request from the warm-up counts only with its time inside the measurement.
     long latencyNanos = Math.min(nowNanos - intendedStartNanos, nowNanos - scheduleStartNanos);
     statistics.longestRequestNanos = Math.max(statistics.longestRequestNanos, latencyNanos);

@@ -19,10 +19,12 @@ public final class Mix {
   private final List<Operation> operations;
 
   private final List<Operation> reads;
+  private final List<Operation> writes;
 
   private Mix(List<Operation> operations) {
     this.operations = List.copyOf(operations);
     this.reads = operations.stream().filter(Operation::isRead).toList();
+    this.writes = operations.stream().filter(operation -> !operation.isRead()).toList();
   }
 
   /** Parses a list such as {@link #MAIN}. */
@@ -52,6 +54,19 @@ public final class Mix {
 
   Operation drawOperation(RandomGenerator random) {
     return operations.get(random.nextInt(operations.size()));
+  }
+
+  /** Returns the share of writes if there are both reads and writes, and otherwise 0. */
+  double getMixedWriteShare() {
+    return reads.isEmpty() ? 0 : (double) writes.size() / operations.size();
+  }
+
+  /** Draws among the writes or among the reads, unless the mix has only one of the two. */
+  Operation drawOperation(boolean isWrite, RandomGenerator random) {
+    List<Operation> candidates = isWrite ? writes : reads;
+    return candidates.isEmpty()
+        ? drawOperation(random)
+        : candidates.get(random.nextInt(candidates.size()));
   }
 
   @Nullable Operation drawRead(RandomGenerator random) {

@@ -29,7 +29,20 @@ public final class MixSource implements RequestSource {
 
   @Override
   public @Nullable Request createRequest() {
-    Operation operation = workload.mix().drawOperation(random);
+    return createRequest(workload.mix().drawOperation(random));
+  }
+
+  @Override
+  public double getMixedWriteShare() {
+    return workload.mix().getMixedWriteShare();
+  }
+
+  @Override
+  public @Nullable Request createRequest(boolean isWrite) {
+    return createRequest(workload.mix().drawOperation(isWrite, random));
+  }
+
+  private @Nullable Request createRequest(Operation operation) {
     if (!operation.isRead()) {
       return createWrite(operation);
     }

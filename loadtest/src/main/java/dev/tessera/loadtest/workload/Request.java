@@ -6,6 +6,11 @@ import dev.tessera.loadtest.client.Call;
 public interface Request extends Call {
   Operation getOperation();
 
+  @Override
+  default boolean isRead() {
+    return getOperation().isRead();
+  }
+
   /** Returns the key or prefix. */
   String getName();
 

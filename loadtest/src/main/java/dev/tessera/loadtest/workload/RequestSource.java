@@ -7,6 +7,18 @@ public interface RequestSource {
   /** Returns the next request, or null to skip this arrival. */
   @Nullable Request createRequest();
 
+  /** Returns the share of writes if the source mixes reads and writes, and otherwise 0. */
+  default double getMixedWriteShare() {
+    return 0;
+  }
+
+  /**
+   * Like {@link #createRequest()}, but a source that mixes them draws only writes or only reads.
+   */
+  default @Nullable Request createRequest(boolean isWrite) {
+    return createRequest();
+  }
+
   /** Returns a request to send at once, through another gateway, after one has succeeded. */
   default @Nullable Request createFollowUp(Request succeeded) {
     return null;

@@ -15,8 +15,11 @@ final class WriteRequest implements Request {
   private final DataSet dataSet;
   private final Operation operation;
   private final int value;
-  private final Payload payload;
+  private final int byteCount;
   private final @Nullable Etag etag;
+
+  /** Null once sent: the collector would copy the bodies of all pending writes in each pause. */
+  private @Nullable Payload firstPayload;
 
   private WriteRequest(DataSet dataSet, Operation operation, int key) {
     this.dataSet = dataSet;
@@ -24,10 +27,9 @@ final class WriteRequest implements Request {
     this.key = key;
     boolean isDelete = operation == Operation.DELETE;
     value = isDelete ? Checker.ABSENT : KeyState.getNextPutVersion(dataSet.table.getState(key));
-    payload =
-        isDelete
-            ? Payload.EMPTY
-            : Payload.withChecksum(dataSet.catalog.getContent(key, value).generate());
+    Payload payload = createPayload();
+    firstPayload = payload;
+    byteCount = payload.bytes().length;
     etag = isDelete ? null : dataSet.checker.computeEtag(key, value, payload.bytes());
   }
 
@@ -42,8 +44,16 @@ final class WriteRequest implements Request {
 
   @Override
   public HttpRequest createRequest() {
+    Payload payload = firstPayload == null ? createPayload() : firstPayload;
+    firstPayload = null;
     return new HttpRequest(
         operation == Operation.DELETE ? "DELETE" : "PUT", getName(), "", "", payload);
+  }
+
+  private Payload createPayload() {
+    return operation == Operation.DELETE
+        ? Payload.EMPTY
+        : Payload.withChecksum(dataSet.catalog.getContent(key, value).generate());
   }
 
   @Override
@@ -88,7 +98,7 @@ final class WriteRequest implements Request {
 
   @Override
   public long getByteCount() {
-    return payload.bytes().length;
+    return byteCount;
   }
 
   @Override

@@ -124,7 +124,7 @@ class ChaosReportTest {
     List<TrafficReport> traffic =
         List.of(
             new TrafficReport(
-                "main", 100, 1, 4000, 0, 0, 1, 100, 1, 0, Map.of(), Map.of(), timeline));
+                "main", 100, 1, 4000, 0, 0, 1, 100, 1, 0, 0, Map.of(), Map.of(), timeline));
     List<PhaseReport> phases =
         List.of(
             new PhaseReport(
