@@ -136,6 +136,23 @@ class ClientExpectationTest extends GatewayFixture {
         .isEqualTo("403 SignatureDoesNotMatch");
   }
 
+  @ParameterizedTest
+  @CsvSource({"Enabled, *", "Suspended, etag", ", *", ", etag"})
+  void reportsTheMissingKeyOfAConditionalDelete(String versioning, String etag) throws Exception {
+    if (versioning != null) {
+      s3.putBucketVersioning(request ->
+          request.bucket(BUCKET).versioningConfiguration(settings -> settings.status(versioning)));
+    }
+    assertThat(getOutcome(sign("DELETE", "/photos/key", "", "If-Match", etag)))
+        .isEqualTo("404 NoSuchKey");
+    assertThat(getOutcome(sign("DELETE", "/photos/key?versionId=null", "", "If-Match", etag)))
+        .isEqualTo("404 NoSuchVersion");
+    String batch = "<Delete><Object><Key>key</Key><ETag>" + etag + "</ETag></Object></Delete>";
+    assertThat(getOutcome(sign("POST", "/photos?delete", batch))).isEqualTo("200 NoSuchKey");
+    assertThat(s3.listObjectVersions(request -> request.bucket(BUCKET)).deleteMarkers()).isEmpty();
+    assertThat(getOutcome(sign("DELETE", "/photos/key", ""))).isEqualTo("204");
+  }
+
   @Test
   void storesAnotherClassAsStandard() throws Exception {
     assertThat(

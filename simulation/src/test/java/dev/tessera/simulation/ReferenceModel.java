@@ -78,8 +78,7 @@ final class ReferenceModel {
       case Mutation.PutObject put -> replaceObject(key, put.object(), put.condition(), assigned);
       case Mutation.DeleteObject delete -> {
         MutationStatus status = checkDeletion(delete);
-        if (status == MutationStatus.OK
-            && (delete.condition().ifMatch() == null || getObject(key) != null)) {
+        if (status == MutationStatus.OK) {
           versions.addVersion(key, null, assigned);
         }
         yield status;
@@ -109,9 +108,10 @@ final class ReferenceModel {
 
   MutationStatus checkDeletion(Mutation.DeleteObject delete) {
     ObjectKey key = delete.key();
-    return getVersions(key).isEmpty()
-            || checkCondition(key, delete.condition()) == MutationStatus.OK
-        ? MutationStatus.OK
+    MutationStatus status = checkCondition(key, delete.condition());
+    // A delete marker fails the condition; only a key without any version is missing.
+    return status == MutationStatus.OK || getVersions(key).isEmpty()
+        ? status
         : MutationStatus.PRECONDITION_FAILED;
   }
 

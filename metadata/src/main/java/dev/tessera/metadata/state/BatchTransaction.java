@@ -76,7 +76,7 @@ final class BatchTransaction {
       case Mutation.DeleteObject delete when fence.isVersioned() ->
           versions.addMarker(delete, settings);
       case Mutation.DeleteObject delete ->
-          objects.getSlot(key).getObject() == null
+          objects.getSlot(key).getObject() == null && delete.condition().ifMatch() == null
               ? MutationResult.OK
               : putObject(delete, null, delete.condition());
       case Mutation.DeleteVersion delete -> versions.deleteVersion(delete);

@@ -91,7 +91,7 @@ final class VersionChanges {
     ObjectRecord latest = findVersion(mutation.key(), null);
     Condition condition = mutation.condition();
     if (latest == null && condition.ifMatch() != null) {
-      return MutationResult.OK;
+      return MutationResult.of(MutationStatus.NO_SUCH_KEY);
     } else if (latest != null
         && (latest.isDeleteMarker()
             ? condition.ifMatch() != null
@@ -104,7 +104,9 @@ final class VersionChanges {
   MutationResult deleteVersion(Mutation.DeleteVersion mutation) {
     ObjectRecord version = findVersion(mutation.key(), mutation.versionId());
     if (version == null) {
-      return MutationResult.OK;
+      return mutation.condition().ifMatch() == null
+          ? MutationResult.OK
+          : MutationResult.of(MutationStatus.NO_SUCH_VERSION);
     }
     return mutation.condition().permitsReplacing(version)
         ? removeVersion(mutation, version, mutation.bypassesGovernance())

@@ -42,7 +42,7 @@ public sealed interface Mutation {
 
   /**
    * Removes an object, or adds a delete marker in a bucket with versioning. A key without versions
-   * is {@code OK}, whatever the condition.
+   * is {@code OK}, or {@code NO_SUCH_KEY} with If-Match.
    *
    * @param timeMillis the timestamp of a delete marker
    */
@@ -98,7 +98,10 @@ public sealed interface Mutation {
   @Tag(9)
   record ReopenBucket(ObjectKey key, ObjectKey end, int attempt) implements Mutation {}
 
-  /** Removes a version for good, unless it is locked. A missing version is {@code OK}. */
+  /**
+   * Removes a version for good, unless it is locked. A missing version is {@code OK} without
+   * If-Match.
+   */
   @Tag(10)
   record DeleteVersion(
       ObjectKey key, VersionId versionId, Condition condition, boolean bypassesGovernance)
