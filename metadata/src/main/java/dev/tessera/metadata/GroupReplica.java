@@ -98,6 +98,13 @@ public final class GroupReplica {
     return leader != null;
   }
 
+  /** A restart ends the term, so this replica then has every version that it has ever applied. */
+  boolean leadsEpoch(int epoch) {
+    GroupLeader current = leader;
+    EpochRecord record = getRecord();
+    return current != null && record.epoch() == epoch && record.term() == current.getTerm();
+  }
+
   void fenceEpoch(int epoch) {
     fencedEpoch.accumulateAndGet(epoch, Math::max);
   }
@@ -131,6 +138,10 @@ public final class GroupReplica {
     return result == null
         ? readSnapshot(minVersion, maxWaitMillis, reader)
         : completedFuture(result);
+  }
+
+  CompletableFuture<?> awaitApplied(long version) {
+    return versionWaiters.awaitVersion(version, Long.MAX_VALUE - 1);
   }
 
   void expireReads() {

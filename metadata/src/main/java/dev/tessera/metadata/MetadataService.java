@@ -196,17 +196,21 @@ public final class MetadataService {
 
   private CompletableFuture<ReadResponse> evaluateQueries(ReadRequest request) {
     long arrivalMillis = node.scheduler().getMillis();
-    return getReplica(request.groupId())
+    GroupReplica replica = getReplica(request.groupId());
+    boolean isLeader = replica.leadsEpoch(request.epoch());
+    return replica
         .readCacheOrSnapshot(
-            request.minVersion(),
+            isLeader ? 0 : request.minVersion(),
             request.maxWaitMillis(),
             (view, state) -> {
               checkWaitTime(request, arrivalMillis);
               List<QueryResult> results =
                   new QueryEvaluator(view, state.record()).evaluateAll(request.queries());
               metadataReads.increment(results.size());
-              return new ReadResponse(state.version(), results);
-            });
+              return new ReadResponse(state.version(), results, isLeader);
+            })
+        // A snapshot has a batch just before the cache does, whose readers must not go back.
+        .thenCompose(response -> replica.awaitApplied(response.asOf()).thenApply(_ -> response));
   }
 
   /** Without this, an overloaded node would evaluate only requests whose callers have timed out. */

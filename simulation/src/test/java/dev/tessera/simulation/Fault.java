@@ -28,6 +28,8 @@ enum Fault {
   FILL_DISK,
   /** A gateway loses the leader while the followers apply no entries. */
   REFILL_FROM_LAGGING_FOLLOWER,
+  /** One gateway reads from followers that are ahead of the leader, which the others read. */
+  REFILL_AHEAD_OF_LEADER,
   FAIL_REPLICA,
   CHANGE_REPLICAS,
   MOVE_RANGE,

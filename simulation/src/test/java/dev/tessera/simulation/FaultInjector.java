@@ -97,6 +97,12 @@ final class FaultInjector {
         nodes.partitionNode(
             gateway, List.of(group.getLeader().getNode()), simulator.drawInt(500, 2_000));
       }
+      case REFILL_AHEAD_OF_LEADER -> {
+        SimulatedReplica leader = group.getLeader();
+        nodes.partitionNode(gateway, List.of(leader.getNode()), 2_500);
+        workload.raiseRate(2_500);
+        nodes.scheduleEnd(simulator.drawInt(500, 1_200), () -> leader.stallApplication(1_000));
+      }
       case DELETE_BUCKET -> bucketDeleter.startAttempt();
     }
   }

@@ -21,6 +21,7 @@ import static dev.tessera.simulation.Fault.PAUSE_WITNESS;
 import static dev.tessera.simulation.Fault.PAUSE_WITNESS_AND_GATEWAY;
 import static dev.tessera.simulation.Fault.RAISE_GENERATION;
 import static dev.tessera.simulation.Fault.REDELIVER_REQUESTS;
+import static dev.tessera.simulation.Fault.REFILL_AHEAD_OF_LEADER;
 import static dev.tessera.simulation.Fault.REFILL_FROM_LAGGING_FOLLOWER;
 import static dev.tessera.simulation.Fault.RESTART_STORAGE_BEHIND_WITNESS;
 import static dev.tessera.simulation.Fault.RESTART_WITNESS;
@@ -60,6 +61,7 @@ public enum Scenario {
   LAGGING_REPLICAS(
       REFILL_FROM_LAGGING_FOLLOWER,
       REFILL_FROM_LAGGING_FOLLOWER,
+      REFILL_AHEAD_OF_LEADER,
       CRASH_LEADER,
       RESTART_WITNESS,
       FAIL_REPLICA),

@@ -20,6 +20,7 @@ final class WitnessShard {
   private final EpochConfirmation confirmation;
   private final CompletableFuture<Empty> warm;
   private final ChecksummedVersions highWatermark = new ChecksummedVersions(1);
+  private final ChecksummedVersions appliedVersion = new ChecksummedVersions(1);
   private long lastAdvanceMillis;
   private boolean confirming = true;
   private int validationCount;
@@ -36,6 +37,7 @@ final class WitnessShard {
     this.warm = warm;
     this.confirmation = new EpochConfirmation(groupId, record);
     highWatermark.setVersion(0, Versions.getOpenVersion(epoch));
+    appliedVersion.setVersion(0, Versions.getOpenVersion(epoch));
     this.lastAdvanceMillis = nowMillis;
   }
 
@@ -54,7 +56,7 @@ final class WitnessShard {
   }
 
   boolean isCorrupt() {
-    return table.isCorrupt() || highWatermark.isCorrupt();
+    return table.isCorrupt() || highWatermark.isCorrupt() || appliedVersion.isCorrupt();
   }
 
   AdvanceResponse advanceMarkers(AdvanceRequest request, long nowMillis) {
@@ -68,6 +70,7 @@ final class WitnessShard {
     }
     table.raiseMarkers(request.hashes(), request.version());
     highWatermark.raiseVersion(0, request.version());
+    appliedVersion.raiseVersion(0, request.appliedVersion());
     checkIntegrity();
     lastAdvanceMillis = nowMillis;
     AdvanceResponse response = new AdvanceResponse(confirming, validationCount);
@@ -90,7 +93,9 @@ final class WitnessShard {
               : table.getMarker(hashes[offset], hashes[offset + 1], hashes[offset + 2]);
     }
     validationCount += markers.length;
-    ValidateResponse response = new ValidateResponse(getHighWatermark(), markers, table.getFloor());
+    ValidateResponse response =
+        new ValidateResponse(
+            getHighWatermark(), markers, table.getFloor(), appliedVersion.getVersion(0));
     checkIntegrity();
     return rounds.confirmEpoch(confirmation).thenApply(_ -> response);
   }

@@ -82,7 +82,8 @@ class ChangeLogReplayTest implements RpcClient {
 
     assertThatThrownBy(() ->
             shard.advanceMarkers(
-                new WitnessRpc.AdvanceRequest(1, OPEN_VERSION + 1, OPEN_VERSION + 2, new int[] {1}),
+                new WitnessRpc.AdvanceRequest(
+                    1, OPEN_VERSION + 1, OPEN_VERSION + 2, new int[] {1}, 0),
                 0))
         .isInstanceOf(RpcException.class)
         .hasMessageContaining("Gap");

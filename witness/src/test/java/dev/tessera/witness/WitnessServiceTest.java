@@ -79,7 +79,7 @@ class WitnessServiceTest implements Scheduler, RpcClient, RpcServer {
       assertThat(
               callWitness(
                       WitnessRpc.ADVANCE,
-                      new AdvanceRequest(groupId, version, version + 1, new int[] {1}))
+                      new AdvanceRequest(groupId, version, version + 1, new int[] {1}, version))
                   .confirming())
           .isTrue();
     }

@@ -124,7 +124,7 @@ final class CacheAudit {
     }
 
     @Override
-    public void onRefilled(CacheEntry stored) {
+    public void onRefilled(CacheEntry stored, boolean fromLeader) {
       if (stored.asOf() >= cachedAsOf
           && MetadataCache.isCacheable(stored.result())
           && !Arrays.equals(

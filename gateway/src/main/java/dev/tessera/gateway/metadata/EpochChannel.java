@@ -47,12 +47,13 @@ final class EpochChannel {
   interface Reader {
     Query getQuery();
 
-    /** Returns the version that a refill must reach. */
+    /** Returns the version that a follower's refill must reach. */
     long getMinVersion();
 
     void onValidated(long marker, ValidateResponse response);
 
-    void onRefilled(CacheEntry entry);
+    /** An entry that is not {@code fromLeader} is not in the cache yet. */
+    void onRefilled(CacheEntry entry, boolean fromLeader);
 
     void onFailure();
 
@@ -70,7 +71,7 @@ final class EpochChannel {
   private final BatchQueue<Reader> validations;
   private final BatchQueue<Reader> immediateRefills;
 
-  /** Refills of writes that may not have committed yet. They would delay the others by a commit. */
+  /** Refills for which a follower may wait. They would delay the others by a commit. */
   private final BatchQueue<Reader> waitingRefills;
 
   private final AdaptiveTimeout readTimeout =
@@ -107,10 +108,11 @@ final class EpochChannel {
   }
 
   void requestRefill(Reader reader) {
-    (reader.getMinVersion() <= committedVersion ? immediateRefills : waitingRefills).add(reader);
+    boolean mayWait = reader.getMinVersion() > committedVersion && selectReplicaIndex() != 0;
+    (mayWait ? waitingRefills : immediateRefills).add(reader);
   }
 
-  /** Returns the highest version that storage has shown to be committed. */
+  /** Returns the highest version that the leader is known to have applied. */
   long getCommittedVersion() {
     return committedVersion;
   }
@@ -174,11 +176,7 @@ final class EpochChannel {
       readersByQuery.computeIfAbsent(reader.getQuery(), _ -> new ArrayList<>(1)).add(reader);
       minVersion = Math.max(minVersion, reader.getMinVersion());
     }
-    int replicaIndex =
-        calls
-            .getReachability()
-            .findReachable(
-                replicas, getMillis() < replicaFallbackEndMillis ? fallbackReplicaIndex : 0);
+    int replicaIndex = selectReplicaIndex();
     long startMillis = getMillis();
     long timeoutMillis = readTimeout.getMillis();
     CompletableFuture<ReadResponse> call =
@@ -186,18 +184,26 @@ final class EpochChannel {
             replicas.get(replicaIndex),
             MetadataRpc.READ,
             new ReadRequest(
-                groupId, minVersion, List.copyOf(readersByQuery.keySet()), timeoutMillis / 2),
+                groupId,
+                minVersion,
+                List.copyOf(readersByQuery.keySet()),
+                timeoutMillis / 2,
+                record.epoch()),
             timeoutMillis);
     Futures.onComplete(
         call,
         response -> {
           readTimeout.recordSuccess(getMillis() - startMillis);
-          observeCommit(response.asOf());
+          if (response.fromLeader()) {
+            observeCommit(response.asOf());
+          }
           Iterator<QueryResult> results = response.results().iterator();
           readersByQuery.forEach((query, sharers) -> {
             CacheEntry entry = new CacheEntry(response.asOf(), results.next());
-            cache.putEntry(query, groupId, entry);
-            sharers.forEach(reader -> reader.onRefilled(entry));
+            if (response.fromLeader()) {
+              cache.putEntry(query, groupId, entry);
+            }
+            sharers.forEach(reader -> reader.onRefilled(entry, response.fromLeader()));
           });
         },
         failure -> {
@@ -207,6 +213,12 @@ final class EpochChannel {
           readers.forEach(Reader::onFailure);
         });
     return call;
+  }
+
+  private int selectReplicaIndex() {
+    return calls
+        .getReachability()
+        .findReachable(replicas, getMillis() < replicaFallbackEndMillis ? fallbackReplicaIndex : 0);
   }
 
   private <Q, R> CompletableFuture<R> callNode(

@@ -1,5 +1,6 @@
 package dev.tessera.gateway.metadata;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.gateway.metadata.RoutingTable.Route;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * The read path of one event loop. Every read gets a marker from the witness, and is answered by a
  * cache entry or a refill that is at least as new. A scan is answered for the part of its range
  * that the owner of its first position holds.
+ *
+ * <p>No client sees a write before the epoch's leader has applied it. So the leader's current state
+ * is fresh enough for any read that has arrived, and no read waits for a pending write.
  */
 final class ValidatedReads {
   private static final int MAX_PENDING_READ_COUNT = 32_768;
@@ -126,6 +130,7 @@ final class ValidatedReads {
     private long floor;
     private boolean validated;
     private boolean refilling;
+    private boolean fromLeader;
     private boolean missed;
     private boolean failed;
 
@@ -163,6 +168,10 @@ final class ValidatedReads {
         onFailure();
         return;
       }
+      if (validated) {
+        confirmFollowerEntry(marker, response.appliedVersion());
+        return;
+      }
       validated = true;
       minVersion = Math.max(marker, arrivalVersion);
       floor = response.floor();
@@ -170,7 +179,8 @@ final class ValidatedReads {
     }
 
     @Override
-    public void onRefilled(CacheEntry refilled) {
+    public void onRefilled(CacheEntry refilled, boolean isFromLeader) {
+      fromLeader = isFromLeader;
       refilling = false;
       entry = refilled;
       checkEntry();
@@ -200,17 +210,45 @@ final class ValidatedReads {
       if (!validated || refilling || dropIfObsolete()) {
         return;
       }
-      CacheEntry candidate = entry;
-      if (candidate == null || candidate.asOf() < getMinVersion()) {
-        candidate =
+      CacheEntry refilled = entry;
+      if (refilled != null && fromLeader) {
+        finishRead(refilled);
+      } else if (refilled != null && refilled.asOf() >= getMinVersion()) {
+        if (refilled.asOf() <= channel.getCommittedVersion()) {
+          acceptFollowerEntry(refilled);
+        } else {
+          channel.requestValidation(this);
+        }
+      } else {
+        CacheEntry cached =
             cache.findValidEntry(
                 query, cacheKey, channel.getGroupId(), minVersion, floor, renewalVersion);
+        if (cached == null) {
+          startRefill();
+        } else {
+          finishRead(cached);
+        }
       }
-      if (candidate == null) {
-        startRefill();
+    }
+
+    /** A follower may be ahead of the leader. {@code marker} bounds the writes that it showed. */
+    private void confirmFollowerEntry(long marker, long appliedVersion) {
+      CacheEntry refilled = requireNonNull(entry);
+      if (dropIfObsolete()) {
+        return;
+      }
+      if (Math.min(marker, refilled.asOf()) <= appliedVersion) {
+        acceptFollowerEntry(refilled);
+      } else if (calls.getScheduler().getMillis() < read.deadlineMillis()) {
+        calls.retryLater(channel.getGroupId(), () -> channel.requestValidation(this));
       } else {
-        finishRead(candidate);
+        onFailure();
       }
+    }
+
+    private void acceptFollowerEntry(CacheEntry refilled) {
+      cache.putEntry(query, channel.getGroupId(), refilled);
+      finishRead(refilled);
     }
 
     private void finishRead(CacheEntry valid) {

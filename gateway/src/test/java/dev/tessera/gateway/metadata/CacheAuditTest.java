@@ -82,12 +82,13 @@ class CacheAuditTest extends MockGroup {
         List<QueryResult> results =
             Collections.nCopies(read.queries().size(), new QueryResult.Absent());
         scheduler.schedule(
-            1, () -> response.complete(new MetadataRpc.ReadResponse(VERSION, results)));
+            1, () -> response.complete(new MetadataRpc.ReadResponse(VERSION, results, true)));
       }
       case ValidateRequest validation -> {
         long[] markers = new long[validation.hashes().length / ValidateRequest.HASHES_PER_READ];
         Arrays.fill(markers, marker);
-        scheduler.schedule(1, () -> response.complete(new ValidateResponse(VERSION, markers, 0)));
+        scheduler.schedule(
+            1, () -> response.complete(new ValidateResponse(VERSION, markers, 0, VERSION)));
       }
       default -> {
         reports.add(request);

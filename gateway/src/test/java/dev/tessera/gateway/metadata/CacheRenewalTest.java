@@ -30,7 +30,7 @@ class CacheRenewalTest extends MockGroup {
   private final MetadataCache cache = new MetadataCache(1 << 20, Arena.ofAuto(), metrics);
   private final ValidatedReads reads =
       new ValidatedReads(calls, cache, new SplittableRandom(1), metrics);
-  private ValidateResponse validation = new ValidateResponse(0, new long[0], 0);
+  private ValidateResponse validation = new ValidateResponse(0, new long[0], 0, 0);
 
   @BeforeEach
   void cacheObject() {
@@ -69,7 +69,10 @@ class CacheRenewalTest extends MockGroup {
   private boolean isServedFromCache(long marker, long floor, long highWatermark) {
     validation =
         new ValidateResponse(
-            OPEN_VERSION + highWatermark, new long[] {OPEN_VERSION + marker}, OPEN_VERSION + floor);
+            OPEN_VERSION + highWatermark,
+            new long[] {OPEN_VERSION + marker},
+            OPEN_VERSION + floor,
+            OPEN_VERSION + highWatermark);
     CompletableFuture<QueryResult> result = reads.readQuery(QUERY, Requester.ALWAYS_WAITING);
     scheduler.advanceClock(10);
     return result.resultNow() instanceof QueryResult.FoundObject;
@@ -79,7 +82,7 @@ class CacheRenewalTest extends MockGroup {
   void handleRequest(Object request, CompletableFuture<Object> response) {
     Object result =
         request instanceof ReadRequest
-            ? new ReadResponse(OPEN_VERSION + 50, List.of(new QueryResult.Absent()))
+            ? new ReadResponse(OPEN_VERSION + 50, List.of(new QueryResult.Absent()), true)
             : validation;
     scheduler.schedule(1, () -> response.complete(result));
   }

@@ -41,7 +41,8 @@ class EpochChannelTest extends MockGroup {
     scheduler.schedule(
         replicaLatencyMillis,
         () ->
-            response.complete(new MetadataRpc.ReadResponse(1, List.of(new QueryResult.Absent()))));
+            response.complete(
+                new MetadataRpc.ReadResponse(1, List.of(new QueryResult.Absent()), true)));
   }
 
   /** Asks again after each result or failure. */
@@ -60,7 +61,7 @@ class EpochChannelTest extends MockGroup {
     public void onValidated(long marker, ValidateResponse response) {}
 
     @Override
-    public void onRefilled(CacheEntry entry) {
+    public void onRefilled(CacheEntry entry, boolean fromLeader) {
       refillCount++;
       channel.requestRefill(this);
     }

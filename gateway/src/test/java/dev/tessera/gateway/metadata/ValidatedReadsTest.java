@@ -94,11 +94,11 @@ class ValidatedReadsTest extends MockGroup {
       List<QueryResult> results =
           Collections.nCopies(read.queries().size(), new QueryResult.Absent());
       scheduler.schedule(
-          REFILL_MILLIS, () -> response.complete(new MetadataRpc.ReadResponse(1, results)));
+          REFILL_MILLIS, () -> response.complete(new MetadataRpc.ReadResponse(1, results, true)));
     } else if (witnessAvailable) {
       long[] markers =
           new long[((ValidateRequest) request).hashes().length / ValidateRequest.HASHES_PER_READ];
-      scheduler.schedule(1, () -> response.complete(new ValidateResponse(1, markers, 0)));
+      scheduler.schedule(1, () -> response.complete(new ValidateResponse(1, markers, 0, 1)));
     } else {
       scheduler.schedule(
           1,

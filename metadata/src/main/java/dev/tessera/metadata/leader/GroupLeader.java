@@ -86,6 +86,11 @@ public final class GroupLeader {
   }
 
   /** Callable from any thread. */
+  public long getTerm() {
+    return term.getTerm();
+  }
+
+  /** Callable from any thread. */
   public int getWritesPerSecond() {
     return load.getLastWindow().writesPerSecond();
   }

@@ -62,6 +62,10 @@ public final class LeaderTerm {
     return groupId;
   }
 
+  long getTerm() {
+    return term;
+  }
+
   NodeContext getNode() {
     return node;
   }

@@ -145,7 +145,9 @@ final class WritePipeline {
 
   private void advanceWitness(
       long version, int[] hashes, Runnable onWitnessed, Runnable onAbandoned) {
-    AdvanceRequest request = new AdvanceRequest(term.getGroupId(), lastVersion, version, hashes);
+    AdvanceRequest request =
+        new AdvanceRequest(
+            term.getGroupId(), lastVersion, version, hashes, term.getState().version());
     lastVersion = version;
     lastAdvanceMillis = term.getMillis();
     advancing = true;

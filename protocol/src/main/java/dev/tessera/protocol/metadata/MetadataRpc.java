@@ -57,16 +57,21 @@ public final class MetadataRpc {
   public record GroupStatuses(List<GroupStatus> groups, long wallClockMillis) {}
 
   /**
-   * Queries to answer from one snapshot, once the replica has applied {@code minVersion}.
+   * Queries to answer from one snapshot, once the replica has applied {@code minVersion}. The
+   * leader of {@code epoch} does not wait.
    *
    * @param maxWaitMillis a request that has waited longer fails with {@code OVERLOADED},
    *     unevaluated
    */
   public record ReadRequest(
-      int groupId, long minVersion, List<Query> queries, long maxWaitMillis) {}
+      int groupId, long minVersion, List<Query> queries, long maxWaitMillis, int epoch) {}
 
-  /** The results in query order, and the version of the snapshot. */
-  public record ReadResponse(long asOf, List<QueryResult> results) {}
+  /**
+   * The results in query order, and the version of the snapshot.
+   *
+   * @param fromLeader whether the replica led the requested epoch when the request arrived
+   */
+  public record ReadResponse(long asOf, List<QueryResult> results, boolean fromLeader) {}
 
   /** An epoch of a group. */
   public record GroupEpoch(int groupId, int epoch) {}

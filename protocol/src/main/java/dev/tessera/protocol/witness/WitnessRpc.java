@@ -55,8 +55,11 @@ public final class WitnessRpc {
 
   /**
    * Raises the markers of {@code hashes} to {@code version}. Equal versions make it a heartbeat.
+   *
+   * @param appliedVersion a version that the leader has applied
    */
-  public record AdvanceRequest(int groupId, long previousVersion, long version, int[] hashes) {}
+  public record AdvanceRequest(
+      int groupId, long previousVersion, long version, int[] hashes, long appliedVersion) {}
 
   /**
    * The acknowledgement of an advance.
@@ -78,6 +81,8 @@ public final class WitnessRpc {
    * @param markers for each read, an upper bound on the version of the last write that affects it,
    *     unless that write is at or below {@code floor}
    * @param floor the version up to which writes may be missing from {@code markers}
+   * @param appliedVersion a version that the epoch's leader has applied
    */
-  public record ValidateResponse(long highWatermark, long[] markers, long floor) {}
+  public record ValidateResponse(
+      long highWatermark, long[] markers, long floor, long appliedVersion) {}
 }

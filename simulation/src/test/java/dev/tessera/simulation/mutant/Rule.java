@@ -85,15 +85,14 @@ enum Rule {
       replaceValue("WitnessShard", "request.previousVersion() > getHighWatermark()", "false")),
 
   GATEWAY_CHECKS_REFILL_VERSION(
-      new Patch(
-          "ValidatedReads",
-          "CacheEntry candidate = entry;",
-          "$0 if ($OFF && missed && candidate != null) { finishRead(candidate); return; }")),
+      new Patch("ValidatedReads", "refilled.asOf() >= getMinVersion()", "($OFF || $0)")),
+  FOLLOWER_ENTRY_CONFIRMED(
+      replaceValue(
+          "ValidatedReads", "Math.min(marker, refilled.asOf()) <= appliedVersion", "true")),
+  ONLY_LEADER_SKIPS_MARKER(
+      replaceValue("MetadataService", "replica.leadsEpoch(request.epoch())", "true")),
   REPLICA_AWAITS_MIN_VERSION(
-      new Patch(
-          "MetadataService",
-          "request.minVersion(), request.maxWaitMillis(), (view, state) -> { checkWaitTime",
-          "$OFF ? 0 : $0")),
+      new Patch("MetadataService", "isLeader ? 0 : request.minVersion()", "$OFF || $0")),
   ARRIVAL_VERSION(replaceValue("ValidatedReads", "Math.max(marker, arrivalVersion)", "marker")),
   MERGE_KEEPS_LATER_ARRIVAL(
       replaceValue(
