@@ -9,9 +9,9 @@ import java.util.function.Consumer;
 /**
  * Converts values of one type to and from bytes. Implementations are thread-safe.
  *
- * <p>A value may contain {@link ByteBuf} components. {@link #write} copies them, and neither
- * consumes nor releases them. {@link #read} returns retained slices of its input, which the
- * receiver of the value must release.
+ * <p>A value may contain {@link ByteBuf} components. {@link #write} copies them, or retains them if
+ * its output is a composite, and neither consumes nor releases them. {@link #read} returns retained
+ * slices of its input, which the receiver of the value must release.
  */
 public interface Codec<T> {
   void write(T value, ByteBuf output);

@@ -3,6 +3,7 @@ package dev.tessera.rpc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -93,7 +94,11 @@ final class Primitives {
 
   static void write(ByteBuf value, ByteBuf output) {
     writeUnsigned(value.readableBytes(), output);
-    output.writeBytes(value, value.readerIndex(), value.readableBytes());
+    if (output instanceof CompositeByteBuf composite) {
+      composite.capacity(composite.writerIndex()).addComponent(true, value.retainedSlice());
+    } else {
+      output.writeBytes(value, value.readerIndex(), value.readableBytes());
+    }
   }
 
   static boolean readBoolean(ByteBuf input) {

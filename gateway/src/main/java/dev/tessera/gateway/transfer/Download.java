@@ -15,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams a range of an object to a connection, reading a few slices ahead. */
 public final class Download implements ResponseStream {
-  private static final int SLICE_BYTES = 1 << 20;
+  /** Netty pools buffers of up to 1 MiB. Any larger one is mapped and zeroed for each use. */
+  private static final int SLICE_BYTES = 512 << 10;
+
   private static final int LOW_MEMORY_SLICE_BYTES = 128 << 10;
-  private static final int MAX_PREFETCHED_SLICES = 3;
+  private static final int MAX_PREFETCHED_SLICES = 6;
 
   private final TransferResources resources;
   private final ContentReader reader;

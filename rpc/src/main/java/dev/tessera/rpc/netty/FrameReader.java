@@ -3,7 +3,6 @@ package dev.tessera.rpc.netty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.MalformedMessageException;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -19,13 +18,21 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The last handler of a connection: splits the authenticated byte stream into verified frames. A
- * frame within one read is not copied; any other is copied once, into a buffer of its final size.
+ * frame within one read is not copied. Any other gets a buffer of its final size, into which the
+ * socket is then read directly unless TLS is in between.
  */
 abstract class FrameReader extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(FrameReader.class);
-  private static final int MAX_READ_BYTES = 256 << 10;
+  private static final int MAX_READ_BYTES = 64 << 10;
+
+  /** A shorter remainder is copied, so that its read can include the following frames. */
+  private static final int MIN_DIRECT_READ_BYTES = 8 << 10;
 
   private @Nullable ByteBuf partialFrame;
+
+  /** The unfilled part of {@link #partialFrame}, if that is the target of the current read. */
+  private @Nullable ByteBuf directReadTarget;
+
   private boolean hasFailed;
 
   /** Called once the peer is authenticated. */
@@ -42,7 +49,21 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
     context
         .channel()
         .config()
-        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 4096, MAX_READ_BYTES));
+        .setRecvByteBufAllocator(
+            new TargetedReadAllocator(MAX_READ_BYTES, () -> selectReadTarget(context)));
+  }
+
+  private @Nullable ByteBuf selectReadTarget(ChannelHandlerContext context) {
+    ByteBuf frame = partialFrame;
+    directReadTarget = null;
+    // The capacity of a partial frame never exceeds the frame's length.
+    if (frame != null
+        && !hasFailed
+        && frame.writableBytes() >= MIN_DIRECT_READ_BYTES
+        && equals(context.pipeline().first())) {
+      directReadTarget = frame.retainedSlice(frame.writerIndex(), frame.writableBytes()).clear();
+    }
+    return directReadTarget;
   }
 
   @Override
@@ -53,9 +74,15 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares the contents.
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
     try {
+      if (input == directReadTarget && partialFrame != null) {
+        partialFrame.writerIndex(partialFrame.writerIndex() + input.readableBytes());
+        input.clear();
+        dispatchIfComplete(partialFrame);
+      }
       while (input.isReadable() && !hasFailed) {
         if (partialFrame == null && input.readableBytes() >= getRequiredBytes(input)) {
           dispatchFrame(input.readSlice(getRequiredBytes(input)));
@@ -79,8 +106,12 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
     ByteBuf frame = partialFrame;
     int missingBytes = getRequiredBytes(frame) - frame.readableBytes();
     frame
-        .ensureWritable(missingBytes)
+        .capacity(frame.writerIndex() + missingBytes)
         .writeBytes(input, Math.min(missingBytes, input.readableBytes()));
+    dispatchIfComplete(frame);
+  }
+
+  private void dispatchIfComplete(ByteBuf frame) {
     if (frame.readableBytes() == getRequiredBytes(frame)) {
       partialFrame = null;
       try {

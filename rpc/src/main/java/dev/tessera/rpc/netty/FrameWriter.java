@@ -5,6 +5,7 @@ import dev.tessera.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,7 @@ final class FrameWriter {
   <T> void write(long callId, int code, Codec<T> codec, T value) {
     ByteBuf last = batches.peekLast();
     if (last == null || last.writerIndex() >= BATCH_BYTES) {
-      enqueue(encodeFrame(callId, code, codec, value));
+      enqueue(encodeFrame(callId, code, codec, value, /* sharesBuffers= */ false));
     } else {
       queuedBytes += appendFrame(callId, code, codec, value, last);
     }
@@ -79,11 +80,20 @@ final class FrameWriter {
     }
   }
 
-  /** Returns a new buffer with one frame. Callable from any thread. */
-  static <T> ByteBuf encodeFrame(long callId, int code, Codec<T> codec, T value) {
+  /**
+   * Returns a new buffer with one frame. Callable from any thread.
+   *
+   * @param sharesBuffers whether the frame may refer to the buffers of {@code value} instead of
+   *     copying them, because nothing changes their bytes any more
+   */
+  static <T> ByteBuf encodeFrame(
+      long callId, int code, Codec<T> codec, T value, boolean sharesBuffers) {
     int[] capacity = {INITIAL_BUFFER_BYTES};
     codec.forEachBuffer(value, buffer -> capacity[0] += buffer.readableBytes());
-    ByteBuf frame = ByteBufAllocator.DEFAULT.directBuffer(capacity[0]);
+    ByteBuf frame =
+        sharesBuffers && capacity[0] > INITIAL_BUFFER_BYTES + BATCH_BYTES
+            ? ByteBufAllocator.DEFAULT.compositeDirectBuffer(Integer.MAX_VALUE)
+            : ByteBufAllocator.DEFAULT.directBuffer(capacity[0]);
     try {
       appendFrame(callId, code, codec, value, frame);
       return frame;
@@ -115,7 +125,10 @@ final class FrameWriter {
 
   static int computeChecksum(ByteBuf buffer, int frameStart, int frameBytes) {
     CRC32C checksum = new CRC32C();
-    checksum.update(buffer.nioBuffer(frameStart + CHECKED_OFFSET, frameBytes - CHECKED_OFFSET));
+    for (ByteBuffer part :
+        buffer.nioBuffers(frameStart + CHECKED_OFFSET, frameBytes - CHECKED_OFFSET)) {
+      checksum.update(part);
+    }
     return (int) checksum.getValue();
   }
 

@@ -127,7 +127,10 @@ final class ServerConnection extends FrameReader {
         failure -> writeFailure(callId, method, failure, requestBytes));
   }
 
-  /** Encodes on the calling thread, so that the handler may reuse what the response refers to. */
+  /**
+   * Encodes on the calling thread, so that the handler may reuse all but the buffers of the
+   * response.
+   */
   private <R> void writeResponse(
       long callId, RpcMethod<?, R> method, R response, int requestBytes) {
     Codec<R> codec = method.responseCodec();
@@ -136,7 +139,9 @@ final class ServerConnection extends FrameReader {
         writer.write(callId, FrameWriter.STATUS_OK, codec, response);
         finishRequest(requestBytes);
       } else {
-        ByteBuf frame = FrameWriter.encodeFrame(callId, FrameWriter.STATUS_OK, codec, response);
+        ByteBuf frame =
+            FrameWriter.encodeFrame(
+                callId, FrameWriter.STATUS_OK, codec, response, /* sharesBuffers= */ true);
         scheduler.execute(() -> {
           writer.enqueue(frame);
           finishRequest(requestBytes);

@@ -65,7 +65,11 @@ class FrameFuzzTest {
             IntStream.range(0, 3)
                 .mapToObj(index ->
                     FrameWriter.encodeFrame(
-                        index, 7, ErrorMessage.CODEC, new ErrorMessage("x".repeat(index * 10))))
+                        index,
+                        7,
+                        ErrorMessage.CODEC,
+                        new ErrorMessage("x".repeat(index * 10)),
+                        false))
                 .toArray(ByteBuf[]::new));
     byte[] bytes = ByteBufUtil.getBytes(frames);
     frames.release();

@@ -21,7 +21,9 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -226,6 +228,49 @@ class TransportTest {
     assertThat(ByteBufUtil.equals(response, request)).isTrue();
     response.release();
     assertThat(request.refCnt()).isEqualTo(1);
+  }
+
+  /** Such responses share their buffers, and most of their bytes are read without a copy. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void transfersPipelinedResponsesThatAnotherThreadEncodes(boolean usesTls) throws IOException {
+    record Parts(ByteBuf first, String separator, ByteBuf second, int trailer) {}
+    ClusterCredentials chosen = usesTls ? credentials.withLoopbackEncryption() : credentials;
+    start(chosen, chosen, "127.0.0.1:0");
+    Random random = new Random(1);
+    byte[] content = new byte[1 << 20];
+    random.nextBytes(content);
+    ByteBuf stored = Unpooled.directBuffer().writeBytes(content);
+    RpcMethod<Text, Parts> method = RpcMethod.of(4, "Parts", Text.class, Parts.class);
+    server.register(
+        method,
+        request -> {
+          int length = Integer.parseInt(request.value());
+          return CompletableFuture.supplyAsync(
+              () ->
+                  new Parts(
+                      stored.retainedSlice(0, length),
+                      "-",
+                      stored.retainedSlice(1, length % 3),
+                      length),
+              CompletableFuture.delayedExecutor(1, MILLISECONDS));
+        });
+
+    Map<Integer, CompletableFuture<Parts>> responses = new HashMap<>();
+    for (int count = 0; count < 200; count++) {
+      responses.computeIfAbsent(
+          random.nextInt(1 << random.nextInt(21)),
+          length -> call(method, new Text(length.toString())));
+    }
+
+    responses.forEach((length, response) -> {
+      Parts parts = response.join();
+      assertThat(parts)
+          .isEqualTo(new Parts(stored.slice(0, length), "-", stored.slice(1, length % 3), length));
+      method.responseCodec().release(parts);
+    });
+    await().until(() -> stored.refCnt() == 1);
+    stored.release();
   }
 
   @Test
