@@ -33,3 +33,24 @@ rules have no gateway. The leader therefore polls its three replicas every 500 m
 
 The first version used that reading as it was. Two ceph/s3-tests then failed, because they delete a version just after its date and the reading was up to
 500 ms old. The time now advances between polls by the smaller of the leader's wall and monotonic progress, and by at most 1 s.
+
+## Measurements
+
+One local cluster with 3 storage nodes and 2 gateways, three fsynced copies, on a 32-core machine that was overloaded by other processes (load 30 to 85). Only ratios mean anything.
+
+| Main mix at 10,000 requests/s, alternating runs of 15 s after one pair as a warm-up | Requests per server CPU-second |
+|---|---|
+| Unversioned bucket | 2,751, 2,927, 3,026 |
+| Versioned bucket | 3,334, 2,948, 2,989 |
+
+| Median latency of boto3, each after a write that invalidates the cache | Before | After |
+|---|---|---|
+| GET of a key that gains 100,000 noncurrent versions (delete markers) | 3.7 ms | 3.8 ms |
+| LIST of that key's prefix | 4.2 ms | 5.5 ms |
+| LIST of a prefix that gains 1,000,000 delete markers of keys that never existed | 3.8 ms | 5.7 ms |
+| LIST past 1,000,000 objects that were just deleted | 5.1 ms | 31 ms; 4.7 ms after 20 s |
+
+The 31 ms are probably RocksDB's tombstones in the object table, which any deletion leaves until a compaction.
+
+A range with one key of 100,400 versions moved in 1.4 s while a client added and removed versions of that key, and its listing was identical afterwards. A rule expired
+40,800 delete markers in its first 30 s.
