@@ -1,5 +1,6 @@
 package dev.tessera.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -112,6 +113,38 @@ class ClientsIT {
           run("aws", "--endpoint-url", endpoint, "s3", "sync", "s3://" + bucket, output);
           run("aws", "--endpoint-url", endpoint, "s3", "rb", "--force", "s3://" + bucket);
         });
+  }
+
+  @Test
+  void passesBenchOverHttps() throws IOException {
+    Launcher.runTessera(
+            Stream.concat(Stream.of("bench"), Stream.of(createBenchFlags("uuid")))
+                .toArray(String[]::new))
+        .requireSuccess();
+  }
+
+  @Test
+  void passesBenchWithTheSdkAsItsClient() throws IOException {
+    assertThat(SdkBench.runBench(createBenchFlags("archive"))).isZero();
+  }
+
+  /** Returns the flags of a short run against the HTTPS gateway, which is the last endpoint. */
+  private String[] createBenchFlags(String preset) throws IOException {
+    String variables = Files.readString(cluster.getDirectory().resolve("env"));
+    Files.writeString(output.resolve("env"), variables.replaceFirst("ENDPOINTS=.*,", "ENDPOINTS="));
+    return new String[] {
+      "--data-dir=" + output,
+      "--https-ca=" + authorityFile,
+      "--bucket=" + bucket,
+      "--preset=" + preset,
+      "--objects=200",
+      "--max-live-size=1MiB",
+      "--rate=100",
+      "--connections=8",
+      "--threads=1",
+      "--warm-up=0",
+      "--duration=2s"
+    };
   }
 
   @ParameterizedTest

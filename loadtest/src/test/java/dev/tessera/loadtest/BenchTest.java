@@ -12,6 +12,7 @@ import dev.tessera.loadtest.bench.Scenarios;
 import dev.tessera.loadtest.bench.Session;
 import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.client.RetryPolicy;
+import dev.tessera.loadtest.data.KeyShape;
 import dev.tessera.loadtest.data.SizeDistribution;
 import dev.tessera.loadtest.driver.Pace;
 import dev.tessera.loadtest.driver.PhaseReport;
@@ -45,6 +46,7 @@ class BenchTest {
   private static final int OBJECT_COUNT = 60;
 
   private FakeS3 store;
+  private KeyShape keyShape = KeyShape.PHOTO;
 
   @BeforeEach
   void startStore() throws IOException {
@@ -68,6 +70,7 @@ class BenchTest {
     "LIST_OMISSION, LIST_OMISSION",
     "LIST_DUPLICATE, INVALID_RESPONSE",
     "CORRUPT_BODY, CORRUPT_CONTENT",
+    "PRECEDING_OBJECT, CORRUPT_CONTENT",
     "APPLIED_DESPITE_SLOW_DOWN, INVALID_RESPONSE"
   })
   void reportsPlantedDefect(Defect defect, Anomaly expected) {
@@ -78,8 +81,10 @@ class BenchTest {
     assertThat(report.violations()).isPositive();
   }
 
-  @Test
-  void passesCorrectStore() {
+  @ParameterizedTest
+  @EnumSource
+  void passesCorrectStore(KeyShape shape) {
+    keyShape = shape;
     BenchReport report = runMain(createSession(), Defect.NONE, 10_000);
 
     assertThat(report.error()).isNull();
@@ -130,6 +135,7 @@ class BenchTest {
 
   @Test
   void verifiesSavedStateInLaterRun(@TempDir Path directory) throws IOException {
+    keyShape = KeyShape.DATED;
     Path stateFile = directory.resolve("state");
     Session first = createSession();
     runMain(first, Defect.UNKNOWN_OUTCOMES, 3000);
@@ -243,11 +249,11 @@ class BenchTest {
     });
   }
 
-  private static BenchSettings createSettings(ScenarioSettings scenario, int maxAttempts) {
+  private BenchSettings createSettings(ScenarioSettings scenario, int maxAttempts) {
     return createSettings(scenario, maxAttempts, Duration.ZERO);
   }
 
-  private static BenchSettings createSettings(
+  private BenchSettings createSettings(
       ScenarioSettings scenario, int maxAttempts, Duration warmUp) {
     return new BenchSettings(
         new DataSetSpec(
@@ -257,8 +263,9 @@ class BenchTest {
             150,
             7,
             NameOrder.INTERLEAVED,
-            new SizeDistribution(100, 4096, 256 * 1024, 1)),
-        new Workload(Mix.parse(WRITE_HEAVY_MIX), 0.99, 0.3, 0.5, 5),
+            new SizeDistribution(100, 4096, 256 * 1024, 1),
+            keyShape),
+        new Workload(Mix.parse(WRITE_HEAVY_MIX), 0.99, 0.3, 0.5, 5, 0.1),
         new Pace(2, 16, 0),
         new RetryPolicy(maxAttempts, Duration.ofSeconds(30)),
         warmUp,

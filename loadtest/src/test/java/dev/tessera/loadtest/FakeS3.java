@@ -49,6 +49,8 @@ final class FakeS3 implements AutoCloseable {
     /** Permitted by S3, but of no use to a client. */
     EMPTY_TRUNCATED_LIST,
     CORRUPT_BODY,
+    /** A read of a missing key returns the preceding object. */
+    PRECEDING_OBJECT,
     APPLIED_DESPITE_SLOW_DOWN
   }
 
@@ -216,6 +218,9 @@ final class FakeS3 implements AutoCloseable {
       value = previous;
     } else if (writesInProgress.containsKey(key) && random.nextBoolean()) {
       value = writesInProgress.get(key);
+    }
+    if (key.endsWith(".xmp") && shouldInject(Defect.PRECEDING_OBJECT)) {
+      value = objects.get(key.replace(".xmp", ""));
     }
     if (value == null) {
       return Reply.of(404, "<Error><Code>NoSuchKey</Code></Error>");

@@ -9,6 +9,8 @@ import dev.tessera.loadtest.bench.BenchSettings;
 import dev.tessera.loadtest.bench.ReportPrinter;
 import dev.tessera.loadtest.bench.Scenarios;
 import dev.tessera.loadtest.bench.Session;
+import dev.tessera.loadtest.client.CallSender;
+import dev.tessera.loadtest.client.S3Client;
 import dev.tessera.loadtest.client.Target;
 import dev.tessera.loadtest.driver.History;
 import dev.tessera.loadtest.driver.ServerProcess;
@@ -31,6 +33,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     description = "Generate S3 load, check every answer, and report throughput and latency.",
+    defaultValueProvider = Preset.DefaultProvider.class,
     exitCodeOnExecutionException = BenchCommand.EXIT_INCOMPLETE,
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {"0:No violation", "1:Violation", "2:Invalid options", "3:Incomplete run"})
@@ -55,6 +58,18 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Measured time; 0 only preloads and verifies.")
   Duration duration = Duration.ZERO;
 
+  @Option(
+      names = Preset.OPTION_NAME,
+      paramLabel = "NAME",
+      description = "Defaults for the keys, sizes and operations: main, uuid or archive.")
+  Preset preset = Preset.MAIN;
+
+  @Option(
+      names = "--https-ca",
+      paramLabel = "FILE",
+      description = "Use HTTPS, and trust the PEM certificates in FILE.")
+  @Nullable Path caFile;
+
   @Mixin WorkloadOptions workload = new WorkloadOptions();
   @Mixin ScenarioOptions scenario = new ScenarioOptions();
 
@@ -77,6 +92,13 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the report as JSON, with a per-second timeline.")
   boolean printsJson;
 
+  private CallSender.Factory senderFactory = S3Client::new;
+
+  /** Replaces the built-in client, for example with an AWS SDK. */
+  public void setSenderFactory(CallSender.Factory senderFactory) {
+    this.senderFactory = senderFactory;
+  }
+
   @Override
   public Integer call() throws IOException {
     CommandSpec command = requireNonNull(spec);
@@ -88,6 +110,9 @@ public final class BenchCommand implements Callable<Integer> {
     }
     TargetEnvironment environment = TargetEnvironment.read(dataDirectory);
     Target target = environment.createTarget(workload.bucket);
+    if (caFile != null) {
+      target = target.withHttps(caFile);
+    }
     List<ServerProcess> servers =
         dataDirectory != null && Files.exists(dataDirectory.resolve("cluster.json"))
             ? new ManagedCluster(dataDirectory, List.of()).findProcesses()
@@ -96,6 +121,7 @@ public final class BenchCommand implements Callable<Integer> {
       Session session =
           new Session(
               target,
+              senderFactory,
               servers,
               workload.getThreadCount(),
               workload.seed,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tessera.cli.config.Units;
 import dev.tessera.loadtest.bench.BenchSettings;
 import dev.tessera.loadtest.client.RetryPolicy;
+import dev.tessera.loadtest.data.KeyShape;
 import dev.tessera.loadtest.data.SizeDistribution;
 import dev.tessera.loadtest.driver.Pace;
 import dev.tessera.loadtest.workload.DataSetSpec;
@@ -22,7 +23,6 @@ import picocli.CommandLine.Option;
 final class WorkloadOptions {
   private static final int CLOSED_LOOP_CONNECTIONS = 512;
   private static final int OPEN_LOOP_CONNECTIONS = 4096;
-  private static final int LIST_PAGE_SIZE = 1000;
 
   /** Keeps an event loop about half busy. Less busy loops pay for a wake-up on each request. */
   private static final int RATE_PER_THREAD = 25_000;
@@ -71,6 +71,12 @@ final class WorkloadOptions {
   int objectsPerPrefix = 30;
 
   @Option(
+      names = "--key-shape",
+      paramLabel = "NAME",
+      description = "Form of the names: photo, uuid or dated.")
+  KeyShape keyShape = KeyShape.PHOTO;
+
+  @Option(
       names = "--sizes",
       paramLabel = "SIZE",
       split = ",",
@@ -114,6 +120,15 @@ final class WorkloadOptions {
       paramLabel = "X",
       description = "Share of writes that are read at once through another gateway.")
   double readBack = 0.3;
+
+  @Option(
+      names = "--missing",
+      paramLabel = "X",
+      description = "Share of unconditional GETs and HEADs whose name is never written.")
+  double missing;
+
+  @Option(names = "--list-page-size", paramLabel = "N", description = "The max-keys of a LIST.")
+  int listPageSize = 1000;
 
   @Option(names = "--seed", paramLabel = "N", description = "Seed of sizes and random choices.")
   long seed = 1;
@@ -189,9 +204,12 @@ final class WorkloadOptions {
             objectCount,
             DataSetSpec.computeMaxCount(objectCount, maxLiveBytes, distribution),
             objectsPerPrefix,
-            DataSetSpec.NameOrder.INTERLEAVED,
-            distribution),
-        new Workload(Mix.parse(mix), skew, recency, readBack, LIST_PAGE_SIZE),
+            keyShape == KeyShape.UUID
+                ? DataSetSpec.NameOrder.RANDOM
+                : DataSetSpec.NameOrder.INTERLEAVED,
+            distribution,
+            keyShape),
+        new Workload(Mix.parse(mix), skew, recency, readBack, listPageSize, missing),
         new Pace(
             computeMainThreadCount(distribution),
             requireNonNullElse(

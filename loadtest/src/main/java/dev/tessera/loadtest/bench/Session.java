@@ -1,8 +1,10 @@
 package dev.tessera.loadtest.bench;
 
 import dev.tessera.loadtest.check.Findings;
+import dev.tessera.loadtest.client.CallSender;
 import dev.tessera.loadtest.client.HttpRequest;
 import dev.tessera.loadtest.client.RetryPolicy;
+import dev.tessera.loadtest.client.S3Client;
 import dev.tessera.loadtest.client.Target;
 import dev.tessera.loadtest.driver.History;
 import dev.tessera.loadtest.driver.Pace;
@@ -60,7 +62,19 @@ public final class Session {
       long seed,
       @Nullable History history,
       PrintWriter progress) {
-    this.runner = new PhaseRunner(target, servers, findings, seed, history, progress);
+    this(target, S3Client::new, servers, threads, seed, history, progress);
+  }
+
+  public Session(
+      Target target,
+      CallSender.Factory senderFactory,
+      List<ServerProcess> servers,
+      int threads,
+      long seed,
+      @Nullable History history,
+      PrintWriter progress) {
+    this.runner =
+        new PhaseRunner(target, senderFactory, servers, findings, seed, history, progress);
     this.threads = threads;
     this.progress = progress;
   }

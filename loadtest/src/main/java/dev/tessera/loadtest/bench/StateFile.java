@@ -18,7 +18,9 @@ import java.util.Map;
  */
 final class StateFile {
   /** "TBENCH" and the format version. */
-  private static final long MAGIC = 0x5442454E4348_0001L;
+  private static final long MAGIC = 0x5442454E4348_0002L;
+
+  private static final long MAGIC_WITHOUT_KEY_SHAPE = 0x5442454E4348_0001L;
 
   private StateFile() {}
 
@@ -30,11 +32,12 @@ final class StateFile {
     Map<String, DataSet> dataSets = new LinkedHashMap<>();
     try (DataInputStream input =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
-      if (Files.size(file) < Long.BYTES || input.readLong() != MAGIC) {
+      long magic = Files.size(file) < Long.BYTES ? 0 : input.readLong();
+      if (magic != MAGIC && magic != MAGIC_WITHOUT_KEY_SHAPE) {
         throw new IOException(file + " is not a bench state file of this version");
       }
       for (int remaining = input.readInt(); remaining > 0; remaining--) {
-        dataSets.put(input.readUTF(), DataSet.readFrom(input, findings));
+        dataSets.put(input.readUTF(), DataSet.readFrom(input, magic == MAGIC, findings));
       }
     }
     Files.delete(file);

@@ -18,6 +18,15 @@ public final class HttpResponse {
     this.status = status;
   }
 
+  /** Returns a response that another HTTP client has received. See the getters for the formats. */
+  public static HttpResponse of(int status, long contentLength, String etag, String body) {
+    HttpResponse response = new HttpResponse(status);
+    response.contentLength = contentLength;
+    response.etag = etag;
+    response.body = body;
+    return response;
+  }
+
   public int getStatus() {
     return status;
   }

@@ -3,11 +3,15 @@ package dev.tessera.loadtest.client;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -19,7 +23,7 @@ import java.util.random.RandomGenerator;
  * Sends each call to a random endpoint, and retries it on another one. Like a load balancer, it
  * sends only occasional probes to an endpoint after a transport error. Confined to one event loop.
  */
-public final class S3Client {
+public final class S3Client implements CallSender {
   public static final int NO_ENDPOINT = -1;
   private static final long MIN_TIMEOUT_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -65,7 +69,7 @@ public final class S3Client {
     eventLoop.execute(this::abortTimedOutAttempts);
   }
 
-  /** Starts a call, on an endpoint other than {@code excludedEndpointIndex} if one is available. */
+  @Override
   public void sendCall(Call call, int excludedEndpointIndex, CallListener listener) {
     startAttempt(new Exchange(call, listener, excludedEndpointIndex));
   }
@@ -85,21 +89,33 @@ public final class S3Client {
     Connection connection = new Connection(this, exchange.endpointIndex, pool);
     connections.add(connection);
     connection.start(exchange);
+    InetSocketAddress address = target.endpoints().get(exchange.endpointIndex);
     ChannelFuture connected =
         new Bootstrap()
             .group(eventLoop)
             .channel(EpollSocketChannel.class)
             .option(ChannelOption.RECVBUF_ALLOCATOR, readAllocator)
             .handler(connection)
-            .connect(target.endpoints().get(exchange.endpointIndex));
+            .connect(address);
     connected.addListener(result -> {
       if (result.isSuccess()) {
+        addTlsHandler(connected.channel(), address);
         connection.onConnected(connected.channel());
       } else {
         // If no socket could be created, Netty calls this listener on a thread of its own.
         eventLoop.execute(() -> connection.abort("connection failed"));
       }
     });
+  }
+
+  private void addTlsHandler(Channel channel, InetSocketAddress address) {
+    SslContext context = target.tlsContext();
+    if (context != null) {
+      SslHandler handler =
+          context.newHandler(channel.alloc(), address.getHostString(), address.getPort());
+      handler.setHandshakeTimeoutMillis(0); // The attempt timeout covers the handshake.
+      channel.pipeline().addFirst(handler);
+    }
   }
 
   /** Draws uniformly among the usable endpoints. Only a first attempt serves as a probe. */

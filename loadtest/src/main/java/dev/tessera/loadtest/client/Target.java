@@ -1,19 +1,50 @@
 package dev.tessera.loadtest.client;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
-/** The bucket under test, the gateways that serve it, and the credentials. */
+/**
+ * The bucket under test, the gateways that serve it, and the credentials.
+ *
+ * @param tlsContext null for plain HTTP
+ */
 public record Target(
     List<InetSocketAddress> endpoints,
     String region,
     String accessKeyId,
     String secretAccessKey,
-    String bucket) {
+    String bucket,
+    @Nullable SslContext tlsContext) {
+  public Target(
+      List<InetSocketAddress> endpoints,
+      String region,
+      String accessKeyId,
+      String secretAccessKey,
+      String bucket) {
+    this(endpoints, region, accessKeyId, secretAccessKey, bucket, null);
+  }
+
   public Target {
     if (endpoints.isEmpty()) {
       throw new IllegalArgumentException("endpoints is empty");
     }
+  }
+
+  /** Returns this target over HTTPS, trusting only the PEM certificates in {@code caFile}. */
+  public Target withHttps(Path caFile) throws SSLException {
+    SslContext context =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.OPENSSL)
+            .trustManager(caFile.toFile())
+            .endpointIdentificationAlgorithm("HTTPS")
+            .build();
+    return new Target(endpoints, region, accessKeyId, secretAccessKey, bucket, context);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.tessera.loadtest.driver;
 
 import dev.tessera.loadtest.check.Findings;
+import dev.tessera.loadtest.client.CallSender;
 import dev.tessera.loadtest.client.Target;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -20,6 +21,7 @@ public final class PhaseRunner {
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
 
   private final Target target;
+  private final CallSender.Factory senderFactory;
   private final List<ServerProcess> servers;
   private final Findings findings;
   private final SplittableRandom random;
@@ -30,12 +32,14 @@ public final class PhaseRunner {
 
   public PhaseRunner(
       Target target,
+      CallSender.Factory senderFactory,
       List<ServerProcess> servers,
       Findings findings,
       long seed,
       @Nullable History history,
       PrintWriter progress) {
     this.target = target;
+    this.senderFactory = senderFactory;
     this.servers = servers;
     this.findings = findings;
     this.random = new SplittableRandom(seed);
@@ -53,7 +57,9 @@ public final class PhaseRunner {
       Duration warmUp,
       Supplier<CompletableFuture<?>> endSignal) {
     List<Traffic> traffics =
-        specs.stream().map(spec -> new Traffic(spec, target, random, history)).toList();
+        specs.stream()
+            .map(spec -> new Traffic(spec, target, senderFactory, random, history))
+            .toList();
     try {
       if (warmUp.isPositive()) {
         traffics.forEach(traffic -> traffic.restartSchedule(Pace::warmUpRate));

@@ -1,6 +1,6 @@
 package dev.tessera.loadtest.driver;
 
-import dev.tessera.loadtest.client.S3Client;
+import dev.tessera.loadtest.client.CallSender;
 import dev.tessera.loadtest.client.Target;
 import dev.tessera.rpc.netty.EventLoops;
 import io.netty.channel.EventLoop;
@@ -22,7 +22,12 @@ final class Traffic implements AutoCloseable {
   private final List<TrafficReport.Sample> timeline = new ArrayList<>();
   private Statistics total = new Statistics();
 
-  Traffic(TrafficSpec spec, Target target, SplittableRandom random, @Nullable History history) {
+  Traffic(
+      TrafficSpec spec,
+      Target target,
+      CallSender.Factory senderFactory,
+      SplittableRandom random,
+      @Nullable History history) {
     this.spec = spec;
     Pace pace = spec.pace();
     eventLoops = EventLoops.createPollingGroup("load-" + spec.name(), pace.threads());
@@ -33,7 +38,7 @@ final class Traffic implements AutoCloseable {
       workers.add(
           new Worker(
               eventLoop,
-              new S3Client(eventLoop, target, spec.retryPolicy(), random.split()),
+              senderFactory.createSender(eventLoop, target, spec.retryPolicy(), random.split()),
               spec.sourceFactory().apply(workloadRandom),
               random.split(),
               connectionLimit,

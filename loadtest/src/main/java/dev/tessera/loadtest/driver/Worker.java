@@ -1,6 +1,7 @@
 package dev.tessera.loadtest.driver;
 
 import dev.tessera.loadtest.client.CallListener;
+import dev.tessera.loadtest.client.CallSender;
 import dev.tessera.loadtest.client.S3Client;
 import dev.tessera.loadtest.workload.Request;
 import dev.tessera.loadtest.workload.RequestSource;
@@ -27,7 +28,7 @@ final class Worker {
 
   final EventLoop eventLoop;
   final CompletableFuture<Void> finished = new CompletableFuture<>();
-  private final S3Client client;
+  private final CallSender client;
   private final RequestSource source;
   private final RandomGenerator random;
   private final int connectionLimit;
@@ -50,7 +51,7 @@ final class Worker {
 
   Worker(
       EventLoop eventLoop,
-      S3Client client,
+      CallSender client,
       RequestSource source,
       RandomGenerator random,
       int connectionLimit,

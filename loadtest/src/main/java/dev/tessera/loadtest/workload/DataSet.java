@@ -5,6 +5,7 @@ import dev.tessera.loadtest.check.Findings;
 import dev.tessera.loadtest.check.KeyState;
 import dev.tessera.loadtest.check.KeyTable;
 import dev.tessera.loadtest.data.Catalog;
+import dev.tessera.loadtest.data.KeyShape;
 import dev.tessera.loadtest.data.SizeDistribution;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -45,7 +46,8 @@ public final class DataSet {
 
   public DataSet(DataSetSpec spec, Findings findings) {
     this.spec = spec;
-    catalog = new Catalog(spec.root(), spec.keysPerPrefix(), spec.seed(), spec.sizes());
+    catalog =
+        new Catalog(spec.root(), spec.keyShape(), spec.keysPerPrefix(), spec.seed(), spec.sizes());
     popularityOrder = new Permutation(spec.initialCount());
     randomOrder = new Permutation(spec.maxCount());
     openPrefixCount = Math.max(1, INTERLEAVED_KEY_COUNT / spec.keysPerPrefix());
@@ -140,11 +142,13 @@ public final class DataSet {
     output.writeInt(spec.sizes().medianBytes());
     output.writeInt(spec.sizes().maxBytes());
     output.writeDouble(spec.sizes().sigma());
+    output.writeUTF(spec.keyShape().name());
     output.writeInt(keyCount.get());
     checker.writeTo(output);
   }
 
-  public static DataSet readFrom(DataInput input, Findings findings) throws IOException {
+  public static DataSet readFrom(DataInput input, boolean hasKeyShape, Findings findings)
+      throws IOException {
     DataSet dataSet =
         new DataSet(
             new DataSetSpec(
@@ -155,7 +159,8 @@ public final class DataSet {
                 input.readInt(),
                 DataSetSpec.NameOrder.valueOf(input.readUTF()),
                 new SizeDistribution(
-                    input.readInt(), input.readInt(), input.readInt(), input.readDouble())),
+                    input.readInt(), input.readInt(), input.readInt(), input.readDouble()),
+                hasKeyShape ? KeyShape.valueOf(input.readUTF()) : KeyShape.PHOTO),
             findings);
     dataSet.keyCount.set(input.readInt());
     dataSet.checker.readFrom(input);

@@ -1,6 +1,7 @@
 package dev.tessera.loadtest.workload;
 
 import dev.tessera.loadtest.data.Catalog;
+import dev.tessera.loadtest.data.KeyShape;
 import dev.tessera.loadtest.data.SizeDistribution;
 
 /**
@@ -17,7 +18,8 @@ public record DataSetSpec(
     int maxCount,
     int keysPerPrefix,
     NameOrder nameOrder,
-    SizeDistribution sizes) {
+    SizeDistribution sizes,
+    KeyShape keyShape) {
   public static final int MAX_KEY_COUNT = 1_000_000_000;
 
   /** The order in which new objects get their names. */
@@ -36,6 +38,17 @@ public record DataSetSpec(
   public static int computeMaxCount(int initialCount, long maxLiveBytes, SizeDistribution sizes) {
     return Math.max(
         initialCount, (int) Math.min(MAX_KEY_COUNT, maxLiveBytes / sizes.computeMeanBytes()));
+  }
+
+  public DataSetSpec(
+      String root,
+      long seed,
+      int initialCount,
+      int maxCount,
+      int keysPerPrefix,
+      NameOrder nameOrder,
+      SizeDistribution sizes) {
+    this(root, seed, initialCount, maxCount, keysPerPrefix, nameOrder, sizes, KeyShape.PHOTO);
   }
 
   public DataSetSpec {

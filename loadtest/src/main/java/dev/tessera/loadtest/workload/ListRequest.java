@@ -37,7 +37,7 @@ final class ListRequest implements Request {
         "delimiter=%2F&list-type=2&max-keys="
             + pageSize
             + "&prefix="
-            + getName().replace("/", "%2F");
+            + HttpRequest.encodeQueryValue(getName());
     if (firstKey % dataSet.catalog.getKeysPerPrefix() != 0) {
       query +=
           "&start-after=" + HttpRequest.encodeQueryValue(dataSet.catalog.formatName(firstKey - 1));

@@ -50,7 +50,13 @@ public final class MixSource implements RequestSource {
       extraReadCounts.merge(operation, -1, Integer::sum);
       return null;
     }
-    return createRead(operation, drawKey(workload.skew()), false);
+    int key = drawKey(workload.skew());
+    boolean isMissing =
+        (operation == Operation.GET || operation == Operation.HEAD)
+            && random.nextDouble() < workload.missing();
+    return isMissing
+        ? new MissingKeyRequest(dataSet, operation, key)
+        : createRead(operation, key, false);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.tessera.loadtest.workload;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.check.Checker;
 import dev.tessera.loadtest.client.HttpRequest;
@@ -74,7 +77,8 @@ public final class RecursiveListSource implements RequestSource {
         cursor.checkEntry(key, dataSet.table.getState(key));
       }
       if (response.getElement("IsTruncated").equals("true")) {
-        continuationToken = response.getElement("NextContinuationToken");
+        continuationToken =
+            new String(response.getElement("NextContinuationToken").getBytes(ISO_8859_1), UTF_8);
       } else {
         IntStream.range(0, dataSet.getKeyCount())
             .map(dataSet::getKey)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.loadtest.data.Catalog;
 import dev.tessera.loadtest.data.Etag;
+import dev.tessera.loadtest.data.KeyShape;
 import dev.tessera.loadtest.data.SizeDistribution;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +13,8 @@ class CheckerTest {
   private static final int KEY = 0;
 
   private final Findings findings = new Findings();
-  private final Catalog catalog = new Catalog("run/", 30, 1, new SizeDistribution(64, 64, 64, 0));
+  private final Catalog catalog =
+      new Catalog("run/", KeyShape.PHOTO, 30, 1, new SizeDistribution(64, 64, 64, 0));
   private final Checker checker = new Checker(catalog, 1, findings);
   private final KeyTable table = checker.getTable();
 

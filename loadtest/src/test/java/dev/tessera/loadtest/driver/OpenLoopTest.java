@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.tessera.loadtest.check.Findings;
 import dev.tessera.loadtest.client.HttpRequest;
 import dev.tessera.loadtest.client.RetryPolicy;
+import dev.tessera.loadtest.client.S3Client;
 import dev.tessera.loadtest.client.Target;
 import dev.tessera.loadtest.data.SizeDistribution;
 import dev.tessera.loadtest.workload.DataSet;
@@ -124,7 +125,13 @@ class OpenLoopTest {
       InetSocketAddress address, TrafficSpec traffic, History history, CompletableFuture<?> end) {
     Target target = new Target(List.of(address), "region", "id", "secret", "bench");
     return new PhaseRunner(
-            target, List.of(), new Findings(), 1, history, new PrintWriter(Writer.nullWriter()))
+            target,
+            S3Client::new,
+            List.of(),
+            new Findings(),
+            1,
+            history,
+            new PrintWriter(Writer.nullWriter()))
         .runPhase("load", List.of(traffic), Duration.ZERO, () -> end)
         .traffic()
         .getFirst();
