@@ -57,6 +57,34 @@ class ChaosIT {
   }
 
   @Test
+  void keepsEveryVersionUnderFaults() {
+    Launcher.runTessera(
+            "chaos",
+            "--versioned",
+            "--output=" + directory,
+            "--faults=kill-leader",
+            "--fault-duration=2s",
+            "--move-ranges",
+            "--warm-up=0",
+            "--interval=1s",
+            "--rate=200",
+            "--objects=60",
+            "--max-live-size=0",
+            "--mix=get=3,head=1,conditional-get=1,list=1,overwrite=3,delete=1",
+            "--no-history",
+            "--",
+            "--cores=2",
+            "--memory=4GiB")
+        .requireSuccess();
+
+    ChaosReport report = Json.MAPPER.readValue(directory.resolve("report.json"), ChaosReport.class);
+    assertThat(report.bench().findPhase("load").orElseThrow().traffic().getFirst().operations())
+        .containsKeys("read-version", "delete-version");
+    assertThat(report.bench().findPhase("verify-read-versions").orElseThrow().countSucceeded())
+        .isGreaterThan(60);
+  }
+
+  @Test
   void reportsNodeThatExitsDuringFaultOfOtherNodes() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), "--groups=1")) {
       NodeRow witness = cluster.getNode("witness-1");

@@ -11,6 +11,7 @@ import dev.tessera.loadtest.bench.Scenario;
 import dev.tessera.loadtest.bench.Scenarios;
 import dev.tessera.loadtest.bench.Session;
 import dev.tessera.loadtest.check.Anomaly;
+import dev.tessera.loadtest.check.Findings;
 import dev.tessera.loadtest.client.RetryPolicy;
 import dev.tessera.loadtest.data.KeyShape;
 import dev.tessera.loadtest.data.SizeDistribution;
@@ -159,6 +160,77 @@ class BenchTest {
         .contains(Anomaly.LOST_WRITE, Anomaly.LIST_OMISSION);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "WRITE_WITHOUT_ID, INVALID_RESPONSE, PUT returned x-amz-version-id=''",
+    "READ_WITHOUT_ID, INVALID_RESPONSE, a read of",
+    "READ_WITH_PREVIOUS_ID, INVALID_RESPONSE, with an ID that no write of it explains",
+    "VERSION_NOT_FOUND, LOST_WRITE, returned 404",
+    "VERSION_WITH_OTHER_ID, INVALID_RESPONSE, returned 200 with x-amz-version-id",
+    "VERSION_WITH_CORRUPT_BODY, CORRUPT_CONTENT, ETag or body",
+    "REMOVAL_WITHOUT_ID, INVALID_RESPONSE, DELETE of",
+    "REMOVED_VERSION_READABLE, RESURRECTION, found it after its permanent deletion",
+    "REMOVED_VERSION_LISTED, RESURRECTION, ListObjectVersions has",
+    "LIST_OMISSION, LIST_OMISSION, omits",
+    "LIST_DUPLICATE, INVALID_RESPONSE, repeats or misorders",
+    "LIST_OLDEST_FIRST, INVALID_RESPONSE, repeats or misorders",
+    "LIST_WRONG_LATEST, INVALID_RESPONSE, wrong IsLatest",
+    "LIST_WRONG_SIZE, CORRUPT_CONTENT, describes version",
+    "LIST_MARKER_AS_VERSION, CORRUPT_CONTENT, describes delete marker",
+    "LIST_FOREIGN_KEY, INVALID_RESPONSE, outside the request",
+    "LIST_WRONG_NEXT_MARKER, INVALID_RESPONSE, NextVersionIdMarker",
+    "WRITE_APPLIED_TWICE, INVALID_RESPONSE, ListObjectVersions returned"
+  })
+  void reportsPlantedDefectOfVersions(FakeVersions.Defect defect, Anomaly expected, String text) {
+    store.versions.defect = defect;
+
+    BenchReport report = runMain(createVersionedSession(), Defect.NONE, 3000);
+
+    assertThat(report.phases().stream().flatMap(phase -> phase.findings().examples().stream()))
+        .anyMatch(finding -> finding.anomaly() == expected && finding.description().contains(text));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "LOST_RESPONSES", "SLOW_DOWN"})
+  void passesCorrectVersionedStore(Defect defect) {
+    BenchReport report = runMain(createVersionedSession(), defect, 10_000);
+
+    assertThat(report.error()).isNull();
+    assertThat(report.phases())
+        .allSatisfy(phase -> assertThat(phase.findings().examples()).isEmpty());
+    assertThat(getLoad(report).traffic().getFirst().operations())
+        .containsKeys("read-version", "delete-version");
+  }
+
+  @Test
+  void countsLateVersionsAsViolations() {
+    BenchReport report = runMain(createVersionedSession(), Defect.UNKNOWN_OUTCOMES, 10_000);
+
+    assertThat(report.findPhase("verify-list-versions").orElseThrow().findings().counts())
+        .containsOnlyKeys(Anomaly.LATE_WRITE);
+  }
+
+  @Test
+  void verifiesEverySavedVersionInLaterRun(@TempDir Path directory) throws IOException {
+    Path stateFile = directory.resolve("state");
+    Session first = createVersionedSession();
+    BenchReport intact = runMain(first, Defect.NONE, 5000);
+    first.saveState(stateFile);
+    assertThat(intact.findPhase("verify-read-versions").orElseThrow().countSucceeded())
+        .isEqualTo(store.versions.countVersions())
+        .isLessThan(350); // 150 keys, as many noncurrent versions, and the writes in flight.
+
+    store.versions.loseVersion();
+    Session second = createSession();
+    second.loadState(stateFile);
+    assertThat(second.runSteps(second::verifyDataSets).error()).contains("with --versioned");
+    second.setVersioned(true);
+    assertThat(second.runSteps(second::verifyDataSets).phases())
+        .flatExtracting(phase -> phase.findings().examples())
+        .extracting(Findings.Finding::anomaly)
+        .containsExactly(Anomaly.LOST_WRITE, Anomaly.LIST_OMISSION);
+  }
+
   @Test
   void rejectsPrefixWithForeignObjects() {
     runScenario(MAIN_SCENARIO);
@@ -219,6 +291,12 @@ class BenchTest {
   private Session createSession() {
     return new Session(
         store.getTarget(), List.of(), 2, 1, null, new PrintWriter(Writer.nullWriter()));
+  }
+
+  private Session createVersionedSession() {
+    Session session = createSession();
+    session.setVersioned(true);
+    return session;
   }
 
   /** Preloads without a defect, then sends {@code requestCount} requests without retries. */

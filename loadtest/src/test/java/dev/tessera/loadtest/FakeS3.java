@@ -34,6 +34,8 @@ final class FakeS3 implements AutoCloseable {
     NONE,
     /** Linearizable: writes get 500 or no response, and take effect at once, later or never. */
     UNKNOWN_OUTCOMES,
+    /** Like {@link #UNKNOWN_OUTCOMES}, but no write takes effect later. */
+    LOST_RESPONSES,
     /** Linearizable: writes are rejected. */
     SLOW_DOWN,
     STALE_GET,
@@ -54,9 +56,9 @@ final class FakeS3 implements AutoCloseable {
     APPLIED_DESPITE_SLOW_DOWN
   }
 
-  private record Stored(byte[] body, String etag) {}
+  record Stored(byte[] body, String etag) {}
 
-  private record Reply(int status, String etag, byte[] body) {
+  record Reply(int status, String etag, byte[] body) {
     static Reply of(int status, String xml) {
       return new Reply(status, null, xml.getBytes(UTF_8));
     }
@@ -75,6 +77,8 @@ final class FakeS3 implements AutoCloseable {
   private final Map<Integer, byte[]> parts = new TreeMap<>();
   private final Deque<Runnable> delayedWrites = new ArrayDeque<>();
   private long requestCount;
+  private boolean isVersioned;
+  final FakeVersions versions = new FakeVersions();
   volatile Defect defect = Defect.NONE;
 
   static {
@@ -162,6 +166,25 @@ final class FakeS3 implements AutoCloseable {
     if (!delayedWrites.isEmpty() && random.nextInt(100) == 0) {
       delayedWrites.poll().run();
     }
+    if (query.containsKey("versioning")) {
+      isVersioned = true;
+      return Reply.of(200, "");
+    } else if (query.containsKey("versions")) {
+      return versions.listVersions(query);
+    } else if (query.containsKey("versionId")) {
+      if (shouldInject(Defect.SLOW_DOWN)) {
+        return SLOW_DOWN;
+      }
+      Reply reply = versions.executeOnVersion(exchange, key, query.get("versionId"));
+      return shouldInject(Defect.LOST_RESPONSES) ? DISCONNECT : reply;
+    }
+    Reply reply = executeOnLatest(exchange, key, query, body);
+    versions.setLatestHeaders(exchange, key);
+    return reply;
+  }
+
+  private Reply executeOnLatest(
+      HttpExchange exchange, String key, Map<String, String> query, byte[] body) {
     return switch (exchange.getRequestMethod()) {
       case "PUT" -> {
         if (query.containsKey("partNumber")) {
@@ -179,6 +202,12 @@ final class FakeS3 implements AutoCloseable {
   private Reply writeObject(String key, Stored value) {
     if (shouldInject(Defect.SLOW_DOWN)) {
       return SLOW_DOWN;
+    }
+    if (shouldInject(Defect.LOST_RESPONSES)) {
+      if (random.nextBoolean()) {
+        applyWrite(key, value);
+      }
+      return DISCONNECT;
     }
     if (shouldInject(Defect.UNKNOWN_OUTCOMES)) {
       switch (random.nextInt(3)) {
@@ -200,6 +229,9 @@ final class FakeS3 implements AutoCloseable {
   }
 
   private void applyWrite(String key, Stored value) {
+    if (isVersioned) {
+      versions.addVersion(key, value);
+    }
     previousObjects.put(key, value == null ? objects.remove(key) : objects.put(key, value));
   }
 

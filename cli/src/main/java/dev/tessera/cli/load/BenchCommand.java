@@ -109,7 +109,7 @@ public final class BenchCommand implements Callable<Integer> {
           "the directory of --state " + stateFile + " is missing or not writable");
     }
     TargetEnvironment environment = TargetEnvironment.read(dataDirectory);
-    Target target = environment.createTarget(workload.bucket);
+    Target target = environment.createTarget(workload.getBucket());
     if (caFile != null) {
       target = target.withHttps(caFile);
     }
@@ -127,6 +127,7 @@ public final class BenchCommand implements Callable<Integer> {
               workload.seed,
               history,
               command.commandLine().getErr());
+      session.setVersioned(workload.isVersioned);
       try (var _ = new ShutdownGuard(session::interrupt)) {
         return runSession(session, settings);
       }

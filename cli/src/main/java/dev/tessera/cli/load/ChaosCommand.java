@@ -258,16 +258,17 @@ public final class ChaosCommand implements Callable<Integer> {
         skipsHistory ? null : new History(outputDirectory.resolve("history.jsonl"))) {
       Session session =
           new Session(
-              TargetEnvironment.read(cluster.directory()).createTarget(workload.bucket),
+              TargetEnvironment.read(cluster.directory()).createTarget(workload.getBucket()),
               List.of(),
               workload.getThreadCount(),
               workload.seed,
               history,
               getProgress());
+      session.setVersioned(workload.isVersioned);
       interrupted.thenRun(session::interrupt);
       RangeShuffler shuffler =
           new RangeShuffler(
-              cluster.directory(), workload.bucket, session, new Random(workload.seed));
+              cluster.directory(), workload.getBucket(), session, new Random(workload.seed));
       FaultInjector injector =
           new FaultInjector(
               cluster,

@@ -148,8 +148,16 @@ final class WorkloadOptions {
       description = "Attempts after which a request counts as failed.")
   int maxAttempts = 5;
 
-  @Option(names = "--bucket", paramLabel = "NAME", description = "Bucket, created if missing.")
-  String bucket = "bench";
+  @Option(
+      names = "--bucket",
+      paramLabel = "NAME",
+      description = "Bucket, created if missing. Default: bench, or bench-versioned.")
+  private @Nullable String bucket;
+
+  @Option(
+      names = "--versioned",
+      description = "Enable the bucket's versioning for good, and also request and check versions.")
+  boolean isVersioned;
 
   @Option(
       names = "--prefix",
@@ -167,6 +175,10 @@ final class WorkloadOptions {
     options.attemptTimeout = Duration.ofSeconds(3);
     options.maxAttempts = 1000;
     return options;
+  }
+
+  String getBucket() {
+    return requireNonNullElse(bucket, isVersioned ? "bench-versioned" : "bench");
   }
 
   /** Returns the event loops of a closed loop, such as the preload. */
@@ -187,6 +199,10 @@ final class WorkloadOptions {
 
   /** Throws {@link IllegalArgumentException} if a value is out of range. */
   BenchSettings createSettings(Duration duration, BenchSettings.ScenarioSettings scenario) {
+    if (isVersioned && !scenario.kind().isContinuous()) {
+      throw new IllegalArgumentException(
+          "--versioned needs --scenario main, viral, hot-object or photos");
+    }
     if (sizes.size() != 1 && sizes.size() != 3) {
       throw new IllegalArgumentException(
           "--sizes needs SIZE or MIN,MEDIAN,MAX, but has " + sizes.size() + " values");

@@ -3,6 +3,7 @@ package dev.tessera.loadtest.bench;
 import dev.tessera.loadtest.check.Findings;
 import dev.tessera.loadtest.client.CallSender;
 import dev.tessera.loadtest.client.HttpRequest;
+import dev.tessera.loadtest.client.Payload;
 import dev.tessera.loadtest.client.RetryPolicy;
 import dev.tessera.loadtest.client.S3Client;
 import dev.tessera.loadtest.client.Target;
@@ -19,8 +20,10 @@ import dev.tessera.loadtest.workload.PlainRequest;
 import dev.tessera.loadtest.workload.RecursiveListSource;
 import dev.tessera.loadtest.workload.Request;
 import dev.tessera.loadtest.workload.RequestSource;
+import dev.tessera.loadtest.workload.VersionRequests;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,6 +57,7 @@ public final class Session {
   private final PhaseRunner runner;
   private final int threads;
   private final PrintWriter progress;
+  private boolean isVersioned;
 
   public Session(
       Target target,
@@ -79,6 +83,11 @@ public final class Session {
     this.progress = progress;
   }
 
+  /** Makes {@link #runSteps} enable the bucket's versioning, and every data set check versions. */
+  public void setVersioned(boolean isVersioned) {
+    this.isVersioned = isVersioned;
+  }
+
   /** Ends the current phase and prevents further ones. Any thread may call this. */
   public void interrupt() {
     runner.interrupt();
@@ -88,7 +97,15 @@ public final class Session {
   public BenchReport runSteps(Runnable steps) {
     String error = null;
     try {
+      if (dataSets.values().stream()
+          .anyMatch(dataSet -> (dataSet.getVersions() != null) != isVersioned)) {
+        throw new IncompleteRunException(
+            "the saved state is from a run " + (isVersioned ? "without" : "with") + " --versioned");
+      }
       createBucketIfMissing();
+      if (isVersioned) {
+        enableVersioning();
+      }
       steps.run();
     } catch (IncompleteRunException e) {
       error = e.getMessage();
@@ -105,6 +122,14 @@ public final class Session {
           getBulkConnections(dataSet),
           FiniteSource.createFullRead(dataSet));
       runToCompletion(VERIFY_PHASE_PREFIX + "list", name, 1, new RecursiveListSource(dataSet));
+      VersionRequests versions = dataSet.getVersions();
+      if (versions != null) {
+        int connections = getBulkConnections(dataSet);
+        runToCompletion(
+            VERIFY_PHASE_PREFIX + "read-versions", name, connections, versions.createFullRead());
+        runToCompletion(
+            VERIFY_PHASE_PREFIX + "list-versions", name, connections, versions.createFullListing());
+      }
     });
   }
 
@@ -175,6 +200,9 @@ public final class Session {
               + " already has objects and no saved state; choose another prefix");
     }
     DataSet dataSet = new DataSet(spec, findings);
+    if (isVersioned) {
+      dataSet.enableVersions();
+    }
     progress.printf(
         Locale.ROOT,
         "Preloading %,d objects (%,.0f MB) below %s%n",
@@ -246,6 +274,17 @@ public final class Session {
               HttpRequest.of("PUT", "", ""),
               response -> response.getStatus() == 200 || response.getStatus() == 409));
     }
+  }
+
+  private void enableVersioning() {
+    byte[] body =
+        "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+            .getBytes(StandardCharsets.UTF_8);
+    sendRequest(
+        "PutBucketVersioning",
+        new PlainRequest(
+            new HttpRequest("PUT", "", "versioning=", "", Payload.withChecksum(body)),
+            response -> response.getStatus() == 200));
   }
 
   private int getBulkConnections(DataSet dataSet) {

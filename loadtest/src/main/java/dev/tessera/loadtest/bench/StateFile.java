@@ -2,6 +2,7 @@ package dev.tessera.loadtest.bench;
 
 import dev.tessera.loadtest.check.Findings;
 import dev.tessera.loadtest.workload.DataSet;
+import dev.tessera.loadtest.workload.VersionRequests;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -39,6 +40,11 @@ final class StateFile {
       for (int remaining = input.readInt(); remaining > 0; remaining--) {
         dataSets.put(input.readUTF(), DataSet.readFrom(input, magic == MAGIC, findings));
       }
+      if (input.available() > 0) { // Only a versioned run appends this part.
+        for (DataSet dataSet : dataSets.values()) {
+          dataSet.enableVersions().getTable().readFrom(input);
+        }
+      }
     }
     Files.delete(file);
     return dataSets;
@@ -53,6 +59,12 @@ final class StateFile {
       for (var entry : dataSets.entrySet()) {
         output.writeUTF(entry.getKey());
         entry.getValue().writeTo(output);
+      }
+      for (DataSet dataSet : dataSets.values()) {
+        VersionRequests versions = dataSet.getVersions();
+        if (versions != null) {
+          versions.getTable().writeTo(output);
+        }
       }
     }
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);

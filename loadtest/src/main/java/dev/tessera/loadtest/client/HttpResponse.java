@@ -10,6 +10,8 @@ public final class HttpResponse {
   final int status;
   long contentLength = -1;
   String etag = "";
+  String versionId = "";
+  boolean isDeleteMarker;
   String body = "";
   boolean isChunked;
   boolean closesConnection;
@@ -39,6 +41,21 @@ public final class HttpResponse {
   /** Returns the ETag header, or an empty string. */
   public String getEtag() {
     return etag;
+  }
+
+  /** Returns the x-amz-version-id header, or an empty string. */
+  public String getVersionId() {
+    return versionId;
+  }
+
+  public boolean isDeleteMarker() {
+    return isDeleteMarker;
+  }
+
+  /** Returns the status and the headers that name a version. */
+  public String describeVersion() {
+    return "%d with x-amz-version-id='%s' and x-amz-delete-marker=%s"
+        .formatted(status, versionId, isDeleteMarker);
   }
 
   /** Returns the body as ISO 8859-1 text; empty if a consumer received the body. */

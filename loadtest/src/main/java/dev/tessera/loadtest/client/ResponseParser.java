@@ -16,6 +16,8 @@ final class ResponseParser {
 
   private static final String CONTENT_LENGTH = "content-length:";
   private static final String ETAG = "etag:";
+  private static final String VERSION_ID = "x-amz-version-id:";
+  private static final String DELETE_MARKER = "x-amz-delete-marker: true";
   private static final String TRANSFER_ENCODING = "transfer-encoding:";
   private static final String CONNECTION = "connection:";
   private static final HttpResponse NO_RESPONSE = new HttpResponse(0);
@@ -130,6 +132,10 @@ final class ResponseParser {
       response.contentLength = parseDecimal(input, start + CONTENT_LENGTH.length(), end);
     } else if (hasPrefix(input, start, length, ETAG)) {
       response.etag = getValue(input, start + ETAG.length(), end);
+    } else if (hasPrefix(input, start, length, VERSION_ID)) {
+      response.versionId = getValue(input, start + VERSION_ID.length(), end);
+    } else if (hasPrefix(input, start, length, DELETE_MARKER)) {
+      response.isDeleteMarker = true;
     } else if (hasPrefix(input, start, length, TRANSFER_ENCODING)) {
       response.isChunked = true;
     } else if (hasPrefix(input, start, length, CONNECTION)) {

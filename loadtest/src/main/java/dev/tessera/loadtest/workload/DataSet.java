@@ -4,6 +4,7 @@ import dev.tessera.loadtest.check.Checker;
 import dev.tessera.loadtest.check.Findings;
 import dev.tessera.loadtest.check.KeyState;
 import dev.tessera.loadtest.check.KeyTable;
+import dev.tessera.loadtest.check.VersionChecker;
 import dev.tessera.loadtest.data.Catalog;
 import dev.tessera.loadtest.data.KeyShape;
 import dev.tessera.loadtest.data.SizeDistribution;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The objects below one prefix, which only this process writes. An <em>ordinal</em> numbers keys in
@@ -34,6 +36,11 @@ public final class DataSet {
   final Catalog catalog;
   final Checker checker;
   final KeyTable table;
+
+  /** Null unless the bucket has versioning. Set before the first request. */
+  @Nullable VersionRequests versions;
+
+  private final Findings findings;
   private final DataSetSpec spec;
   private final Permutation popularityOrder;
   private final Permutation randomOrder;
@@ -46,6 +53,7 @@ public final class DataSet {
 
   public DataSet(DataSetSpec spec, Findings findings) {
     this.spec = spec;
+    this.findings = findings;
     catalog =
         new Catalog(spec.root(), spec.keyShape(), spec.keysPerPrefix(), spec.seed(), spec.sizes());
     popularityOrder = new Permutation(spec.initialCount());
@@ -56,6 +64,16 @@ public final class DataSet {
     keyCount = new AtomicInteger(spec.initialCount());
     deletedKeyThreshold = spec.initialCount() / KEYS_PER_DELETED_KEY;
     deletedKeys = new ArrayBlockingQueue<>(deletedKeyThreshold + RECENT_WRITE_COUNT);
+  }
+
+  /** Makes the data set record, request and check versions. */
+  public VersionRequests enableVersions() {
+    versions = new VersionRequests(this, new VersionChecker(checker, catalog, findings));
+    return versions;
+  }
+
+  public @Nullable VersionRequests getVersions() {
+    return versions;
   }
 
   public DataSetSpec getSpec() {

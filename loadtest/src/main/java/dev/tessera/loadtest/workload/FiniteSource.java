@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Supplies the requests numbered from 0 to {@code count - 1}, until one fails. Event loops may
  * share one instance.
  */
-public final class FiniteSource implements RequestSource {
+public class FiniteSource implements RequestSource {
   private final int count;
   private final IntFunction<@Nullable Request> factory;
   private final AtomicInteger nextIndex = new AtomicInteger();

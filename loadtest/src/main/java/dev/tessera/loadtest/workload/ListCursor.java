@@ -1,10 +1,11 @@
 package dev.tessera.loadtest.workload;
 
 import dev.tessera.loadtest.check.Checker;
+import dev.tessera.loadtest.check.ListedVersion;
 import dev.tessera.loadtest.data.Catalog;
 import dev.tessera.loadtest.data.Etag;
 
-/** Iterates over the entries of a ListObjectsV2 body without building a document tree. */
+/** Iterates over the entries of a listing without building a document tree. */
 final class ListCursor {
   private final DataSet dataSet;
   private final String xml;
@@ -20,8 +21,22 @@ final class ListCursor {
 
   /** Moves to the next entry, and returns whether there is one. */
   boolean moveToNextEntry() {
-    entryStart = xml.indexOf("<Contents>", entryEnd);
-    entryEnd = entryStart < 0 ? -1 : xml.indexOf("</Contents>", entryStart);
+    return moveToElement(xml.indexOf("<Contents>", entryEnd), "</Contents>");
+  }
+
+  /** Moves to the next version or delete marker, and returns whether there is one. */
+  boolean moveToNextVersion() {
+    int versionStart = xml.indexOf("<Version>", entryEnd);
+    int markerStart =
+        xml.indexOf("<DeleteMarker>", entryEnd, versionStart < 0 ? xml.length() : versionStart);
+    return markerStart < 0
+        ? moveToElement(versionStart, "</Version>")
+        : moveToElement(markerStart, "</DeleteMarker>");
+  }
+
+  private boolean moveToElement(int start, String endTag) {
+    entryStart = start;
+    entryEnd = entryStart < 0 ? -1 : xml.indexOf(endTag, entryStart);
     if (entryEnd < 0) {
       return false;
     }
@@ -57,6 +72,25 @@ final class ListCursor {
     }
     dataSet.checker.checkRead(key, startState, version, "LIST");
     return version;
+  }
+
+  ListedVersion parseVersion() {
+    long size;
+    try {
+      size = Long.parseLong(getText("<Size>"), 10);
+    } catch (NumberFormatException e) {
+      size = -1;
+    }
+    return new ListedVersion(
+        getText("<VersionId>"),
+        getText("<IsLatest>").equals("true"),
+        xml.startsWith("<Version>", entryStart) ? Etag.parse(getText("<ETag>")) : null,
+        size);
+  }
+
+  private String getText(String tag) {
+    int start = findText(tag);
+    return xml.substring(start, xml.indexOf('<', start));
   }
 
   /** Returns the index after {@code tag}; a missing element reads as empty text. */

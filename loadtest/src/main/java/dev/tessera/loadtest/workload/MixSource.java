@@ -44,7 +44,8 @@ public final class MixSource implements RequestSource {
 
   private @Nullable Request createRequest(Operation operation) {
     if (!operation.isRead()) {
-      return createWrite(operation);
+      Request removal = dataSet.versions == null ? null : dataSet.versions.drawWrite(random);
+      return removal != null ? removal : createWrite(operation);
     }
     if (extraReadCounts.getOrDefault(operation, 0) > 0) {
       extraReadCounts.merge(operation, -1, Integer::sum);
@@ -61,17 +62,28 @@ public final class MixSource implements RequestSource {
 
   @Override
   public @Nullable Request createFollowUp(Request succeeded) {
+    if (succeeded instanceof VersionDeleteRequest removal) {
+      return drawReadBack() == null
+          ? null
+          : new VersionReadRequest(dataSet, removal.version, false);
+    }
     if (!(succeeded instanceof WriteRequest write)) {
       return null;
     }
     dataSet.recordWrite(write.key);
+    Operation operation = drawReadBack();
+    return operation == null ? null : createRead(operation, write.key, true);
+  }
+
+  /** Returns the read that follows a write, or null. */
+  private @Nullable Operation drawReadBack() {
     Operation operation =
         random.nextDouble() < workload.readBack() ? workload.mix().drawRead(random) : null;
     if (operation == null || extraReadCounts.getOrDefault(operation, 0) >= MAX_EXTRA_READ_COUNT) {
       return null;
     }
     extraReadCounts.merge(operation, 1, Integer::sum);
-    return createRead(operation, write.key, true);
+    return operation;
   }
 
   private int drawKey(double skew) {
@@ -81,6 +93,11 @@ public final class MixSource implements RequestSource {
   }
 
   private Request createRead(Operation operation, int key, boolean isReadBack) {
+    Request versionRead =
+        dataSet.versions == null ? null : dataSet.versions.drawRead(operation, key, random);
+    if (versionRead != null) {
+      return versionRead;
+    }
     if (operation == Operation.LIST) {
       int indexInPrefix = key % dataSet.catalog.getKeysPerPrefix();
       boolean isFirstPage = !isReadBack && random.nextBoolean();

@@ -11,6 +11,10 @@ public enum Operation {
   PUT,
   OVERWRITE,
   DELETE,
+  /** A GET or HEAD with {@code versionId}. */
+  READ_VERSION,
+  LIST_VERSIONS,
+  DELETE_VERSION,
   DELETE_OBJECTS,
   UPLOAD_PART,
   /** Requests on a bucket, and the start and end of a multipart upload. */
@@ -22,6 +26,11 @@ public enum Operation {
   }
 
   boolean isRead() {
-    return this == GET || this == HEAD || this == CONDITIONAL_GET || this == LIST;
+    return this == GET
+        || this == HEAD
+        || this == CONDITIONAL_GET
+        || this == LIST
+        || this == READ_VERSION
+        || this == LIST_VERSIONS;
   }
 }

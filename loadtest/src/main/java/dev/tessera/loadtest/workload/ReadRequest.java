@@ -79,6 +79,10 @@ final class ReadRequest implements Request {
       }
     }
     dataSet.checker.checkRead(key, startState, value, getMethod());
+    if (dataSet.versions != null) {
+      dataSet.versions.checker.checkCurrentRead(
+          key, startState, value, response.getVersionId(), response.isDeleteMarker());
+    }
     return true;
   }
 

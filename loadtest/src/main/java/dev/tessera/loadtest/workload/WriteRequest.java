@@ -59,12 +59,19 @@ final class WriteRequest implements Request {
   @Override
   public void onUnknownOutcome() {
     dataSet.checker.addUnresolvedWrite(key);
+    if (dataSet.versions != null) {
+      dataSet.versions.getTable().addUnresolvedWrite(key);
+    }
   }
 
   @Override
   public boolean onResponse(HttpResponse response) {
     if (response.getStatus() / 100 != 2) {
       return false;
+    }
+    if (dataSet.versions != null) {
+      dataSet.versions.checker.acknowledgeWrite(
+          key, etag, response.getVersionId(), response.isDeleteMarker());
     }
     if (etag == null) {
       dataSet.table.acknowledgeDelete(key);
