@@ -257,8 +257,9 @@ class ClientsIT {
 
   @Test
   void rejectsAnUploadBeforeItsBodyBehindHaproxy() throws IOException {
-    try (LoadBalancer balancer = LoadBalancer.start(cluster.getNode("gateway-1"), output)) {
-      assertRejectionWithoutUpload(balancer.endpoint());
+    try (LoadBalancer balancer =
+        new LoadBalancer(output, List.of(cluster.getNode("gateway-1")), 0)) {
+      assertRejectionWithoutUpload(URI.create("http://" + balancer.getEndpoint()));
     }
   }
 

@@ -5,40 +5,55 @@ import static org.awaitility.Awaitility.await;
 import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
 
-/** HAProxy with the configuration of the manual, in front of one gateway. */
-record LoadBalancer(Process process, URI endpoint) implements AutoCloseable {
-  static LoadBalancer start(NodeRow gateway, Path directory) throws IOException {
+/** HAProxy with the configuration of docs/operations.md, in which only the addresses differ. */
+public final class LoadBalancer implements AutoCloseable {
+  /** Within this JVM's port range, and above the ports of its clusters. */
+  private static final int PORT_OFFSET = 100;
+
+  private final int port;
+  private final Process process;
+
+  /** Starts the proxy, and waits until it listens. Concurrent proxies differ in {@code index}. */
+  public LoadBalancer(Path directory, List<NodeRow> gateways, int index) throws IOException {
     Programs.assumeWorking("haproxy", "-v");
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    int port;
-    try (ServerSocket probe = new ServerSocket(0, 1, loopback)) {
-      port = probe.getLocalPort();
-    }
+    port = PortRange.getFirstPort() + PORT_OFFSET + index;
+    String manual = Files.readString(Path.of("../docs/operations.md"));
     String configuration =
-        Files.readString(Path.of("../docs/operations.md"))
-            .replaceAll("(?s).*```haproxy\n(.*?)```.*", "$1")
-            .replaceAll(" *server gateway-[23] .*\n", "")
-            .replace("10.0.0.10:8080", "127.0.0.1:" + port)
-            .replace("port 7401", "port " + URI.create(gateway.metricsUrl()).getPort())
-            .replace("10.0.0.1:9000", gateway.endpoint());
-    Path file = Files.writeString(directory.resolve("haproxy.cfg"), configuration);
-    Process process =
-        new ProcessBuilder("haproxy", "-db", "-f", file.toString())
+        manual
+                .split("```haproxy\n", -1)[1]
+                .split("```", -1)[0]
+                .replaceAll("bind \\S+", "bind " + getEndpoint())
+                .replaceAll("(?m)^ +server .*\n", "")
+            + gateways.stream().map(LoadBalancer::formatServer).collect(Collectors.joining());
+    Path file = Files.writeString(directory.resolve("haproxy-" + index + ".cfg"), configuration);
+    process =
+        new ProcessBuilder("haproxy", "-db", "-n", "2000", "-f", file.toString())
             .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("haproxy.log").toFile())
+            .redirectOutput(directory.resolve("haproxy-" + index + ".log").toFile())
             .start();
-    await().ignoreExceptions().untilAsserted(() -> new Socket(loopback, port).close());
-    return new LoadBalancer(process, URI.create("http://127.0.0.1:" + port));
+    await()
+        .ignoreExceptions()
+        .untilAsserted(() -> new Socket(InetAddress.getLoopbackAddress(), port).close());
+  }
+
+  private static String formatServer(NodeRow gateway) {
+    return "  server %s %s port %d%n"
+        .formatted(gateway.name(), gateway.endpoint(), URI.create(gateway.metricsUrl()).getPort());
+  }
+
+  public String getEndpoint() {
+    return "127.0.0.1:" + port;
   }
 
   @Override
   public void close() {
-    process.destroyForcibly();
+    process.destroyForcibly().onExit().join();
   }
 }

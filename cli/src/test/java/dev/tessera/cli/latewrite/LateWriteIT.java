@@ -2,7 +2,7 @@ package dev.tessera.cli.latewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.cli.DocumentedProxy;
+import dev.tessera.cli.LoadBalancer;
 import dev.tessera.cli.LocalCluster;
 import dev.tessera.cli.Programs;
 import dev.tessera.cli.latewrite.SequenceVariant.Route;
@@ -60,8 +60,8 @@ class LateWriteIT {
 
   @AutoClose LocalCluster cluster;
   @AutoClose SingleAttemptClient client;
-  @AutoClose DocumentedProxy firstAttemptProxy;
-  @AutoClose DocumentedProxy retryProxy;
+  @AutoClose LoadBalancer firstAttemptProxy;
+  @AutoClose LoadBalancer retryProxy;
   @AutoClose final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final Random random = new Random(1);
   private List<NodeRow> gateways;
@@ -76,8 +76,8 @@ class LateWriteIT {
     cluster = LocalCluster.start(directory.resolve("cluster"), "--groups=1", "--gateways=2");
     gateways = List.of(cluster.getNode("gateway-1"), cluster.getNode("gateway-2"));
     // With both gateways, leastconn would send almost no first attempt to the failed one.
-    firstAttemptProxy = new DocumentedProxy(directory, gateways.subList(0, 1), 0);
-    retryProxy = new DocumentedProxy(directory, gateways, 1);
+    firstAttemptProxy = new LoadBalancer(directory, gateways.subList(0, 1), 0);
+    retryProxy = new LoadBalancer(directory, gateways, 1);
     client = new SingleAttemptClient(cluster.readEnvironment());
     try (var sdkClient = cluster.createClient(0)) {
       sdkClient.createBucket(request -> request.bucket(WriteSequence.BUCKET));
