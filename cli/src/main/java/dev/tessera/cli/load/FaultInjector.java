@@ -102,6 +102,7 @@ final class FaultInjector {
       healMillis = System.currentTimeMillis();
       progress.println("== " + Instant.ofEpochMilli(healMillis) + " healing");
       cluster.start();
+      cluster.awaitRepair();
       readyMillis = System.currentTimeMillis();
       progress.println("== " + Instant.ofEpochMilli(readyMillis) + " ready");
       checkNoOtherNodeRestarted(status, fault.killsNodes() ? nodes : List.of());
