@@ -9,7 +9,6 @@ import dev.tessera.rpc.netty.Addresses;
 enum NodeFault {
   PAUSE_LEADER,
   PAUSE_GATEWAY,
-  PAUSE_WITNESS,
   CUT_OFF_LEADER,
   /** Drops the gateway's traffic with other nodes. Clients still reach it. */
   CUT_OFF_GATEWAY;
@@ -18,7 +17,6 @@ enum NodeFault {
     return cluster.getNode(
         switch (this) {
           case PAUSE_LEADER, CUT_OFF_LEADER -> cluster.getStatus().groups().getFirst().leader();
-          case PAUSE_WITNESS -> cluster.getStatus().groups().getFirst().witness();
           case PAUSE_GATEWAY, CUT_OFF_GATEWAY -> "gateway-1";
         });
   }
