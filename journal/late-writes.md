@@ -29,3 +29,29 @@ We had hoped to delete the deadlines and the [closing of connections after a gap
 **Timestamps.** A gateway with a slow clock made `LastModified` go backward. Taking the maximum with the previous object fixes that, but leaves equal timestamps, which sync tools skip too, and does nothing after a DELETE. So the gateway also lets the storage nodes' clocks outvote its own.
 
 **Checks.** In the simulation, 30% of the writers disconnect within 20 or 500 ms. Without the comparison, without the epoch rule, or without the connection check, it reports `ABANDONED_WRITE_ORDER`.
+
+## On real processes
+
+`LateWriteIT` gives each key one sequence: a write that a fault of 0.7 to 9 s interrupts, its retries, a later write, and a read at least 16 s later. It draws the first write (inline, blob, 500 KB or conditional PUT,
+DELETE, batch delete, copy, multipart completion), the later one (PUT, DELETE, batch delete), whether the key exists, the timeout (0.5, 1 or 30 s), and the client: with or without an invocation ID, with or without retries, or a presigned URL.
+
+| Violations in interrupted sequences | Before the fence, direct | Before, HAProxy | Now, direct | Now, HAProxy | Now, HAProxy without `abortonclose` |
+|---|--:|--:|--:|--:|--:|
+| Leader paused | 112 of 336 | 73 of 319 | 0 of 2,041 | 0 of 2,078 | 108 of 532 |
+| Gateway paused | 126 of 310 | 326 of 433 | 0 of 2,089 | 0 of 2,213 | 185 of 644 |
+| Gateway cut off from storage | 201 of 360 | 298 of 353 | 0 of 2,098 | 0 of 2,345 | 193 of 542 |
+| Leader cut off | | | 0 of 2,066 | 0 of 2,041 | |
+
+```sh
+bin/chaos-isolated exec ./mvnw -o verify -pl cli -am -Dtest=none -Dsurefire.failIfNoSpecifiedTests=false -Dit.test=LateWriteIT \
+  -DsequenceCount=2000 -Dfaults=PAUSE_LEADER,PAUSE_GATEWAY,CUT_OFF_GATEWAY,CUT_OFF_LEADER
+```
+
+An earlier run of the first three faults had 0 in 12,928. In the last column the disconnect is hidden, and none of the violations was of a client that retried with an invocation ID (339 sequences), so both mechanisms work by themselves.
+
+The runs before the fence had no 500 KB PUT, 30 s timeout or 9 s fault, and also counted a 412 for a retry with an invocation ID. Such clients had 17 and 12 of the violations with a paused leader. That check
+was removed, because a first attempt stores no result: it fired twice in 2,613 sequences with the fence, each time after the first attempt had committed in order.
+
+One proxy in front of both gateways hid the fault: `leastconn` gives a paused gateway almost no requests, and 30 pauses interrupted fewer than 200 sequences. First attempts therefore go through a second proxy that has only that gateway.
+
+`chaos --attempt-timeout 500ms --move-ranges` with every fault once found no late write in 1.7 million requests.
