@@ -158,7 +158,12 @@ public final class RangeRows {
         }
       }
     }
-    RowKeys.getPartRows(page)
+    // A completion turns parts into the latest version, so one snapshot must cover both.
+    KeyRange latestKeys =
+        new KeyRange(
+            request.sequenceLimit() == 0 ? page.start() : page.start().getSuccessor(),
+            sequenceLimit == 0 ? page.end() : page.end().getSuccessor());
+    RowKeys.getPartRows(latestKeys)
         .forEachRow(
             view,
             (row, value) -> {

@@ -58,8 +58,9 @@ final class VersionChanges {
       sequence = previous.id().sequence() + 1;
       if (enabled || !previous.id().isNull()) {
         unlinkVersion(mutation, latest);
-        rows.putVersion(
-            key, latest.withVersion(previous.withNoncurrentSince(Math.max(1, timeMillis))));
+        // A gateway whose clock is behind must not shorten the period of a lifecycle rule.
+        long sinceMillis = Math.max(Math.max(1, timeMillis), batch.minWallClockMillis());
+        rows.putVersion(key, latest.withVersion(previous.withNoncurrentSince(sinceMillis)));
       }
     }
     VersionInfo info =

@@ -183,7 +183,7 @@ class MutationTest {
     return new Mutation.ReopenBucket(createKey(""), createKey("").getPrefixEnd(), attempt);
   }
 
-  private static Mutation createCompletion(List<Integer> partNumbers, long... blobIds) {
+  static Mutation createCompletion(List<Integer> partNumbers, long... blobIds) {
     ObjectRecord object = createObject("completed", blobIds);
     List<ObjectRecord.Part> parts =
         partNumbers.stream().map(number -> new ObjectRecord.Part(number, 1, null)).toList();

@@ -15,8 +15,10 @@ import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.Retention;
 import dev.tessera.protocol.object.VersionId;
 import java.time.Duration;
@@ -24,6 +26,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VersionChangesTest {
   private static final ObjectKey KEY = createKey("key");
@@ -148,6 +152,40 @@ class VersionChangesTest {
     assertThat(pages.stream().flatMap(page -> page.blobs().stream()).map(BlobRef::id))
         .doesNotHaveDuplicates()
         .containsAll(LongStream.range(0, 100).boxed().toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void scansTheBlobOfAnUploadThatCompletesBetweenThePagesOfItsKey(int earlierPageCount) {
+    setVersioning(Versioning.ENABLED);
+    for (int index = 0; index < 200; index++) {
+      group.write(createPut("key", "e".repeat(4_000), index));
+    }
+    group.write(TestGroup.createUpload("key", "u"), TestGroup.createPart("key", "u", 1, 999));
+
+    List<MetadataRpc.ScanPage> pages = new ArrayList<>(List.of(scanPage(ObjectKey.MIN, 0)));
+    while (pages.getLast().end().isBefore(ObjectKey.MAX)) {
+      if (pages.size() == earlierPageCount) {
+        assertThat(group.write(MutationTest.createCompletion(List.of(1), 999)))
+            .containsExactly(MutationStatus.OK);
+      }
+      pages.add(scanPage(pages.getLast().end(), pages.getLast().sequenceLimit()));
+    }
+
+    assertThat(pages.stream().flatMap(page -> page.blobs().stream()).map(BlobRef::id))
+        .containsOnlyOnce(999L);
+  }
+
+  @Test
+  void startsTheNoncurrentPeriodAtTheMajorityClockIfTheGatewayIsBehind() {
+    setVersioning(Versioning.ENABLED);
+    VersionId first = group.writeVersion(createPut("key", "first", 1));
+    group.minWallClockMillis = 1_000_000;
+    group.write(createPut("key", "second", 2));
+
+    ObjectRecord version =
+        group.evaluate(new Query.GetVersion(KEY, first)).findObject().orElseThrow();
+    assertThat(version.getVersion().noncurrentSinceMillis()).isEqualTo(1_000_000);
   }
 
   @Test
