@@ -18,11 +18,17 @@ Range copies and the orphan scan never divided a key between pages, and a copy s
 500 ms for which a move seals its group. Version rows are therefore copied by row. The orphan scan pages by sequence instead, because deleting the current object
 moves its predecessor between the tables, where a scan by row would miss it.
 
+That scan first read a key's parts with its last page. An upload that completed between two pages of its key was then in neither: its parts were gone, and its
+version was above the page's sequence, so its bytes counted as orphans. The page that has a key's latest version now has its parts too.
+
 ## Where settings live
 
 The coordinators' bucket record reaches gateways within a second or so, and a paused gateway later. A revision check in the groups would close that gap, but leaves
 two copies to reconcile, and a restored coordinator backup could turn a lock off. So the groups hold the only copy, in the row that each batch already reads to see whether the bucket is closed.
 The cost: a change writes to every range of the bucket, and gateways do not know the settings, so responses have no `x-amz-expiration`.
+
+A change first built on the bucket's first range alone. A group restart can set that range back, after which other ranges ignored the next changes and then accepted
+one without the lock. Reads and changes now start from the highest revision in any range.
 
 The simulation has mutants for a change that skips the other ranges, a move that drops the settings, and a move that skips written version rows.
 

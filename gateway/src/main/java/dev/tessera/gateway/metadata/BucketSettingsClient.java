@@ -23,11 +23,9 @@ public record BucketSettingsClient(MetadataClient metadata) {
 
   public CompletableFuture<BucketSettings> getSettings(long bucketId) {
     KeyRange bucket = KeyRange.ofBucket(bucketId);
-    return readSegment(bucket)
-        .thenCompose(first ->
-            first.settings().revision() == 0
-                ? completedFuture(first.settings())
-                : repairFrom(new KeyRange(first.end(), bucket.end()), first.settings()));
+    return readNewest(bucket, BucketSettings.INITIAL)
+        .thenCompose(newest ->
+            newest.revision() == 0 ? completedFuture(newest) : repairFrom(bucket, newest));
   }
 
   /**
@@ -48,9 +46,9 @@ public record BucketSettingsClient(MetadataClient metadata) {
       UnaryOperator<BucketSettings> change,
       Function<Mutation, CompletableFuture<MutationResult>> commit,
       int attemptNumber) {
-    return readSegment(bucket)
-        .thenCompose(first -> {
-          BucketSettings next = change.apply(first.settings());
+    return getSettings(bucket.start().getBucketId())
+        .thenCompose(current -> {
+          BucketSettings next = change.apply(current);
           return commit
               .apply(new Mutation.ChangeSettings(bucket.start(), next))
               .thenCompose(result -> {
@@ -64,6 +62,19 @@ public record BucketSettingsClient(MetadataClient metadata) {
                 return attemptChange(bucket, change, commit, attemptNumber + 1);
               });
         });
+  }
+
+  /** The first range has the highest revision, unless a group restart has set that range back. */
+  private CompletableFuture<BucketSettings> readNewest(KeyRange range, BucketSettings newest) {
+    return range.isEmpty()
+        ? completedFuture(newest)
+        : readSegment(range)
+            .thenCompose(segment ->
+                readNewest(
+                    new KeyRange(segment.end(), range.end()),
+                    segment.settings().revision() > newest.revision()
+                        ? segment.settings()
+                        : newest));
   }
 
   /** Finds the first part of {@code range} with older settings, and writes to all from there. */
