@@ -19,8 +19,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -67,6 +69,7 @@ public final class NodeIdentity implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("node-generation").daemon().factory());
   private final AtomicBoolean retiring = new AtomicBoolean();
+  private final Map<String, Supplier<Progress>> progressByGroup = new ConcurrentHashMap<>();
   private volatile State state;
   private volatile @Nullable String address;
   private volatile Supplier<Set<String>> peerAddresses = Set::of;
@@ -210,6 +213,13 @@ public final class NodeIdentity implements AutoCloseable {
         && ledger.recordProgress(sender, PeerLedger.NODE_SCOPE, report.progress());
   }
 
+  /**
+   * Stores the {@code progress} of this node's replica of {@code groupName} with each generation.
+   */
+  public void trackReplica(String groupName, Supplier<Progress> progress) {
+    progressByGroup.put(groupName, progress);
+  }
+
   /** Sets the source of the Raft peers that receive this node's generation. */
   public void setPeerAddresses(Supplier<Set<String>> addresses) {
     peerAddresses = addresses;
@@ -304,6 +314,8 @@ public final class NodeIdentity implements AutoCloseable {
   }
 
   private void storeIdentity(int nodeId, long generation) throws IOException {
+    progressByGroup.forEach(
+        (groupName, progress) -> ledger.recordProgress(getSelf(), groupName, progress.get()));
     DurableFiles.replaceFile(
         getIdentityFile(directory),
         FORMAT.encode(new Stored(nodeId, generation, ledger.trimEntries())));

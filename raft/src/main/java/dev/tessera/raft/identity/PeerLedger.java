@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** What this node has seen of other nodes' disks. Thread-safe. */
+/** What this node has seen of other nodes' disks, and of its own replicas. Thread-safe. */
 public final class PeerLedger {
   /** The scope of a node's generation. Any other scope is the name of a Raft group. */
   static final String NODE_SCOPE = "";

@@ -119,6 +119,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
     JraftReplica<R> replica =
         new JraftReplica<>(groupName, host, disk, failure, logStorage, store, stateMachine);
     disk.markStart();
+    replica.guard.checkStartPosition();
     if (failure.tryRun(() -> stateMachine.restore(store))) {
       failure.tryRun(replica::startNode);
     }

@@ -40,6 +40,15 @@ final class RollbackGuard {
     self = identity.getSelf();
   }
 
+  /**
+   * Compares the start position with the one in the node's identity file. The coordinators vouch
+   * only for that file, so it must vouch for the replica's files.
+   */
+  void checkStartPosition() {
+    failIfRolledBack(identity.getLedger().getObservation(self.id(), groupName), self.id());
+    identity.trackReplica(groupName, disk::getProgress);
+  }
+
   /** Starts to verify the disk with the {@code voters} of the configuration that it holds. */
   void startVerification(List<NodeRef> voters) {
     List<String> addresses = voters.stream().map(NodeRef::address).toList();
@@ -77,12 +86,21 @@ final class RollbackGuard {
    * not block.
    */
   boolean admitMessage(Envelope envelope) {
+    failIfRolledBack(envelope.replica().ofReceiver(), envelope.sender().id());
+    return identity.admitReport(envelope.sender(), envelope.generation())
+        && !failure.hasFailed()
+        && identity
+            .getLedger()
+            .recordProgress(envelope.sender(), groupName, envelope.replica().progress())
+        && isDiskVerified();
+  }
+
+  private void failIfRolledBack(@Nullable Observation seen, int observerId) {
     Progress own = disk.getProgress();
-    Observation seen = envelope.replica().ofReceiver();
     if (seen != null && own.isRolledBackFrom(seen) && !failure.hasFailed()) {
       String reason =
           "group=%s started at %s, but nodeId=%d has seen %s"
-              .formatted(groupName, own.start(), envelope.sender().id(), seen.position());
+              .formatted(groupName, own.start(), observerId, seen.position());
       if (own.start().sequence() < seen.position().sequence()) {
         failure.report(new IOException("The vote file has rolled back: " + reason));
         identity.retireId(reason);
@@ -90,11 +108,5 @@ final class RollbackGuard {
         failure.report(new CorruptDataException("The end of the log is missing: " + reason));
       }
     }
-    return identity.admitReport(envelope.sender(), envelope.generation())
-        && !failure.hasFailed()
-        && identity
-            .getLedger()
-            .recordProgress(envelope.sender(), groupName, envelope.replica().progress())
-        && isDiskVerified();
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tessera.raft.disk.CorruptDataException;
 import dev.tessera.raft.disk.FileDamage;
 import dev.tessera.raft.identity.Observation;
+import dev.tessera.raft.identity.Position;
 import dev.tessera.rpc.NodeRef;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -201,6 +202,54 @@ class LostDiskTest {
     coordinator.startHost();
     assertNoElectionWithoutLeader();
     assertRebuiltUnderTheSameId();
+  }
+
+  @Test
+  void lostLogTailThatNoRunningPeerHasSeenIsRecognized() throws IOException {
+    group.addCoordinator();
+    lagging.stop();
+    copyDamagedNode();
+    commitWithoutLaggingReplica();
+    Path log = damaged.getReplicaDirectory().resolve("log");
+    FileUtils.deleteDirectory(log.toFile());
+    FileUtils.copyDirectory(
+        directory.resolve("backup").resolve(damaged.directory.relativize(log)).toFile(),
+        log.toFile());
+
+    group.restartNode(lagging);
+    group.restartNode(damaged);
+    group.assertNoLeaderIsElected();
+    assertNoElectionWithoutLeader();
+    assertRebuiltUnderTheSameId();
+  }
+
+  @Test
+  void oldReplicaThatNoRunningPeerHasSeenRetiresTheNode() throws IOException {
+    group.addCoordinator();
+    lagging.stop();
+    copyDamagedNode();
+    waitUntil(() -> {
+      group.awaitLeader().replica.transferLeadership(damaged.self);
+      return damaged.isLeader();
+    });
+    commitWithoutLaggingReplica();
+    byte[] currentIdentity = Files.readAllBytes(damaged.directory.resolve("identity"));
+    restoreDamagedNode();
+    Files.write(damaged.directory.resolve("identity"), currentIdentity);
+
+    group.restartNode(lagging);
+    group.restartNode(damaged);
+    group.assertNoLeaderIsElected();
+    waitUntil(() -> damaged.identity.getRetirement().isDone());
+  }
+
+  /** The identity file can be a second behind, so a peer may know more than the node itself. */
+  @Test
+  void replicaStopsIfAPeerHasSeenALaterPosition() {
+    Observation seen = new Observation(1, new Position(Long.MAX_VALUE, 0));
+    assertThat(damaged.grantsVote(100, seen)).isFalse();
+    waitUntil(() -> damaged.identity.getRetirement().isDone());
+    assertThat(damaged.identity.getRetirement().join()).contains("nodeId=1 has seen");
   }
 
   @Test

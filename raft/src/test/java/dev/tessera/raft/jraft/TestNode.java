@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import dev.tessera.raft.RaftReplica;
 import dev.tessera.raft.identity.DiskReport;
 import dev.tessera.raft.identity.NodeIdentity;
+import dev.tessera.raft.identity.Observation;
 import dev.tessera.raft.identity.Position;
 import dev.tessera.raft.identity.Progress;
 import dev.tessera.rpc.Empty;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A restartable node with one replica, on a loopback address of its own. */
 final class TestNode {
@@ -95,6 +97,11 @@ final class TestNode {
 
   /** Returns whether the replica votes for a candidate that has passed its pre-vote. */
   boolean grantsVote(long term) {
+    return grantsVote(term, null);
+  }
+
+  /** The candidate claims to have {@code seen} that position of this replica. */
+  boolean grantsVote(long term, @Nullable Observation seen) {
     NodeRef candidate = new NodeRef(1, address);
     Position position = new Position(0, 0);
     DiskReport report = new DiskReport(new Progress(1, position, position), null);
@@ -114,7 +121,7 @@ final class TestNode {
             candidate,
             self.id(),
             report,
-            report,
+            new DiskReport(report.progress(), seen),
             new DiskHealth.Condition(false, false),
             Envelope.Payload.of(request),
             0,
