@@ -16,6 +16,8 @@ so every later witness accepted it until an audit sampled it. An excessive `high
 - A renewal uses a version that the gateway saw commit before it sent the validation, so no number from a witness is ever stored.
 - Until its replay is complete, a witness includes the floor in its markers. Otherwise a renewal would substitute for records that it is about to read.
 - Checksums are in a separate array. Check bits inside a slot would miss a lost store, which leaves an old value with valid bits.
+- The first hash used the low 64 bits of a product. With bit 62 flipped in several slots of a block, their errors cancelled in 8% of 200,000 trials, and seed 26 of `FAULTY_MEMORY` returned
+  a stale read. The hash now folds all 128 bits, also with two multiplications: 2 misses in 12.8 million trials over all bits, and no violation in 2,000 seeds. The timings below are of the first hash.
 
 ## What remains
 

@@ -69,9 +69,12 @@ final class ChecksummedVersions {
     return checksum;
   }
 
-  /** Returns 0 if {@code version} is 0. */
+  /**
+   * Returns 0 if {@code version} is 0. Uses all 128 bits of the product: the high bits of {@code
+   * version} change few of the low 64, so their errors would cancel in a block's sum.
+   */
   private static int hashElement(int index, long version) {
-    long product = version * (MULTIPLIER + 2L * index);
-    return (int) (((product ^ (product >>> Integer.SIZE)) * MULTIPLIER) >>> Integer.SIZE);
+    long multiplier = MULTIPLIER + 2L * index;
+    return Long.hashCode((version * multiplier) ^ Math.multiplyHigh(version, multiplier));
   }
 }

@@ -2,6 +2,7 @@ package dev.tessera.witness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.protocol.Versions;
 import java.lang.reflect.Field;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,28 @@ class ChecksummedVersionsTest {
         flipped.getVersion(index);
 
         assertThat(flipped.isCorrupt()).as("index=%d bit=%d", index, bit).isTrue();
+      }
+    }
+  }
+
+  /** A faulty data line changes the same bit of every element, and the errors must not cancel. */
+  @Test
+  void detectsTheSameFlippedBitInAWholeBlock() throws ReflectiveOperationException {
+    for (int sequence = 0; sequence < 500; sequence++) {
+      for (int bit = 0; bit < Long.SIZE; bit++) {
+        ChecksummedVersions flipped = new ChecksummedVersions(LENGTH);
+        for (int index = 0; index < LENGTH; index++) {
+          flipped.setVersion(index, Versions.getOpenVersion(2) + sequence + index % 3);
+        }
+        assertThat(flipped.isCorrupt()).isFalse();
+
+        long[] versions = (long[]) readField(flipped, "versions");
+        for (int index = 0; index < LENGTH; index++) {
+          versions[index] ^= 1L << bit;
+        }
+        flipped.getVersion(0);
+
+        assertThat(flipped.isCorrupt()).as("sequence=%d bit=%d", sequence, bit).isTrue();
       }
     }
   }
