@@ -46,6 +46,7 @@ history, it reported 27 of 27 reads that were replaced with the preceding versio
 | 3 | | | See [Round 3](#round-3) | |
 | 4 | | | See [Round 4](#round-4) | |
 | 5 | | | See [Round 5](#round-5) | |
+| 6 | | | See [Round 6](#round-6) | |
 
 ## Promises
 
@@ -347,3 +348,59 @@ The author of the fixes started these, with the checker's script unchanged. Each
     deletion, which the last run may not have hit; `BucketRegistryTest` forces the expired attempt.
 
 Findings 13 and 14 are documented in `docs/blob-storage.md`, and not changed; an older build refuses the blob index's version 3.
+
+## Round 6
+
+A fifth model, which wrote none of the changes since `4826e5d`, tried variants of the defects that they fix, with new clients and a new checker. It then wrote the fixes
+of findings 16 and 17 itself, so **nobody independent has checked those two.** Clusters ran on virtual machines of 8 cores, up to three on each, and one spanned three machines.
+
+**Clients.** 69 threads send up to about 800 requests/s: PUT, DELETE, copy, DeleteObjects, multipart completion, GET, HEAD and LIST, in a plain and a versioned bucket, each with a hot key.
+Eight of them change CORS, lifecycle, versioning and a bucket's existence. Writers time out after 0.5 or 1 s and make up to six attempts, half of them with an invocation ID.
+
+**Checker.** An abandoned write ends when its client disconnects. A read may not return a write that had ended before a write began that is known to have applied.
+Every acknowledged version must be listed, in such an order. `status` runs every few seconds, and is compared with the processes' true state and with a probe's outages.
+All 4,519 planted stale reads were reported.
+
+| Run | Build | Recorded operations | Writes with a timeout or 503 | Findings |
+|---|---|--:|--:|---|
+| 1, with finding 16's variants | `0c5a663` | 2,389,238 | 38,411 | 16, 18 to 22 |
+| 2, on single machines | `84ab5b5` with the fix of 16 | 1,861,624 | 29,792 | 18 and 21 again; 17 in the simulation |
+| 3, pauses and separate machines | `5709309` with both fixes | 481,959 | 8,711 | 19 again |
+
+| Promise | Tried | Verdict |
+|---|---|---|
+| P2, P3, P5, F3: no late write or stale read | 31 pauses of 0.8 to 30 s in each of 9 series, directly and behind HAProxy, which was paused too; 12 partitions between servers, also one way | Held. **Broken by a partition between client and gateway:** finding 19. |
+| P1 | 11 power losses of a machine; twice all three at once, with one returning late | Held |
+| One machine may fail again during its repair | 28 wipes, each followed by a kill, a pause, more wipes, an old disk or a restart of the coordinators | Held. Three consecutive PUTs took at most 3.7 s. |
+| An old or partial disk catches up before it votes or answers | 9 kinds of damage to blobs, after which that node's copies alone had to suffice; 6 to Raft and state files; 9 old or partial disks beside a lagging peer | **Broken:** findings 16 and 18. See also 20. |
+| Coordinators recover, and the [manual](../docs/recovery.md) works | 7 cases of restored and lost disks; backup, restore and resume; group restarts, also from a lagging replica | Held: no deleted key worked, and no bucket was lost. See finding 22. |
+| Corruption ends with its witness | Reading; 150 seeds of three scenarios, with and without their rules | **Broken:** finding 17 |
+| `LastModified` never decreases; `status` shows skew | A gateway off by -600, -5 and 600 s; a storage node; a coordinator | Held |
+| `status` is healthy only if the cluster is | About 2,100 calls | Held, except for finding 20, and for up to 3 s after a node stopped |
+| Security | 461 checks: stored XML, split headers, Version 2 digests, a relayed handshake, revocation during 14 kinds of write, framing and `Expect` behind HAProxy, log volume | Held |
+
+Not checked: F1, F2, P4's limit for witnesses alone, high request rates, real SDKs' retries, conditional writes, object lock, temporary credentials, TLS for S3, range moves, decommissioning,
+more than three storage nodes, direct I/O alignment, alerts, and an internal exception that repeats.
+
+### Findings
+
+16. **Old Raft files beside a current `identity` file lost acknowledged writes. Fixed.** Stop C, copy B's `raft` directory, write, stop A and B, put the copy back, and start B and C.
+    The coordinators confirmed B's generation, which said nothing about its logs. B and C elected a leader, over 300 reads were wrong, and `status` ended healthy. The identity file now
+    records each replica's position every second, and the replica compares at its start. A rollback of less than a second still needs a peer to be noticed.
+17. **The witness's checksum missed the same flipped bit in several slots. Fixed** ([details](witness-corruption.md)). The build runs `FAULTY_MEMORY` on too few seeds to have included seed 26.
+18. **An old disk passes if the coordinators cannot know better. Open.** Stop the coordinators and C, copy B, write, stop A and B, restore B, and start all but A: 291 reads were wrong.
+    The same happens when the coordinators are restored along with B. No running node can tell this from a power loss that A did not survive, so a fix must give up either that restart,
+    or writes while a replica and the coordinators are down, or use further observers. The manual states the limit; the requirements do not allow it.
+19. **A partition between client and gateway lets an abandoned write undo a later one. Open.** Cuts of 1.5 to 6 s did so in both runs: TCP delivers the request after the heal, before the FIN.
+    In run 3, at least 35 object writes applied late, none of them after an acknowledged retry with an invocation ID, which is the documented limit. Bucket changes also applied late after such a retry; the manual now says so.
+20. **A sealed segment that is zeroed at its full length leaves `status` healthy** until the scrubber or a read reaches it, as documented for corrupt bytes.
+21. **`bucket lost-objects` omitted the last upload** when all nodes were killed just after it and lost their segments, in three of three runs after a load, for as long as it was watched (up to a minute).
+    By reading, no index had the blob, so only orphan collection finds it. Other lost blobs kept `status` at 1. Two attempts to lose one recent blob in isolation were reported at once.
+22. **Exactly two restored coordinators elect no leader,** although the manual promised recovery without an operator. `status` names the procedure, which works, and the manual now does too.
+
+### Changed tests
+
+- **`REQUEST_HISTORY_RESTORED` (`4caa927`) is as strict.** The mutation, scenario and seed limit are the same, and `EXACTLY_ONCE` is the invariant that the rule protects. It fails 12 of 150 seeds, and the unmutated build none.
+- **`ba05db1` and `fb37756` are as strict or stricter.** `AccessKeyTest`'s old case survives with six storage nodes, without its assertion that the command fails. `388379b` only adds a test.
+- **`61b237b` keeps every assertion, but narrows five tests:** they now have a coordinator, without which two of three replicas deliberately no longer restart. Two new tests cover that wait.
+- With the fix of finding 16, two cases of `LostDiskTest` are detected by the node itself, so a new one covers detection by a peer.
