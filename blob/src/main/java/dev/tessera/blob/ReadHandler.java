@@ -10,6 +10,8 @@ import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.ReadBlobs;
 import dev.tessera.protocol.blob.BlobRpc.ReadResult;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RawPayload;
 import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -88,6 +90,18 @@ final class ReadHandler {
         .thenApply(_ -> result);
   }
 
+  CompletableFuture<RawPayload> readUnverifiedRange(BlobRange range) {
+    int length = computePayloadLength(new ReadBlobs(List.of(range)));
+    boolean admitted = pendingBytes.addAndGet(length) <= MAX_PENDING_BYTES;
+    CompletableFuture<RawPayload> result =
+        admitted
+            ? Futures.startOperation(
+                () -> CompletableFuture.supplyAsync(() -> store.openRange(range), pool))
+            : rejectRead();
+    diskCounter.increment();
+    return result.whenComplete((_, _) -> pendingBytes.addAndGet(-length));
+  }
+
   private static int computePayloadLength(ReadBlobs request) {
     int length = 0;
     for (BlobRange range : request.ranges()) {
@@ -124,7 +138,7 @@ final class ReadHandler {
     diskCounter.increment(misses.size());
   }
 
-  private CompletableFuture<?> rejectRead() {
+  private <T> CompletableFuture<T> rejectRead() {
     return failedFuture(
         new RpcException(
             RpcException.Code.OVERLOADED, "Blob reads have pendingBytes=" + pendingBytes));

@@ -89,7 +89,7 @@ class RequestIsolationTest extends GatewayFixture {
         try (RawConnection connection = new RawConnection(address)) {
           var head = connection.send(sign("GET", "/photos/key", "")).receiveHead();
           requestIds.add(head.headers().get("x-amz-request-id"));
-          assertThat(connection.countRemainingBytes()).isEqualTo(MIB / 2);
+          assertThat(connection.countRemainingBytes()).isEqualTo(896 << 10);
         }
       }
     } finally {

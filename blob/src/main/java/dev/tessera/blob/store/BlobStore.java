@@ -4,7 +4,9 @@ import dev.tessera.blob.store.SegmentLog.Purpose;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
+import dev.tessera.rpc.RawPayload;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -115,23 +117,57 @@ public final class BlobStore implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns the encoding of {@code range} without verifying it, or no bytes if it cannot be read.
+   * Compaction may reuse the file before it is sent, which the receiver's verification detects.
+   */
+  public RawPayload openRange(BlobRange range) {
+    BlobRef blob = range.blob();
+    BlobLocation location = index.readStoredRow(BatchKey.of(blob)).getLocation(blob.getSlot());
+    if (location == null) {
+      location = index.readRow(BatchKey.of(blob)).getLocation(blob.getSlot());
+    }
+    if (location == null || location.length() != blob.length()) {
+      return RawPayload.EMPTY;
+    }
+    try {
+      ByteBuffer checksums = ByteBuffer.allocate(range.getChecksumsLength());
+      channels.readFully(location.segmentId(), checksums, getChecksumsOffset(range, location));
+      return new RawPayload(
+          Unpooled.wrappedBuffer(checksums),
+          channels.loadRange(
+              location.segmentId(), getDataOffset(range, location), range.getDataLength()));
+    } catch (IOException failure) {
+      LOG.debug("Cannot read location={}", location, failure);
+      return RawPayload.EMPTY;
+    }
+  }
+
+  private static long getChecksumsOffset(BlobRange range, BlobLocation location) {
+    return (long) location.offset()
+        + SegmentFormat.HEADER_LENGTH
+        + (long) range.firstBlock() * Integer.BYTES;
+  }
+
+  private static long getDataOffset(BlobRange range, BlobLocation location) {
+    return (long) location.offset()
+        + SegmentFormat.HEADER_LENGTH
+        + BlobRange.ofBlob(range.blob()).getChecksumsLength()
+        + range.getDataOffset();
+  }
+
   private boolean readRecord(BlobRange range, BlobLocation location, ByteBuffer output) {
-    long checksumsOffset = (long) location.offset() + SegmentFormat.HEADER_LENGTH;
+    long checksumsOffset = getChecksumsOffset(range, location);
     try {
       if (range.isWholeBlob()) {
         channels.readFully(location.segmentId(), output, checksumsOffset);
       } else {
         int checksumsLength = range.getChecksumsLength();
-        channels.readFully(
-            location.segmentId(),
-            output.slice(0, checksumsLength),
-            checksumsOffset + (long) range.firstBlock() * Integer.BYTES);
+        channels.readFully(location.segmentId(), output.slice(0, checksumsLength), checksumsOffset);
         channels.readFully(
             location.segmentId(),
             output.slice(checksumsLength, range.getDataLength()),
-            checksumsOffset
-                + BlobRange.ofBlob(range.blob()).getChecksumsLength()
-                + range.getDataOffset());
+            getDataOffset(range, location));
       }
       return range.verify(output);
     } catch (IOException failure) {

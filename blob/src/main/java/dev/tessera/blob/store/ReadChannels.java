@@ -1,10 +1,14 @@
 package dev.tessera.blob.store;
 
+import dev.tessera.rpc.FileRange;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +23,11 @@ final class ReadChannels implements AutoCloseable {
   private final AtomicReferenceArray<@Nullable OpenSegment> slots =
       new AtomicReferenceArray<>(SLOT_COUNT);
 
-  ReadChannels(SegmentFiles files) {
+  private final FileChannel nullDevice;
+
+  ReadChannels(SegmentFiles files) throws IOException {
     this.files = files;
+    nullDevice = FileChannel.open(Path.of("/dev/null"), StandardOpenOption.WRITE);
   }
 
   /** Fills the remaining bytes of {@code output} from {@code offset} of a segment. */
@@ -33,6 +40,23 @@ final class ReadChannels implements AutoCloseable {
         SegmentFiles.readFully(segment, output.slice(), offset);
       }
     }
+  }
+
+  /**
+   * Brings bytes of a segment into the page cache without copying them, so that the event loop that
+   * sends them does not wait for the disk. The result has its own descriptor, because a slot's may
+   * be closed and its number reused before then.
+   */
+  FileRange loadRange(int segmentId, long offset, int length) throws IOException {
+    FileChannel segment = getChannel(segmentId);
+    for (long position = offset; position < offset + length; ) {
+      long byteCount = segment.transferTo(position, offset + length - position, nullDevice);
+      if (byteCount == 0) {
+        throw new EOFException("Segment ends at offset=" + position);
+      }
+      position += byteCount;
+    }
+    return new FileRange(files.openCached(segmentId), offset, length);
   }
 
   /** Releases the file of a segment that has been removed. */
@@ -66,6 +90,7 @@ final class ReadChannels implements AutoCloseable {
       for (int slot = 0; slot < SLOT_COUNT; slot++) {
         replaceSlot(slot, null);
       }
+      nullDevice.close();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

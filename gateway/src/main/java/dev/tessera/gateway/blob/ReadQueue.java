@@ -1,6 +1,9 @@
 package dev.tessera.gateway.blob;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.tessera.protocol.blob.BlobRange;
+import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.ReadBlobs;
 import dev.tessera.protocol.blob.BlobRpc.ReadResult;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
@@ -8,6 +11,7 @@ import dev.tessera.rpc.BatchPacer;
 import dev.tessera.rpc.BatchQueue;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RawPayload;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.Scheduler;
@@ -117,19 +121,49 @@ final class ReadQueue {
     }
 
     CompletableFuture<?> sendRequest() {
+      BlobRange first = reads.getFirst().getRange();
+      if (reads.size() > 1 || first.blob().isSmall()) {
+        return readVerifiedRanges();
+      }
+      CompletableFuture<Void> finished = new CompletableFuture<>();
+      Futures.onComplete(
+          client.call(node.address(), BlobRpc.READ_UNVERIFIED_RANGE, first, RPC_TIMEOUT_MILLIS),
+          payload -> handleUnverifiedRange(payload).whenComplete((_, _) -> finished.complete(null)),
+          _ -> {
+            failReads();
+            finished.complete(null);
+          });
+      return finished;
+    }
+
+    private CompletableFuture<?> handleUnverifiedRange(RawPayload payload) {
+      Read read = reads.getFirst();
+      BlobRange range = read.getRange();
+      ByteBuf encoded = payload.bytes();
+      if (encoded.readableBytes() != range.getEncodedLength()
+          || !range.verify(encoded.nioBuffer())) {
+        encoded.release();
+        return readVerifiedRanges();
+      }
+      latency.addSample(scheduler.getMillis() - startMillis);
+      finishBatch();
+      read.handleData(encoded.slice(range.getChecksumsLength(), range.getDataLength()));
+      return completedFuture(null);
+    }
+
+    private CompletableFuture<?> readVerifiedRanges() {
       List<BlobRange> ranges = new ArrayList<>(reads.size());
       reads.forEach(read -> ranges.add(read.getRange()));
       CompletableFuture<ReadResult> call =
           client.call(node.address(), method, new ReadBlobs(ranges), RPC_TIMEOUT_MILLIS);
-      Futures.onComplete(
-          call,
-          this::handleResult,
-          _ -> {
-            avoidUntilMillis = scheduler.getMillis() + AVOID_AFTER_FAILURE_MILLIS;
-            finishBatch();
-            reads.forEach(read -> read.handleMiss(null));
-          });
+      Futures.onComplete(call, this::handleResult, _ -> failReads());
       return call;
+    }
+
+    private void failReads() {
+      avoidUntilMillis = scheduler.getMillis() + AVOID_AFTER_FAILURE_MILLIS;
+      finishBatch();
+      reads.forEach(read -> read.handleMiss(null));
     }
 
     private void hedgeReads() {

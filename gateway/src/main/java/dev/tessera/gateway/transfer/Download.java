@@ -15,11 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams a range of an object to a connection, reading a few slices ahead. */
 public final class Download implements ResponseStream {
-  /** Netty pools buffers of up to 1 MiB. Any larger one is mapped and zeroed for each use. */
-  private static final int SLICE_BYTES = 512 << 10;
+  /**
+   * Netty pools buffers of up to 1 MiB, and maps and zeroes any larger one for each use. A slice's
+   * frame also holds its checksums, and one more block if the slice is not aligned.
+   */
+  private static final int SLICE_BYTES = 896 << 10;
 
   private static final int LOW_MEMORY_SLICE_BYTES = 128 << 10;
-  private static final int MAX_PREFETCHED_SLICES = 6;
+  private static final int MAX_PREFETCHED_SLICES = 3;
 
   private final TransferResources resources;
   private final ContentReader reader;

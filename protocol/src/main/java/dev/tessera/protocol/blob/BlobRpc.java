@@ -1,7 +1,9 @@
 package dev.tessera.protocol.blob;
 
+import dev.tessera.rpc.Codec;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RawPayload;
 import dev.tessera.rpc.RpcMethod;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -37,6 +39,19 @@ public final class BlobRpc {
   /** Lists the node's corrupt blobs of which no live replica has an intact copy. */
   public static final RpcMethod<ListLostBlobs, LostBlobPage> LIST_LOST_BLOBS =
       RpcMethod.of(77, "listLostBlobs", ListLostBlobs.class, LostBlobPage.class).onBulkLane();
+
+  /**
+   * Returns what the segment holds in place of the range's encoding, or nothing if the node cannot
+   * read it. Unless the bytes pass verification, the caller asks {@link #READ_LARGE_BLOBS}, which
+   * tells why, and has a corrupt record repaired.
+   */
+  public static final RpcMethod<BlobRange, RawPayload> READ_UNVERIFIED_RANGE =
+      new RpcMethod<>(
+          78,
+          "readUnverifiedRange",
+          RpcMethod.Lane.BULK,
+          Codec.of(BlobRange.class),
+          RawPayload.CODEC);
 
   public static final long LEASE_MILLIS = 40_000;
 

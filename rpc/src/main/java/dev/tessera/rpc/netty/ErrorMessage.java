@@ -17,7 +17,7 @@ record ErrorMessage(String text) {
 
   static RpcException readException(int status, ByteBuf payload) {
     RpcException.Code code =
-        status <= CODES.size() ? CODES.get(status - 1) : RpcException.Code.INTERNAL;
+        status > 0 && status <= CODES.size() ? CODES.get(status - 1) : RpcException.Code.INTERNAL;
     return new RpcException(code, CODEC.read(payload).text());
   }
 }

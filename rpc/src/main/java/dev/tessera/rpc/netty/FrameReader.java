@@ -28,11 +28,14 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
   /** A shorter remainder is copied, so that its read can include the following frames. */
   private static final int MIN_DIRECT_READ_BYTES = 8 << 10;
 
+  private static final int MAX_LOW_WATERMARK_BYTES = 1 << 20;
+
   private @Nullable ByteBuf partialFrame;
 
   /** The unfilled part of {@link #partialFrame}, if that is the target of the current read. */
   private @Nullable ByteBuf directReadTarget;
 
+  private int lowWatermarkBytes = 1;
   private boolean hasFailed;
 
   /** Called once the peer is authenticated. */
@@ -60,10 +63,15 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
     if (frame != null
         && !hasFailed
         && frame.writableBytes() >= MIN_DIRECT_READ_BYTES
-        && equals(context.pipeline().first())) {
+        && isFirstHandler(context)) {
       directReadTarget = frame.retainedSlice(frame.writerIndex(), frame.writableBytes()).clear();
     }
     return directReadTarget;
+  }
+
+  /** Returns whether the socket's bytes arrive unchanged, without a handshake or TLS in between. */
+  private boolean isFirstHandler(ChannelHandlerContext context) {
+    return equals(context.pipeline().first());
   }
 
   @Override
@@ -94,6 +102,20 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
       exceptionCaught(context, exception);
     } finally {
       input.release();
+    }
+  }
+
+  /** A large frame arrives in packets of 64 KiB, each of which would wake the event loop. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    int missingBytes = partialFrame == null ? 0 : partialFrame.writableBytes();
+    int byteCount =
+        missingBytes > MAX_READ_BYTES && isFirstHandler(context)
+            ? Math.min(missingBytes, MAX_LOW_WATERMARK_BYTES)
+            : 1;
+    if (byteCount != lowWatermarkBytes && context.channel().isActive()) {
+      lowWatermarkBytes = byteCount;
+      SocketTuning.setLowWatermark(context.channel(), byteCount);
     }
   }
 

@@ -1,10 +1,13 @@
 package dev.tessera.rpc.netty;
 
 import dev.tessera.rpc.Codec;
+import dev.tessera.rpc.FileRange;
+import dev.tessera.rpc.RawPayload;
 import dev.tessera.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.util.ReferenceCounted;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.zip.CRC32C;
@@ -14,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Encodes frames into one buffer and flushes it once per event loop iteration.
  *
  * <p>A frame is: length of the rest (4 bytes), CRC32C of the rest (4), call ID (8), code (2),
- * payload. The code is the method ID in a request and the status in a response.
+ * payload. The code is the method ID in a request and the status in a response. The CRC32C of a
+ * response with {@link #STATUS_RAW} ends before the payload.
  */
 final class FrameWriter {
   static final int MAX_FRAME_BYTES = 64 << 20;
@@ -28,6 +32,10 @@ final class FrameWriter {
   /** The status of a successful response. Other statuses are 1 + the ordinal of the error code. */
   static final int STATUS_OK = 0;
 
+  /** The status of a successful response that is a {@link RawPayload}. It is no method's ID. */
+  static final int STATUS_RAW = 0xFFFF;
+
+  private static final int CODE_OFFSET = 16;
   private static final int INITIAL_BUFFER_BYTES = 2048;
 
   /** A fuller buffer goes to the channel, so that growing it never copies much. */
@@ -35,7 +43,7 @@ final class FrameWriter {
 
   private final NettyScheduler scheduler;
   private final Runnable flushTask = this::flush;
-  private final ArrayDeque<ByteBuf> batches = new ArrayDeque<>();
+  private final ArrayDeque<ReferenceCounted> batches = new ArrayDeque<>();
   private @Nullable Channel channel;
   private long queuedBytes;
   private boolean isFlushScheduled;
@@ -58,21 +66,20 @@ final class FrameWriter {
 
   /** Queues a frame. If encoding throws, nothing is queued. */
   <T> void write(long callId, int code, Codec<T> codec, T value) {
-    ByteBuf last = batches.peekLast();
-    if (last == null || last.writerIndex() >= BATCH_BYTES) {
-      enqueue(encodeFrame(callId, code, codec, value, /* sharesBuffers= */ false));
-    } else {
+    if (batches.peekLast() instanceof ByteBuf last && last.writerIndex() < BATCH_BYTES) {
       queuedBytes += appendFrame(callId, code, codec, value, last);
+    } else {
+      enqueue(encodeFrame(callId, code, codec, value, /* sharesBuffers= */ false));
     }
   }
 
-  /** Queues and takes ownership of the result of {@link #encodeFrame}. */
-  void enqueue(ByteBuf frame) {
+  /** Queues and takes ownership of an encoded frame, or of the {@link FileRange} that ends one. */
+  void enqueue(ReferenceCounted frame) {
     if (isClosed) {
       frame.release();
       return;
     }
-    queuedBytes += frame.readableBytes();
+    queuedBytes += getLength(frame);
     batches.add(frame);
     if (!isFlushScheduled) {
       isFlushScheduled = true;
@@ -103,17 +110,46 @@ final class FrameWriter {
     }
   }
 
+  /**
+   * Returns a new buffer with the frame of {@code payload}. Callable from any thread.
+   *
+   * @param copiesFile if false, the caller must send the payload's file right after the buffer
+   */
+  static ByteBuf encodeRawFrame(long callId, RawPayload payload, boolean copiesFile) {
+    int fileBytes = payload.file() == null ? 0 : payload.file().getLength();
+    int headBytes = HEADER_BYTES + payload.bytes().readableBytes();
+    checkFrameLength((long) headBytes + fileBytes);
+    ByteBuf frame = ByteBufAllocator.DEFAULT.directBuffer(headBytes + (copiesFile ? fileBytes : 0));
+    try {
+      frame.writeInt(headBytes + fileBytes - LENGTH_BYTES).writeInt(0);
+      frame.writeLong(callId).writeShort(STATUS_RAW);
+      RawPayload.CODEC.write(copiesFile ? payload : new RawPayload(payload.bytes(), null), frame);
+      return frame.setInt(LENGTH_BYTES, computeChecksum(frame, 0, HEADER_BYTES));
+    } catch (RuntimeException exception) {
+      frame.release();
+      throw exception;
+    }
+  }
+
+  private static void checkFrameLength(long frameBytes) {
+    if (frameBytes > MAX_FRAME_BYTES) {
+      throw new RpcException(
+          RpcException.Code.INVALID,
+          "frameBytes=" + frameBytes + " exceeds the limit of " + MAX_FRAME_BYTES);
+    }
+  }
+
+  private static int getLength(Object batch) {
+    return batch instanceof FileRange file ? file.getLength() : ((ByteBuf) batch).readableBytes();
+  }
+
   private static <T> int appendFrame(
       long callId, int code, Codec<T> codec, T value, ByteBuf output) {
     int start = output.writerIndex();
     try {
       codec.write(value, output.writeLong(0).writeLong(callId).writeShort(code));
       int frameBytes = output.writerIndex() - start;
-      if (frameBytes > MAX_FRAME_BYTES) {
-        throw new RpcException(
-            RpcException.Code.INVALID,
-            "frameBytes=" + frameBytes + " exceeds the limit of " + MAX_FRAME_BYTES);
-      }
+      checkFrameLength(frameBytes);
       output.setInt(start, frameBytes - LENGTH_BYTES);
       output.setInt(start + LENGTH_BYTES, computeChecksum(output, start, frameBytes));
       return frameBytes;
@@ -125,8 +161,9 @@ final class FrameWriter {
 
   static int computeChecksum(ByteBuf buffer, int frameStart, int frameBytes) {
     CRC32C checksum = new CRC32C();
-    for (ByteBuffer part :
-        buffer.nioBuffers(frameStart + CHECKED_OFFSET, frameBytes - CHECKED_OFFSET)) {
+    int end =
+        buffer.getUnsignedShort(frameStart + CODE_OFFSET) == STATUS_RAW ? HEADER_BYTES : frameBytes;
+    for (ByteBuffer part : buffer.nioBuffers(frameStart + CHECKED_OFFSET, end - CHECKED_OFFSET)) {
       checksum.update(part);
     }
     return (int) checksum.getValue();
@@ -137,8 +174,8 @@ final class FrameWriter {
     if (channel == null) {
       return;
     }
-    for (ByteBuf batch = batches.poll(); batch != null; batch = batches.poll()) {
-      int batchBytes = batch.readableBytes();
+    for (Object batch = batches.poll(); batch != null; batch = batches.poll()) {
+      int batchBytes = getLength(batch);
       channel.write(batch).addListener(_ -> queuedBytes -= batchBytes);
     }
     channel.flush();
@@ -146,7 +183,7 @@ final class FrameWriter {
 
   void close() {
     isClosed = true;
-    batches.forEach(ByteBuf::release);
+    batches.forEach(ReferenceCounted::release);
     batches.clear();
   }
 }

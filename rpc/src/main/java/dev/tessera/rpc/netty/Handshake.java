@@ -56,6 +56,9 @@ final class Handshake extends ByteToMessageDecoder {
   static void install(
       Channel channel, InetSocketAddress peer, ClusterCredentials credentials, boolean isClient) {
     boolean usesTls = credentials.requiresTls(peer);
+    if (peer.getAddress().isLoopbackAddress()) {
+      SocketTuning.disablePacing(channel);
+    }
     if (usesTls && !isClient) {
       channel.pipeline().addLast(new PlaintextDetector());
     }

@@ -60,6 +60,7 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, RESPONSE_BUFFER_BYTES)
+            .childOption(ChannelOption.MESSAGE_SIZE_ESTIMATOR, ServerConnection.SIZE_ESTIMATOR)
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override

@@ -1,6 +1,7 @@
 package dev.tessera.rpc.netty;
 
 import dev.tessera.rpc.MalformedMessageException;
+import dev.tessera.rpc.RawPayload;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcException.Code;
 import dev.tessera.rpc.RpcMethod;
@@ -34,7 +35,8 @@ final class PendingCalls {
       CompletableFuture<R> result) {
     void complete(int status, ByteBuf payload) {
       try {
-        if (status != FrameWriter.STATUS_OK) {
+        boolean isRaw = method.responseCodec().equals(RawPayload.CODEC);
+        if (status != (isRaw ? FrameWriter.STATUS_RAW : FrameWriter.STATUS_OK)) {
           result.completeExceptionally(ErrorMessage.readException(status, payload));
           return;
         }

@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.rpc.Codec;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.FileRange;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.MalformedMessageException;
+import dev.tessera.rpc.RawPayload;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcException.Code;
 import dev.tessera.rpc.RpcMethod;
@@ -13,6 +15,9 @@ import dev.tessera.rpc.netty.NettyRpcServer.Registration;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.DefaultMessageSizeEstimator;
+import io.netty.channel.MessageSizeEstimator;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -28,12 +33,21 @@ final class ServerConnection extends FrameReader {
   private static final int MAX_RUNNING_REQUESTS = 65_536;
   private static final long MAX_RUNNING_REQUEST_BYTES = 128L << 20;
 
+  /** Netty counts a file as 0 bytes, so a peer that reads nothing could keep any number open. */
+  static final MessageSizeEstimator SIZE_ESTIMATOR =
+      () -> {
+        MessageSizeEstimator.Handle buffers = DefaultMessageSizeEstimator.DEFAULT.newHandle();
+        return message ->
+            message instanceof FileRange file ? file.getLength() : buffers.size(message);
+      };
+
   private final Channel channel;
   private final IntFunction<@Nullable Registration<?, ?>> registrations;
   private final ThrottledLog throttledLog;
   private final String roleName;
   private final NettyScheduler scheduler;
   private final FrameWriter writer;
+  private final boolean usesTls;
   private int runningRequestCount;
   private long runningRequestBytes;
 
@@ -48,6 +62,7 @@ final class ServerConnection extends FrameReader {
     this.throttledLog = throttledLog;
     scheduler = new NettyScheduler(channel.eventLoop());
     writer = new FrameWriter(scheduler);
+    usesTls = channel.pipeline().get(SslHandler.class) != null;
   }
 
   @Override
@@ -135,7 +150,9 @@ final class ServerConnection extends FrameReader {
       long callId, RpcMethod<?, R> method, R response, int requestBytes) {
     Codec<R> codec = method.responseCodec();
     try {
-      if (channel.eventLoop().inEventLoop()) {
+      if (response instanceof RawPayload payload) {
+        writeRawResponse(callId, payload, requestBytes);
+      } else if (channel.eventLoop().inEventLoop()) {
         writer.write(callId, FrameWriter.STATUS_OK, codec, response);
         finishRequest(requestBytes);
       } else {
@@ -152,6 +169,21 @@ final class ServerConnection extends FrameReader {
     } finally {
       codec.release(response);
     }
+  }
+
+  private void writeRawResponse(long callId, RawPayload payload, int requestBytes) {
+    ByteBuf frame = FrameWriter.encodeRawFrame(callId, payload, /* copiesFile= */ usesTls);
+    FileRange file = usesTls ? null : payload.file();
+    if (file != null) {
+      file.retain();
+    }
+    scheduler.execute(() -> {
+      writer.enqueue(frame);
+      if (file != null) {
+        writer.enqueue(file);
+      }
+      finishRequest(requestBytes);
+    });
   }
 
   private void writeFailure(

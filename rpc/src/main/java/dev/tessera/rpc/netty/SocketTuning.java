@@ -1,0 +1,42 @@
+package dev.tessera.rpc.netty;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Linux socket options that Netty does not name (journal/photo-downloads.md). */
+final class SocketTuning {
+  private static final Logger LOG = LoggerFactory.getLogger(SocketTuning.class);
+  private static final int SOL_SOCKET = 1;
+  private static final int IPPROTO_TCP = 6;
+
+  /** Every kernel has this algorithm, and lets any user select it. */
+  private static final byte[] RENO = "reno".getBytes(US_ASCII);
+
+  private static final RawUnixChannelOption TCP_CONGESTION =
+      new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, 13, RENO.length);
+  private static final IntegerUnixChannelOption SO_RCVLOWAT =
+      new IntegerUnixChannelOption("SO_RCVLOWAT", SOL_SOCKET, 18);
+
+  private SocketTuning() {}
+
+  /** For loopback, which has no congestion: BBR would start a timer for each 64 KiB. */
+  static void disablePacing(Channel channel) {
+    try {
+      channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(RENO));
+    } catch (ChannelException failure) {
+      LOG.debug("Cannot set TCP_CONGESTION on {}", channel, failure);
+    }
+  }
+
+  /** Makes the socket readable only once it holds {@code byteCount} bytes, or has been closed. */
+  static void setLowWatermark(Channel channel, int byteCount) {
+    channel.config().setOption(SO_RCVLOWAT, byteCount);
+  }
+}
