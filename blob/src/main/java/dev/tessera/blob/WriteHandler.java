@@ -75,7 +75,9 @@ final class WriteHandler {
     if (generation.advanceTo(request.generation()) > request.generation()) {
       return completedFuture(WriteStatus.STALE_GENERATION);
     }
-    CompletableFuture<Boolean> appended = store.getWriteLog(small).appendEntries(entries);
+    SegmentLog log = store.getWriteLog(small);
+    log.getPacer().addDeferrableRecords(request.deferrable() ? entries.size() : 0);
+    CompletableFuture<Boolean> appended = log.appendEntries(entries);
     // Copying here overlaps with the commit. Nobody knows the blobs' names before it completes.
     for (SegmentLog.Entry entry : entries) {
       if (request.cache() && entry.blob().isSmall()) {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The S3 endpoint of a gateway process. */
 public final class Gateway implements AutoCloseable {
+  private static final int MANY_CONNECTIONS = 256;
+
   private final GatewaySettings settings;
   private final EventLoopGroup loops;
   private final Function<EventLoop, Backends> backendFactory;
@@ -78,6 +80,15 @@ public final class Gateway implements AutoCloseable {
     Gauge.builder("tessera.s3.connections", started::getConnectionCount).register(metrics);
     Gauge.builder("tessera.s3.transfer.buffer.bytes", budgets::getReservedBytes).register(metrics);
     return started.getAddress();
+  }
+
+  /**
+   * Returns whether requests may wait for larger batches. With fewer connections, that wait would
+   * limit the throughput of clients that send one request after another. Callable from any thread.
+   */
+  public boolean hasManyClients() {
+    S3Server current = server;
+    return current != null && current.getConnectionCount() >= MANY_CONNECTIONS;
   }
 
   /**

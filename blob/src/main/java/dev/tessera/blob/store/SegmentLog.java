@@ -70,12 +70,6 @@ public final class SegmentLog implements AutoCloseable {
   /** The most bytes of records in one append. */
   static final int MAX_APPEND_BYTES = BlobRef.MAX_LENGTH + (64 << 10);
 
-  /** A commit costs far more CPU than a small record, so a busy log commits less often. */
-  private static final int BUSY_COMMIT_RECORDS = 12;
-
-  private static final int VERY_BUSY_COMMIT_RECORDS = 48;
-  private static final long BUSY_INTERVAL_NANOS = 2_000_000;
-
   private static final long IDLE_SECONDS = 10;
   private static final long MAX_QUEUED_BYTES = 96 << 20;
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
@@ -92,6 +86,7 @@ public final class SegmentLog implements AutoCloseable {
   private final Thread thread;
   private final LinkedBlockingQueue<Request> queue = new LinkedBlockingQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
+  private final CommitPacer pacer = new CommitPacer(System.nanoTime());
   private final ByteBuffer buffer;
   private volatile boolean stopped;
   private @Nullable OpenSegment segment;
@@ -142,6 +137,10 @@ public final class SegmentLog implements AutoCloseable {
               RpcException.Code.OVERLOADED, "Blob log has queuedBytes=" + queuedBytes));
     }
     return submitRequest(Kind.APPEND, entries, length);
+  }
+
+  public CommitPacer getPacer() {
+    return pacer;
   }
 
   /** Seals the current segment if it has {@code id}, so that it can be compacted. */
@@ -229,9 +228,9 @@ public final class SegmentLog implements AutoCloseable {
     }
     List<NewRecord> records = fillBuffer(group, segment);
     int length = buffer.position();
-    if (records.size() >= BUSY_COMMIT_RECORDS && length < MAX_APPEND_BYTES / 2) {
-      int intervalCount = records.size() >= VERY_BUSY_COMMIT_RECORDS ? 2 : 1;
-      nextCommitNanos = System.nanoTime() + intervalCount * BUSY_INTERVAL_NANOS;
+    if (length < MAX_APPEND_BYTES / 2) {
+      long nowNanos = System.nanoTime();
+      nextCommitNanos = nowNanos + pacer.computeIntervalNanos(records.size(), nowNanos);
     }
     try {
       segment.writeCommit(buffer, purpose.maxWriteBytes);

@@ -110,7 +110,7 @@ public final class GatewayNode extends NodeCommand {
         new Gateway(
             createSettings(),
             EventLoops.createPollingGroup("s3", capacity.threadCount),
-            createBackendFactory(node, coordinator, directory),
+            createBackendFactory(node, coordinator, directory, () -> createdGateway.resultNow().hasManyClients()),
             id -> findAccessKey(coordinator, id),
             node.getMeters());
     createdGateway.complete(gateway);
@@ -149,7 +149,7 @@ public final class GatewayNode extends NodeCommand {
   }
 
   private Function<EventLoop, Backends> createBackendFactory(
-      Node node, CoordinatorClient coordinator, GroupDirectory directory) {
+      Node node, CoordinatorClient coordinator, GroupDirectory directory, BooleanSupplier hasManyClients) {
     MeterRegistry meters = node.getMeters();
     MetadataCache metadataCache =
         new MetadataCache(capacity.cacheBytes / 3, Arena.global(), meters);
@@ -166,6 +166,7 @@ public final class GatewayNode extends NodeCommand {
               coordinator::getMap,
               () -> coordinator.refreshState(loop.scheduler()),
               blobCache,
+              hasManyClients,
               meters),
           coordinator.createBucketRegistry(loop.scheduler()),
           () -> coordinator.refreshState(loop.scheduler()),

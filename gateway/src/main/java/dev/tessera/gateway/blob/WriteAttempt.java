@@ -98,7 +98,8 @@ final class WriteAttempt {
             generation,
             batchId,
             lengths,
-            payload);
+            payload,
+            small && context.hasManyClients().getAsBoolean());
     var method = small ? BlobRpc.WRITE_SMALL_BLOBS : BlobRpc.WRITE_LARGE_BLOBS;
     Futures.onComplete(
         context.client().call(node.address(), method, request, RPC_TIMEOUT_MILLIS),

@@ -2,6 +2,7 @@ package dev.tessera.gateway.blob;
 
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
+import java.util.function.BooleanSupplier;
 
 /** What the writes of one event loop share. */
 record WriteContext(
@@ -9,4 +10,5 @@ record WriteContext(
     RpcClient client,
     NodeHealth health,
     VolumeSelector selector,
-    UploadGenerations generations) {}
+    UploadGenerations generations,
+ BooleanSupplier hasManyClients) {}

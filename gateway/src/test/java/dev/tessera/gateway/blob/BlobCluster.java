@@ -152,7 +152,7 @@ final class BlobCluster implements AutoCloseable {
               mapSupplier,
               () ->
                   CompletableFuture.runAsync(refreshMap, scheduler).thenApply(_ -> Empty.INSTANCE),
-              cache,
+              cache, () -> false,
               metrics);
     }
 
