@@ -159,6 +159,10 @@ final class NodeArguments {
               "-XX:+UseTransparentHugePages",
               "-XX:CompileThresholdScaling=0.1"));
     }
+    // Otherwise each of the first 15 pauses copies what the start has allocated.
+    if (role == Role.WITNESS) {
+      flags.add("-XX:MaxTenuringThreshold=0");
+    }
     if (role == Role.COORDINATOR) {
       flags.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
     }
