@@ -110,7 +110,8 @@ public final class GatewayNode extends NodeCommand {
         new Gateway(
             createSettings(),
             EventLoops.createPollingGroup("s3", capacity.threadCount),
-            createBackendFactory(node, coordinator, directory, () -> createdGateway.resultNow().hasManyClients()),
+            createBackendFactory(
+                node, coordinator, directory, () -> createdGateway.resultNow().hasManyClients()),
             id -> findAccessKey(coordinator, id),
             node.getMeters());
     createdGateway.complete(gateway);
@@ -149,7 +150,10 @@ public final class GatewayNode extends NodeCommand {
   }
 
   private Function<EventLoop, Backends> createBackendFactory(
-      Node node, CoordinatorClient coordinator, GroupDirectory directory, BooleanSupplier hasManyClients) {
+      Node node,
+      CoordinatorClient coordinator,
+      GroupDirectory directory,
+      BooleanSupplier hasManyClients) {
     MeterRegistry meters = node.getMeters();
     MetadataCache metadataCache =
         new MetadataCache(capacity.cacheBytes / 3, Arena.global(), meters);

@@ -64,7 +64,8 @@ public final class ReplicatedBlobClient implements BlobClient {
     VolumeDirectory directory = new VolumeDirectory(mapSupplier, mapRefresher);
     NodeHealth health = new NodeHealth(scheduler, client, directory, random);
     VolumeSelector selector = new VolumeSelector(scheduler, directory, health, random);
-    WriteContext context = new WriteContext(scheduler, client, health, selector, generations, hasManyClients);
+    WriteContext context =
+        new WriteContext(scheduler, client, health, selector, generations, hasManyClients);
     smallWriter = new BlobWriter(context, cache, BlobRef.SLOTS_PER_BATCH, random, metrics);
     largeWriter = new BlobWriter(context, cache, 1, random, metrics);
     smallReader = new BlobReader(scheduler, client, directory, health, true, metrics);

@@ -11,4 +11,4 @@ record WriteContext(
     NodeHealth health,
     VolumeSelector selector,
     UploadGenerations generations,
- BooleanSupplier hasManyClients) {}
+    BooleanSupplier hasManyClients) {}

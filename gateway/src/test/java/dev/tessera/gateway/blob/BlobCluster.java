@@ -152,7 +152,8 @@ final class BlobCluster implements AutoCloseable {
               mapSupplier,
               () ->
                   CompletableFuture.runAsync(refreshMap, scheduler).thenApply(_ -> Empty.INSTANCE),
-              cache, () -> false,
+              cache,
+              () -> false,
               metrics);
     }
 

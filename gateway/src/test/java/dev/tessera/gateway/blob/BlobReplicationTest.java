@@ -199,7 +199,8 @@ class BlobReplicationTest extends BlobClusterFixture {
                     0,
                     7,
                     new int[] {length},
-                    Unpooled.wrappedBuffer(new byte[14]), false));
+                    Unpooled.wrappedBuffer(new byte[14]),
+                    false));
     assertThatThrownBy(() -> writeZeros.accept(1, 10)).hasMessageContaining("Wrong checksum");
     for (int length : new int[] {0, -1, 11, Integer.MAX_VALUE, Integer.MIN_VALUE}) {
       assertThatThrownBy(() -> writeZeros.accept(1, length)).hasMessageContaining("Invalid length");

@@ -48,7 +48,8 @@ class ZoneLossTest implements RpcClient {
           new SplittableRandom(1),
           () -> map,
           () -> completedFuture(Empty.INSTANCE),
-          new BlobCache(0), () -> false,
+          new BlobCache(0),
+          () -> false,
           metrics);
 
   /** Zone 0 has the IDs from 1 to {@link #ZONE_SIZE}. */

@@ -74,7 +74,8 @@ public final class BlobRpc {
    * @param cache whether the receiver is the replica from which gateways prefer to read the batch
    * @param lengths the length of the blob in each slot
    * @param payload the {@link BlobRange} encoding of each blob
-   * @param deferrable whether the sender has so many clients that a few more milliseconds do not lower its throughput
+   * @param deferrable whether the sender has so many clients that a few more milliseconds do not
+   *     lower its throughput
    */
   public record WriteBlobs(
       int nodeId,

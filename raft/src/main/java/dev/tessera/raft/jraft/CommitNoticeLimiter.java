@@ -10,7 +10,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * follower whose apply thread is busy for a few seconds could then neither vote nor follow a new
  * leader.
  *
- * <p>It also makes a busy follower apply several entries for each wake-up, with warm processor caches.
+ * <p>It also makes a busy follower apply several entries for each wake-up, with warm processor
+ * caches.
  */
 final class CommitNoticeLimiter {
   /** The queue holds the notices of the running batch of entries, and those that arrived since. */
@@ -29,8 +30,8 @@ final class CommitNoticeLimiter {
   }
 
   /**
-   * Returns {@code append}, without its commit index if too many are queued or the last is recent. A later request
-   * repeats it.
+   * Returns {@code append}, without its commit index if too many are queued or the last is recent.
+   * A later request repeats it.
    */
   AppendEntriesRequest limitCommitIndex(AppendEntriesRequest append) {
     long appliedIndex = node.getLastAppliedLogIndex();
