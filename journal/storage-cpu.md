@@ -51,11 +51,6 @@ Skipping `statvfs` in busy commits would save 0.7%. A test rightly expects a ful
 With small caches and a limit on disk space, compaction copied 40 MB/s for 0.05 cores a node, so it is not the cause that we guessed. A small blob that no cache has cost about 200 us at low load, of
 which 60 were the read and the rest the `open`, two thread wake-ups and the response. That was not confirmed at full size.
 
-## What remains
-
-On the leader: refills 27%, of which listings are two thirds (a seek through memtable and tables, then four JNI calls a row); the RPC loop 19%; applying 10%; blob reads 9%. Untried: one decoded group state
-per snapshot (3% of the leader), a cache of LIST pages on storage, and recycled segment files.
-
 ## Photo uploads
 
 They are limited by the disk, which gave half of its earlier 2.1 GB/s. Three parallel `dd oflag=direct` ran just before each run of 6 s:
@@ -68,3 +63,36 @@ They are limited by the disk, which gave half of its earlier 2.1 GB/s. Three par
 | 3 | 986 | 368 | 112% | 2.1 to 2.9 |
 
 Three logs (9aac6f1) may gain a tenth, and make every small commit on the disk wait several times as long. They were removed in a15d520.
+
+## The second pass
+
+The aim was 14 us per request at the peak and 30 at 50,000/s, from 24 and 100. **Neither was shown.** The machine was busy throughout, at load averages of 30 to 125 on 32 cores, which makes batches large
+and latencies meaningless. So the old and the new build ran *at the same time*, in two clusters at the same fixed rate, and we compared the threads' CPU time over 12 s, without the compiler's.
+Two clusters of one build then differed by 0.5 to 2.5%. Figures are us per request, for three nodes together.
+
+| Change | Load | Before | After | Pairs |
+|---|---|--:|--:|--:|
+| Refills from cached rows and listings, on the event loop | Main mix, 30,000/s, 100,000 objects | 37.6; read pool 5.7 | 30.8; 1.3 | 1, in which the gateways' time also fell by 15% |
+| Small blobs commit every 4 ms while gateways have many clients | 4,000 PUT/s | 467, 495 | 400, 422; gateways 7 to 9% less | 2 |
+| Followers apply every 15 ms | 4,000 PUT/s | 538; apply threads 128 | 515; 104 | 1 |
+| The lookups of a batch in methods of their own | 4,000 writes/s | 25 to 32 s of C2 on each node in its first minute | 26 to 28 s | 1 |
+| Large responses: 512 KiB slices, no copies in frames | 280 MB/s of photos; per MB, gateways and storage's data threads | 3,180, 2,860 | 2,370, 2,130 | 2 |
+
+**Listings.** The row cache now keeps the complete listing of a prefix, up to 32 KiB, as encoded entries with their offsets, and each batch splices its changes in. Only a scan that a query needed anyway fills it, so a large prefix
+costs nothing extra, and gains nothing. A fill is dropped if a later batch has entered. A deletion below a common prefix drops the page, and so do 64 batches without a read. The splices take about 2% of the CPU time that remains.
+A refill first runs against a view that aborts it at any miss, and only then on the pool, so there is still one evaluator.
+
+**Pacing.** A storage node cannot tell 64 connections in a closed loop (about 3,000 blobs/s, by estimate) from 50,000 requests/s of many clients (4,000), so the gateway says which it has. The median PUT took 6 to 7 ms longer on the busy machine.
+
+**Photos.** A slice of 1 MiB and its checksums exceeded the largest buffer that Netty pools, so three buffers were mapped and zeroed for each: a sixth of all samples. That is a third more MB/s per core, not twice. What remains is almost all in the kernel:
+the read, and two TCP hops that each allocate and zero pages and copy twice. `sendfile` would spare the read and one copy, but could block an event loop on the disk, and the node would no longer notice its own corrupt records. It was not built.
+
+**Witness pauses.** G1 copied what the start had allocated in each of its first 15 pauses. With `MaxTenuringThreshold=0`, the last pauses of a run took 3 to 26 ms instead of 11 to 38. ZGC's took under 0.1 ms, but without huge pages for shared memory a killed witness closed its
+sockets after 51 to 74 ms instead of 13 to 46, and that grows with its heap. G1 has a hazard too: it touches the pages of a larger heap inside a pause, which took up to 2.3 s when we forced it to grow with a young generation of 8 MiB.
+
+**No gain:** huge pages for the heap of storage nodes (44.2 against 43.5), and for `malloc`.
+
+**A slow disk,** by reading the code: a refill or small blob read that the caches answer takes no lock that is held across a write or a sync, and no pool thread. One miss still delays the rest of its batch.
+
+**What remains,** in the main mix at 30,000/s: the RPC loop 29%, a third to half of it in the kernel; applying 21%, of which insertions into the memtable are a third; the blob log 13%; Raft's other threads and the leader's loop 19%. Below the peak, most of it is paid
+per message and per Raft entry (800 a second at 4,000 PUT/s), so the senders' pacing is the lever.
