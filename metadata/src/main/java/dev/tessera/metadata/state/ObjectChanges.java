@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The objects that a batch names, read in one lookup, as its earlier mutations have left them. */
+/** The objects that a batch names, as its earlier mutations have left them. */
 final class ObjectChanges {
   private final Map<ObjectKey, Slot> slots = new HashMap<>();
 
@@ -32,6 +32,11 @@ final class ObjectChanges {
 
     private Slot(byte[] row) {
       this.row = row;
+    }
+
+    private void readObject(KeyValueView view) {
+      byte[] value = view.get(row);
+      object = value == null ? null : ObjectRecord.CODEC.decode(value);
     }
 
     @Nullable ObjectRecord getObject() {
@@ -59,19 +64,15 @@ final class ObjectChanges {
   }
 
   ObjectChanges(KeyValueView view, List<WriteRequest> requests) {
-    for (WriteRequest request : requests) {
-      for (Mutation mutation : request.mutations()) {
-        slots.computeIfAbsent(mutation.key(), key -> new Slot(RowKeys.getObjectRow(key)));
-      }
-    }
+    requests.forEach(this::addSlots);
     sortedSlots = new ArrayList<>(slots.values());
     sortedSlots.sort((first, second) -> Arrays.compareUnsigned(first.row, second.row));
-    List<byte @Nullable []> values =
-        view.getAll(sortedSlots.stream().map(slot -> slot.row).toList());
-    int index = 0;
-    for (Slot slot : sortedSlots) {
-      byte[] value = values.get(index++);
-      slot.object = value == null ? null : ObjectRecord.CODEC.decode(value);
+    sortedSlots.forEach(slot -> slot.readObject(view));
+  }
+
+  private void addSlots(WriteRequest request) {
+    for (Mutation mutation : request.mutations()) {
+      slots.computeIfAbsent(mutation.key(), key -> new Slot(RowKeys.getObjectRow(key)));
     }
   }
 
