@@ -84,8 +84,8 @@ A refill first runs against a view that aborts it at any miss, and only then on 
 
 **Pacing.** A storage node cannot tell 64 connections in a closed loop (about 3,000 blobs/s, by estimate) from 50,000 requests/s of many clients (4,000), so the gateway says which it has. The median PUT took 6 to 7 ms longer on the busy machine.
 
-**Photos.** A slice of 1 MiB and its checksums exceeded the largest buffer that Netty pools, so three buffers were mapped and zeroed for each: a sixth of all samples. That is a third more MB/s per core, not twice. What remains is almost all in the kernel:
-the read, and two TCP hops that each allocate and zero pages and copy twice. `sendfile` would spare the read and one copy, but could block an event loop on the disk, and the node would no longer notice its own corrupt records. It was not built.
+**Photos.** A slice of 1 MiB and its checksums exceeded the largest buffer that Netty pools, so three buffers were mapped and zeroed for each: a sixth of all samples. That is a third more MB/s per core, not twice. What remained was almost all in the kernel:
+the read, and two TCP hops that each allocate and zero pages and copy twice. These figures precede `sendfile` (f271815).
 
 **Witness pauses.** G1 copied what the start had allocated in each of its first 15 pauses. With `MaxTenuringThreshold=0`, the last pauses of a run took 3 to 26 ms instead of 11 to 38. ZGC's took under 0.1 ms, but without huge pages for shared memory a killed witness closed its
 sockets after 51 to 74 ms instead of 13 to 46, and that grows with its heap. G1 has a hazard too: it touches the pages of a larger heap inside a pause, which took up to 2.3 s when we forced it to grow with a young generation of 8 MiB.
