@@ -25,7 +25,7 @@ final class WorkloadOptions {
   private static final int OPEN_LOOP_CONNECTIONS = 4096;
 
   /** Keeps an event loop about half busy. Less busy loops pay for a wake-up on each request. */
-  private static final int RATE_PER_THREAD = 25_000;
+  private static final int RATE_PER_THREAD = 20_000;
 
   /** The object bytes that take as long to generate, hash and send as a small request. */
   private static final int BYTES_PER_REQUEST_COST = 16 << 10;

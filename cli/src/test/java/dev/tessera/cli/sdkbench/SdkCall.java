@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessera.loadtest.client.HttpRequest;
 import dev.tessera.loadtest.client.HttpResponse;
+import java.io.ByteArrayOutputStream;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -72,8 +73,9 @@ final class SdkCall {
   /** Blocks until the SDK has returned or thrown. */
   Result sendRequest() {
     try {
-      String resource = request.key().isEmpty() ? "bucket" : "object" + request.query();
-      return switch (request.method() + " " + resource) {
+      String resource = request.key().isEmpty() ? "bucket" : "object";
+      String query = request.query().contains("list-type=2") ? " list" : request.query();
+      return switch (request.method() + " " + resource + query) {
         case "GET object" -> getObject();
         case "HEAD object" -> headObject();
         case "PUT object" -> putObject();
@@ -82,7 +84,7 @@ final class SdkCall {
                 client.deleteObject(builder ->
                     builder.bucket(bucket).key(request.key()).overrideConfiguration(configuration)),
                 "");
-        case "GET bucket" -> listObjects();
+        case "GET bucket list" -> listObjects();
         case "PUT bucket" ->
             convertResponse(
                 client.createBucket(
@@ -125,11 +127,13 @@ final class SdkCall {
   }
 
   private Result putObject() {
+    ByteArrayOutputStream body = new ByteArrayOutputStream(request.payload().length());
+    request.payload().body().forEachBlock((block, length) -> body.write(block, 0, length));
     var response =
         client.putObject(
             builder ->
                 builder.bucket(bucket).key(request.key()).overrideConfiguration(configuration),
-            RequestBody.fromBytes(request.payload().bytes()));
+            RequestBody.fromBytes(body.toByteArray()));
     return convertResponse(response, response.eTag());
   }
 

@@ -1,6 +1,7 @@
 package dev.tessera.loadtest.bench;
 
 import dev.tessera.loadtest.check.Findings;
+import dev.tessera.loadtest.client.Body;
 import dev.tessera.loadtest.client.CallSender;
 import dev.tessera.loadtest.client.HttpRequest;
 import dev.tessera.loadtest.client.Payload;
@@ -283,7 +284,8 @@ public final class Session {
     sendRequest(
         "PutBucketVersioning",
         new PlainRequest(
-            new HttpRequest("PUT", "", "versioning=", "", Payload.withChecksum(body)),
+            new HttpRequest(
+                "PUT", "", "versioning=", "", Payload.withChecksum(Body.of(body), body.length)),
             response -> response.getStatus() == 200));
   }
 

@@ -55,14 +55,10 @@ public final class Checker {
       return etag;
     }
     Etag cached = etagCache.get(key, version);
-    return cached != null
-        ? cached
-        : computeEtag(key, version, catalog.getContent(key, version).generate());
-  }
-
-  /** Returns the ETag of a version whose body is at hand, and caches it. */
-  public Etag computeEtag(int key, int version, byte[] body) {
-    Etag etag = Etag.compute(body);
+    if (cached != null) {
+      return cached;
+    }
+    etag = Etag.compute(catalog.getContent(key, version));
     etagCache.put(key, version, etag);
     return etag;
   }

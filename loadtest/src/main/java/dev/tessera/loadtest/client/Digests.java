@@ -13,12 +13,17 @@ public final class Digests {
 
   private Digests() {}
 
-  public static byte[] computeMd5(byte[] bytes) {
-    return MD5.get().digest(bytes);
+  public static byte[] computeMd5(Body body) {
+    return computeDigest(MD5.get(), body);
   }
 
-  static String computeSha256Hex(byte[] bytes) {
-    return HexFormat.of().formatHex(SHA_256.get().digest(bytes));
+  static String computeSha256Hex(Body body) {
+    return HexFormat.of().formatHex(computeDigest(SHA_256.get(), body));
+  }
+
+  private static byte[] computeDigest(MessageDigest digest, Body body) {
+    body.forEachBlock((block, length) -> digest.update(block, 0, length));
+    return digest.digest();
   }
 
   static MessageDigest createDigest(String algorithm) {

@@ -1,8 +1,12 @@
 package dev.tessera.loadtest.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.stream.IntStream;
 
-/** The parts of a response that the checks need. */
+/**
+ * The parts of a response that the checks need. Its body is valid until the thread parses another.
+ */
 public final class HttpResponse {
   private static final String[] SUCCESS_DESCRIPTIONS =
       IntStream.range(0, 400).mapToObj(Integer::toString).toArray(String[]::new);
@@ -12,7 +16,7 @@ public final class HttpResponse {
   String etag = "";
   String versionId = "";
   boolean isDeleteMarker;
-  String body = "";
+  ByteText body = ByteText.EMPTY;
   boolean isChunked;
   boolean closesConnection;
 
@@ -25,7 +29,7 @@ public final class HttpResponse {
     HttpResponse response = new HttpResponse(status);
     response.contentLength = contentLength;
     response.etag = etag;
-    response.body = body;
+    response.body = new ByteText(body.getBytes(ISO_8859_1), body.length());
     return response;
   }
 
@@ -60,14 +64,19 @@ public final class HttpResponse {
 
   /** Returns the body as ISO 8859-1 text; empty if a consumer received the body. */
   public String getBody() {
+    return body.toString();
+  }
+
+  /** Like {@link #getBody}, without a copy. */
+  public ByteText getBodyView() {
     return body;
   }
 
   /** Returns the text of the body's first XML element with this name, or an empty string. */
   public String getElement(String name) {
-    int tagIndex = body.indexOf("<" + name + ">");
-    int endIndex = tagIndex < 0 ? -1 : body.indexOf('<', tagIndex + 1);
-    return endIndex < 0 ? "" : body.substring(tagIndex + name.length() + 2, endIndex);
+    int start = body.findTagEnd("<" + name + ">", 0, body.length());
+    int end = start < 0 ? body.length() : body.findTagStart(start);
+    return end == body.length() ? "" : body.subSequence(start, end);
   }
 
   /** Returns the status and the S3 error code, such as {@code 503 SlowDown}. */

@@ -6,18 +6,23 @@ import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** A request body with its signed SHA-256 and, optionally, the CRC32 that current SDKs add. */
-public record Payload(byte[] bytes, String sha256, @Nullable String crc32) {
+public record Payload(Body body, int length, String sha256, @Nullable String crc32) {
   public static final Payload EMPTY = of(new byte[0]);
 
   public static Payload of(byte[] bytes) {
-    return new Payload(bytes, Digests.computeSha256Hex(bytes), null);
+    Body body = Body.of(bytes);
+    return new Payload(body, bytes.length, Digests.computeSha256Hex(body), null);
   }
 
-  public static Payload withChecksum(byte[] bytes) {
+  public static Payload withChecksum(Body body, int length) {
     CRC32 crc = new CRC32();
-    crc.update(bytes);
+    String sha256 =
+        Digests.computeSha256Hex(consumer ->
+            body.forEachBlock((block, blockLength) -> {
+              crc.update(block, 0, blockLength);
+              consumer.accept(block, blockLength);
+            }));
     byte[] checksum = ByteBuffer.allocate(Integer.BYTES).putInt((int) crc.getValue()).array();
-    return new Payload(
-        bytes, Digests.computeSha256Hex(bytes), Base64.getEncoder().encodeToString(checksum));
+    return new Payload(body, length, sha256, Base64.getEncoder().encodeToString(checksum));
   }
 }

@@ -61,7 +61,7 @@ final class RequestSigner {
         .appendHex(signature)
         .append("\r\nAccept-Encoding: identity\r\nUser-Agent: tessera-bench\r\n");
     if (request.method().equals("PUT") || request.method().equals("POST")) {
-      text.append("Content-Length: " + payload.bytes().length + "\r\n");
+      text.append("Content-Length: " + payload.length() + "\r\n");
     }
     return text.append(request.headers()).append("\r\n");
   }

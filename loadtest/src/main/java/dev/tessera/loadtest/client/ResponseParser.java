@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.DecoderException;
 import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,10 @@ final class ResponseParser {
   private static final String DELETE_MARKER = "x-amz-delete-marker: true";
   private static final String TRANSFER_ENCODING = "transfer-encoding:";
   private static final String CONNECTION = "connection:";
+  private static final byte[] NO_BYTES = new byte[0];
+  private static final int SHARED_TEXT_BYTES = 64 * 1024;
+  private static final ThreadLocal<byte[]> SHARED_TEXT =
+      ThreadLocal.withInitial(() -> new byte[SHARED_TEXT_BYTES]);
   private static final HttpResponse NO_RESPONSE = new HttpResponse(0);
 
   private enum State {
@@ -37,7 +42,7 @@ final class ResponseParser {
   private State state = State.STATUS_LINE;
   private HttpResponse response = NO_RESPONSE;
   private @Nullable Consumer<ByteBuffer> bodyConsumer;
-  private @Nullable StringBuilder text;
+  private byte[] text = NO_BYTES;
   private long remainingBytes;
 
   ResponseParser(Call call, boolean isHeadRequest) {
@@ -52,9 +57,6 @@ final class ResponseParser {
         return null;
       }
     }
-    if (text != null) {
-      response.body = text.toString();
-    }
     return response;
   }
 
@@ -63,7 +65,7 @@ final class ResponseParser {
     if (bodyConsumer != null) {
       bodyConsumer.accept(input.nioBuffer(input.readerIndex(), length));
     } else if (length > 0) {
-      appendText(input.toString(input.readerIndex(), length, ISO_8859_1));
+      appendText(input, length);
     }
     input.skipBytes(length);
     remainingBytes -= length;
@@ -74,19 +76,20 @@ final class ResponseParser {
     return true;
   }
 
-  /** Copies nothing if the body has only one part. */
-  private void appendText(String part) {
-    if (response.body.isEmpty()) {
-      response.body = part;
-      return;
-    }
-    if (text == null) {
-      text = new StringBuilder(response.body);
-    }
-    if (text.length() + part.length() > MAX_TEXT_BODY_BYTES) {
+  /** A small body that arrives in one part is checked at once, so it needs no array of its own. */
+  private void appendText(ByteBuf input, int length) {
+    int previousLength = response.body.length();
+    int newLength = previousLength + length;
+    if (newLength > MAX_TEXT_BODY_BYTES) {
       throw new DecoderException("response body exceeds " + MAX_TEXT_BODY_BYTES + " bytes");
     }
-    text.append(part);
+    if (!response.isChunked && length == response.contentLength && length <= SHARED_TEXT_BYTES) {
+      text = SHARED_TEXT.get();
+    } else if (newLength > text.length) {
+      text = Arrays.copyOf(text, Math.max(newLength, 2 * text.length));
+    }
+    input.getBytes(input.readerIndex(), text, previousLength, length);
+    response.body = new ByteText(text, newLength);
   }
 
   private boolean readLine(ByteBuf input) {

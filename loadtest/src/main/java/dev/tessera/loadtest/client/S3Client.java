@@ -146,11 +146,11 @@ public final class S3Client implements CallSender {
     AsciiBuilder head =
         signer.formatHead(
             request, endpoints.get(endpointIndex).host, System.currentTimeMillis() / 1000);
-    byte[] body = request.payload().bytes();
-    return writeBuffer
-        .acquireBuffer(allocator, head.getLength() + body.length)
-        .writeBytes(head.getBytes(), 0, head.getLength())
-        .writeBytes(body);
+    ByteBuf buffer =
+        writeBuffer.acquireBuffer(allocator, head.getLength() + request.payload().length());
+    buffer.writeBytes(head.getBytes(), 0, head.getLength());
+    request.payload().body().forEachBlock((block, length) -> buffer.writeBytes(block, 0, length));
+    return buffer;
   }
 
   void removeConnection(Connection connection) {

@@ -1,5 +1,7 @@
 package dev.tessera.loadtest.data;
 
+import dev.tessera.loadtest.client.ByteText;
+
 /** Maps a key index to its name, and a version of it to its body. */
 public final class Catalog {
   public static final int UNKNOWN_KEY = -1;
@@ -50,8 +52,8 @@ public final class Catalog {
    * Returns the key whose name is {@code text[start, end)}, or {@link #UNKNOWN_KEY}. {@code text}
    * holds UTF-8 bytes as ISO 8859-1 characters.
    */
-  public int parseName(String text, int start, int end) {
-    if (!text.startsWith(root, start)) {
+  public int parseName(CharSequence text, int start, int end) {
+    if (!ByteText.hasTextAt(text, start, root)) {
       return UNKNOWN_KEY;
     }
     int nameStart = start + root.length();

@@ -1,5 +1,6 @@
 package dev.tessera.loadtest.data;
 
+import dev.tessera.loadtest.client.Body;
 import dev.tessera.loadtest.client.Digests;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
@@ -10,6 +11,10 @@ public record Etag(long high, long low) {
   private static final int DIGIT_COUNT = 32;
 
   public static Etag compute(byte[] body) {
+    return compute(Body.of(body));
+  }
+
+  public static Etag compute(Body body) {
     ByteBuffer digest = ByteBuffer.wrap(Digests.computeMd5(body));
     return new Etag(digest.getLong(), digest.getLong());
   }
@@ -19,7 +24,7 @@ public record Etag(long high, long low) {
   }
 
   /** Parses 32 digits between quotes or XML entities. Other text yields an ETag of no object. */
-  public static Etag parse(String text, int start, int end) {
+  public static Etag parse(CharSequence text, int start, int end) {
     int quoteLength = (end - start - DIGIT_COUNT) / 2;
     if (end - start < DIGIT_COUNT || quoteLength > "&quot;".length()) {
       return MALFORMED;

@@ -3,6 +3,7 @@ package dev.tessera.loadtest.data;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tessera.loadtest.client.ByteText;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -25,16 +26,21 @@ public enum KeyShape {
     }
 
     @Override
-    int parseIndexInPrefix(String text, int start, int keysPerPrefix) {
+    int parseIndexInPrefix(CharSequence text, int start, int keysPerPrefix) {
       return parseNumber(text, start + NUMBER_OFFSET, DIGIT_COUNT);
     }
 
     @Override
     boolean matchesName(
-        String text, int start, int end, int prefixIndex, int indexInPrefix, int keysPerPrefix) {
+        CharSequence text,
+        int start,
+        int end,
+        int prefixIndex,
+        int indexInPrefix,
+        int keysPerPrefix) {
       return end == start + NUMBER_OFFSET + DIGIT_COUNT + EXTENSION.length()
-          && text.startsWith("/" + STEM, start + DIGIT_COUNT)
-          && text.startsWith(EXTENSION, end - EXTENSION.length());
+          && ByteText.hasTextAt(text, start + DIGIT_COUNT, "/" + STEM)
+          && ByteText.hasTextAt(text, end - EXTENSION.length(), EXTENSION);
     }
   },
 
@@ -50,7 +56,7 @@ public enum KeyShape {
     }
 
     @Override
-    int parseIndexInPrefix(String text, int start, int keysPerPrefix) {
+    int parseIndexInPrefix(CharSequence text, int start, int keysPerPrefix) {
       int groupStart = start + DIGIT_COUNT + 1;
       long firstGroup = HexFormat.fromHexDigitsToLong(text, groupStart, groupStart + DIGIT_COUNT);
       return (int) (firstGroup / computeStride(keysPerPrefix));
@@ -97,14 +103,14 @@ public enum KeyShape {
     }
 
     @Override
-    int parsePrefixIndex(String text, int start) {
+    int parsePrefixIndex(CharSequence text, int start) {
       int yearIndex = parseNumber(text, start + YEAR_OFFSET, 4) - FIRST_YEAR;
       int month = parseNumber(text, start + YEAR_OFFSET + "YYYY/".length(), 2);
       return super.parsePrefixIndex(text, start) * PREFIXES_PER_USER + yearIndex * 12 + month - 1;
     }
 
     @Override
-    int parseIndexInPrefix(String text, int start, int keysPerPrefix) {
+    int parseIndexInPrefix(CharSequence text, int start, int keysPerPrefix) {
       return parseNumber(text, start + YEAR_OFFSET + "YYYY/MM/DD/".length(), DIGIT_COUNT);
     }
 
@@ -131,26 +137,31 @@ public enum KeyShape {
 
   abstract String formatFileName(int prefixIndex, int indexInPrefix, int keysPerPrefix);
 
-  int parsePrefixIndex(String text, int start) {
+  int parsePrefixIndex(CharSequence text, int start) {
     return HexFormat.fromHexDigits(text, start, start + DIGIT_COUNT) * PREFIX_MULTIPLIER_INVERSE;
   }
 
-  abstract int parseIndexInPrefix(String text, int start, int keysPerPrefix);
+  abstract int parseIndexInPrefix(CharSequence text, int start, int keysPerPrefix);
 
   /** Returns whether {@code text[start, end)} is the name of the indexes parsed from it. */
   boolean matchesName(
-      String text, int start, int end, int prefixIndex, int indexInPrefix, int keysPerPrefix) {
+      CharSequence text,
+      int start,
+      int end,
+      int prefixIndex,
+      int indexInPrefix,
+      int keysPerPrefix) {
     String name =
         formatPrefix(prefixIndex) + formatFileName(prefixIndex, indexInPrefix, keysPerPrefix);
     String expected = new String(name.getBytes(UTF_8), ISO_8859_1);
-    return end - start == expected.length() && text.startsWith(expected, start);
+    return end - start == expected.length() && ByteText.hasTextAt(text, start, expected);
   }
 
   private static String formatNumber(int number) {
     return Integer.toString(Catalog.MAX_KEYS_PER_PREFIX + number).substring(1);
   }
 
-  private static int parseNumber(String text, int start, int digitCount) {
+  private static int parseNumber(CharSequence text, int start, int digitCount) {
     return Integer.parseUnsignedInt(text, start, start + digitCount, 10);
   }
 }

@@ -2,6 +2,7 @@ package dev.tessera.loadtest.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tessera.loadtest.client.Body;
 import dev.tessera.loadtest.client.Digests;
 import dev.tessera.loadtest.client.HttpRequest;
 import dev.tessera.loadtest.client.HttpResponse;
@@ -38,7 +39,9 @@ final class DeleteObjectsRequest implements Request {
             .collect(Collectors.joining("", "<Delete><Quiet>true</Quiet>", "</Delete>"))
             .getBytes(UTF_8);
     String headers =
-        "Content-MD5: " + Base64.getEncoder().encodeToString(Digests.computeMd5(body)) + "\r\n";
+        "Content-MD5: "
+            + Base64.getEncoder().encodeToString(Digests.computeMd5(Body.of(body)))
+            + "\r\n";
     return new HttpRequest("POST", "", "delete=", headers, Payload.of(body));
   }
 

@@ -2,51 +2,75 @@ package dev.tessera.loadtest.workload;
 
 import dev.tessera.loadtest.check.Checker;
 import dev.tessera.loadtest.check.ListedVersion;
+import dev.tessera.loadtest.client.ByteText;
 import dev.tessera.loadtest.data.Catalog;
 import dev.tessera.loadtest.data.Etag;
 
 /** Iterates over the entries of a listing without building a document tree. */
 final class ListCursor {
   private final DataSet dataSet;
-  private final String xml;
+  private final ByteText xml;
+  private boolean isDeleteMarker;
   private int entryStart;
   private int entryEnd;
   private int nameStart;
   private int nameEnd;
+  private int etagStart;
+  private int sizeStart;
 
-  ListCursor(DataSet dataSet, String xml) {
+  ListCursor(DataSet dataSet, ByteText xml) {
     this.dataSet = dataSet;
     this.xml = xml;
   }
 
   /** Moves to the next entry, and returns whether there is one. */
   boolean moveToNextEntry() {
-    return moveToElement(xml.indexOf("<Contents>", entryEnd), "</Contents>");
+    entryStart = xml.findTagEnd("<Contents>", entryEnd, xml.length());
+    return entryStart >= 0 && scanEntry("</Contents>");
   }
 
   /** Moves to the next version or delete marker, and returns whether there is one. */
   boolean moveToNextVersion() {
-    int versionStart = xml.indexOf("<Version>", entryEnd);
-    int markerStart =
-        xml.indexOf("<DeleteMarker>", entryEnd, versionStart < 0 ? xml.length() : versionStart);
-    return markerStart < 0
-        ? moveToElement(versionStart, "</Version>")
-        : moveToElement(markerStart, "</DeleteMarker>");
+    for (entryStart = xml.findTagStart(entryEnd);
+        entryStart < xml.length();
+        entryStart = xml.findTagStart(entryStart + 1)) {
+      isDeleteMarker = ByteText.hasTextAt(xml, entryStart, "<DeleteMarker>");
+      if (isDeleteMarker || ByteText.hasTextAt(xml, entryStart, "<Version>")) {
+        return scanEntry(isDeleteMarker ? "</DeleteMarker>" : "</Version>");
+      }
+    }
+    return false;
   }
 
-  private boolean moveToElement(int start, String endTag) {
-    entryStart = start;
-    entryEnd = entryStart < 0 ? -1 : xml.indexOf(endTag, entryStart);
-    if (entryEnd < 0) {
-      return false;
+  /** Finds the entry's elements in one pass. A missing element reads as empty text. */
+  private boolean scanEntry(String endTag) {
+    nameStart = -1;
+    etagStart = -1;
+    sizeStart = -1;
+    for (entryEnd = xml.findTagStart(entryStart);
+        entryEnd < xml.length();
+        entryEnd = xml.findTagStart(entryEnd + 1)) {
+      if (ByteText.hasTextAt(xml, entryEnd, endTag)) {
+        nameStart = nameStart < 0 ? entryEnd : nameStart;
+        etagStart = etagStart < 0 ? entryEnd : etagStart;
+        sizeStart = sizeStart < 0 ? entryEnd : sizeStart;
+        nameEnd = xml.findTagStart(nameStart);
+        return true;
+      }
+      nameStart = nameStart < 0 ? matchTag("<Key>") : nameStart;
+      etagStart = etagStart < 0 ? matchTag("<ETag>") : etagStart;
+      sizeStart = sizeStart < 0 ? matchTag("<Size>") : sizeStart;
     }
-    nameStart = findText("<Key>");
-    nameEnd = xml.indexOf('<', nameStart);
-    return true;
+    return false;
+  }
+
+  /** Returns the index after {@code tag} if the scan is at that tag, and otherwise -1. */
+  private int matchTag(String tag) {
+    return ByteText.hasTextAt(xml, entryEnd, tag) ? entryEnd + tag.length() : -1;
   }
 
   String getName() {
-    return xml.substring(nameStart, nameEnd);
+    return xml.subSequence(nameStart, nameEnd);
   }
 
   /** Returns the entry's key, or {@link Catalog#UNKNOWN_KEY}. */
@@ -57,16 +81,14 @@ final class ListCursor {
 
   /** Checks the entry as a read of {@code key}, and returns its version. */
   int checkEntry(int key, long startState) {
-    int etagStart = findText("<ETag>");
-    int sizeStart = findText("<Size>");
     int version;
     try {
       version =
           dataSet.checker.identifyVersion(
               key,
               startState,
-              Etag.parse(xml, etagStart, xml.indexOf('<', etagStart)),
-              Long.parseLong(xml, sizeStart, xml.indexOf('<', sizeStart), 10));
+              Etag.parse(xml, etagStart, xml.findTagStart(etagStart)),
+              Long.parseLong(xml, sizeStart, xml.findTagStart(sizeStart), 10));
     } catch (NumberFormatException e) {
       version = Checker.UNKNOWN_VERSION;
     }
@@ -84,18 +106,12 @@ final class ListCursor {
     return new ListedVersion(
         getText("<VersionId>"),
         getText("<IsLatest>").equals("true"),
-        xml.startsWith("<Version>", entryStart) ? Etag.parse(getText("<ETag>")) : null,
+        isDeleteMarker ? null : Etag.parse(getText("<ETag>")),
         size);
   }
 
   private String getText(String tag) {
-    int start = findText(tag);
-    return xml.substring(start, xml.indexOf('<', start));
-  }
-
-  /** Returns the index after {@code tag}; a missing element reads as empty text. */
-  private int findText(String tag) {
-    int index = xml.indexOf(tag, entryStart, entryEnd);
-    return index < 0 ? entryEnd : index + tag.length();
+    int start = xml.findTagEnd(tag, entryStart, entryEnd);
+    return start < 0 ? "" : xml.subSequence(start, xml.findTagStart(start));
   }
 }

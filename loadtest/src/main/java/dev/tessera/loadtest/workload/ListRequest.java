@@ -52,7 +52,7 @@ final class ListRequest implements Request {
       return false;
     }
     int nextKey = firstKey;
-    for (ListCursor cursor = new ListCursor(dataSet, response.getBody());
+    for (ListCursor cursor = new ListCursor(dataSet, response.getBodyView());
         cursor.moveToNextEntry(); ) {
       int key = cursor.parseKey();
       if (key < nextKey || key >= prefixEndKey || ++entryCount > pageSize) {

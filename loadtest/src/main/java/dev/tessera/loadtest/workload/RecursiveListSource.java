@@ -60,7 +60,7 @@ public final class RecursiveListSource implements RequestSource {
         return false;
       }
       continuationToken = null;
-      for (ListCursor cursor = new ListCursor(dataSet, response.getBody());
+      for (ListCursor cursor = new ListCursor(dataSet, response.getBodyView());
           cursor.moveToNextEntry();
           entryCount++) {
         int key = cursor.parseKey();

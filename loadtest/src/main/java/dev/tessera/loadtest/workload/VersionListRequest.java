@@ -73,7 +73,7 @@ final class VersionListRequest implements Request {
     }
     int key = start.key;
     List<ListedVersion> entries = new ArrayList<>();
-    for (ListCursor cursor = new ListCursor(dataSet, response.getBody());
+    for (ListCursor cursor = new ListCursor(dataSet, response.getBodyView());
         cursor.moveToNextVersion(); ) {
       int entryKey = cursor.parseKey();
       if (entryKey < key || entryKey >= prefixEndKey || ++entryCount > pageSize) {

@@ -6,6 +6,7 @@ import dev.tessera.loadtest.check.KeyState;
 import dev.tessera.loadtest.client.HttpRequest;
 import dev.tessera.loadtest.client.HttpResponse;
 import dev.tessera.loadtest.client.Payload;
+import dev.tessera.loadtest.data.Content;
 import dev.tessera.loadtest.data.Etag;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +16,8 @@ final class WriteRequest implements Request {
   private final DataSet dataSet;
   private final Operation operation;
   private final int value;
-  private final int byteCount;
+  private final Payload payload;
   private final @Nullable Etag etag;
-
-  /** Null once sent: the collector would copy the bodies of all pending writes in each pause. */
-  private @Nullable Payload firstPayload;
 
   private WriteRequest(DataSet dataSet, Operation operation, int key) {
     this.dataSet = dataSet;
@@ -27,10 +25,9 @@ final class WriteRequest implements Request {
     this.key = key;
     boolean isDelete = operation == Operation.DELETE;
     value = isDelete ? Checker.ABSENT : KeyState.getNextPutVersion(dataSet.table.getState(key));
-    Payload payload = createPayload();
-    firstPayload = payload;
-    byteCount = payload.bytes().length;
-    etag = isDelete ? null : dataSet.checker.computeEtag(key, value, payload.bytes());
+    Content content = dataSet.catalog.getContent(key, value);
+    payload = isDelete ? Payload.EMPTY : Payload.withChecksum(content, (int) content.size());
+    etag = isDelete ? null : dataSet.checker.getEtag(key, value);
   }
 
   /** Returns null if another write of the key is pending, or if a key to delete is absent. */
@@ -44,16 +41,8 @@ final class WriteRequest implements Request {
 
   @Override
   public HttpRequest createRequest() {
-    Payload payload = firstPayload == null ? createPayload() : firstPayload;
-    firstPayload = null;
     return new HttpRequest(
         operation == Operation.DELETE ? "DELETE" : "PUT", getName(), "", "", payload);
-  }
-
-  private Payload createPayload() {
-    return operation == Operation.DELETE
-        ? Payload.EMPTY
-        : Payload.withChecksum(dataSet.catalog.getContent(key, value).generate());
   }
 
   @Override
@@ -105,7 +94,7 @@ final class WriteRequest implements Request {
 
   @Override
   public long getByteCount() {
-    return byteCount;
+    return payload.length();
   }
 
   @Override

@@ -16,13 +16,29 @@ class ResponseParserTest {
   @Test
   void returnsTheBodyWhereverTheInputIsSplit() {
     for (int splitIndex = 0; splitIndex < RESPONSE.length; splitIndex++) {
-      ResponseParser parser =
-          new ResponseParser(new PlainRequest(HttpRequest.of("GET", "", ""), _ -> true), false);
+      ResponseParser parser = createParser();
       ByteBuf input = Unpooled.wrappedBuffer(RESPONSE).writerIndex(splitIndex);
       assertThat(parser.parse(input)).isNull();
 
       HttpResponse response = parser.parse(input.writerIndex(RESPONSE.length));
       assertThat(response.getBody()).as("splitIndex=%d", splitIndex).isEqualTo(BODY);
     }
+  }
+
+  @Test
+  void keepsPartialBodyWhileAnotherResponseIsParsed() {
+    ResponseParser parser = createParser();
+    ByteBuf input = Unpooled.wrappedBuffer(RESPONSE).writerIndex(RESPONSE.length - 1);
+    assertThat(parser.parse(input)).isNull();
+
+    String other = "HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nother";
+    assertThat(createParser().parse(Unpooled.copiedBuffer(other, UTF_8)).getBody())
+        .isEqualTo("other");
+
+    assertThat(parser.parse(input.writerIndex(RESPONSE.length)).getBody()).isEqualTo(BODY);
+  }
+
+  private static ResponseParser createParser() {
+    return new ResponseParser(new PlainRequest(HttpRequest.of("GET", "", ""), _ -> true), false);
   }
 }

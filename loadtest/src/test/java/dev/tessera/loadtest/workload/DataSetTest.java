@@ -148,7 +148,7 @@ class DataSetTest {
       if (http.method().equals("DELETE")) {
         dataSet.table.acknowledgeDelete(write.key);
       } else {
-        dataSet.table.acknowledgePut(write.key, Etag.compute(http.payload().bytes()));
+        dataSet.table.acknowledgePut(write.key, Etag.compute(http.payload().body()));
       }
     }
   }
