@@ -12,6 +12,7 @@ import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.metadata.WitnessIdentity;
+import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
@@ -67,7 +68,9 @@ abstract class MockGroup implements RpcClient {
         () ->
             response.completeExceptionally(
                 new RpcException(RpcException.Code.TIMEOUT, "No response")));
-    if (request instanceof Empty) {
+    if (method.equals(WitnessRpc.IDENTIFY)) {
+      scheduler.schedule(1, () -> response.complete(RECORD.witness()));
+    } else if (request instanceof Empty) {
       GroupStatus status =
           new GroupStatus(
               1, RECORD, 1, scheduler.getMillis(), true, true, List.of(), false, 0, 0, 0);
