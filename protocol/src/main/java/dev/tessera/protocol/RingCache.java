@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * before that is appended again.
  */
 public final class RingCache {
-  private static final int MAX_CHUNK_LENGTH = 1 << 20;
+  private static final int MAX_CHUNK_LENGTH = HugePages.PAGE_BYTES;
   private static final int MAX_SHARD_COUNT = 32;
   private static final int MIN_CHUNKS_PER_SHARD = 8;
   private static final int SLOTS_PER_BUCKET = 8;
@@ -35,7 +35,7 @@ public final class RingCache {
   private final Shard[] shards;
 
   /**
-   * Creates an empty cache. It does not keep an entry above 1 MiB or an eighth of {@code
+   * Creates an empty cache. It does not keep an entry above 2 MiB or an eighth of {@code
    * capacityBytes}.
    *
    * @param bytesPerSlot the mean entry size below which the index, not the capacity, is the limit
@@ -235,7 +235,12 @@ public final class RingCache {
 
     private CompletableFuture<ByteBuffer> allocateChunk() {
       return CompletableFuture.supplyAsync(
-          () -> arena.allocate(chunkLength).asByteBuffer(), Thread::startVirtualThread);
+          () ->
+              (chunkLength == MAX_CHUNK_LENGTH
+                      ? HugePages.allocatePage(arena)
+                      : arena.allocate(chunkLength))
+                  .asByteBuffer(),
+          Thread::startVirtualThread);
     }
 
     private ByteBuffer getKey(long position) {
