@@ -11,6 +11,7 @@ import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,10 +28,12 @@ import java.util.concurrent.CompletableFuture;
 final class ConfirmationRounds {
   private static final long ROUND_TIMEOUT_MILLIS = 250;
   private static final long RETRY_DELAY_MILLIS = 10;
+  private static final long HEDGE_MILLIS = 2;
 
   private final Scheduler scheduler;
   private final RpcClient rpc;
   private final Map<NodeRef, NodeChannel> channels = new HashMap<>();
+  private final Set<EpochConfirmation> hedgedEpochs = new HashSet<>();
   private long nextRound = 1;
 
   ConfirmationRounds(Scheduler scheduler, RpcClient rpc) {
@@ -41,9 +44,27 @@ final class ConfirmationRounds {
   CompletableFuture<Empty> confirmEpoch(EpochConfirmation epoch) {
     CompletableFuture<Empty> confirmed = epoch.awaitRound(nextRound, scheduler.getMillis());
     for (NodeRef node : epoch.getFenceSet()) {
-      channels.computeIfAbsent(node, NodeChannel::new).addEpoch(epoch);
+      if (!epoch.isSpare(node)) {
+        channels.computeIfAbsent(node, NodeChannel::new).addEpoch(epoch);
+      } else if (hedgedEpochs.add(epoch)) {
+        long round = nextRound;
+        scheduler.schedule(HEDGE_MILLIS, () -> hedgeRound(epoch, node, round));
+      }
     }
     return confirmed;
+  }
+
+  /** Asks the spare node if {@code round} is unconfirmed, and checks again while answers wait. */
+  private void hedgeRound(EpochConfirmation epoch, NodeRef node, long round) {
+    if (epoch.isWaitingFor(round)) {
+      channels.computeIfAbsent(node, NodeChannel::new).addEpoch(epoch);
+    }
+    long latestRound = nextRound;
+    if (epoch.isWaitingFor(latestRound)) {
+      scheduler.schedule(HEDGE_MILLIS, () -> hedgeRound(epoch, node, latestRound));
+    } else {
+      hedgedEpochs.remove(epoch);
+    }
   }
 
   private final class NodeChannel {

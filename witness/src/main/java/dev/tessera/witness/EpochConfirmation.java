@@ -51,6 +51,16 @@ final class EpochConfirmation {
     return waiter.future();
   }
 
+  /** The followers are a majority by themselves, and the leader is the busiest replica. */
+  boolean isSpare(NodeRef node) {
+    return node.equals(record.leader()) && record.fenceSet().size() > record.getMajority();
+  }
+
+  /** Returns whether an answer that arrived before {@code round} had started is waiting. */
+  boolean isWaitingFor(long round) {
+    return !waiters.isEmpty() && waiters.element().minRound() <= round;
+  }
+
   /** Returns whether a confirmation from {@code node} would help a waiting answer. */
   boolean needsConfirmationFrom(NodeRef node) {
     return !waiters.isEmpty() && confirmedRounds[record.fenceSet().indexOf(node)] < newestMinRound;
