@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,14 @@ public final class Futures {
     } catch (RuntimeException | Error failure) {
       return CompletableFuture.failedFuture(failure);
     }
+  }
+
+  /** Like {@code thenCompose}, but adds no stage if {@code future} has already succeeded. */
+  public static <T, R> CompletableFuture<R> compose(
+      CompletableFuture<T> future, Function<? super T, CompletableFuture<R>> next) {
+    return future.state() == Future.State.SUCCESS
+        ? startOperation(() -> next.apply(future.resultNow()))
+        : future.thenCompose(next);
   }
 
   /** Waits for all {@code futures}, and returns the values of those that succeeded, in order. */

@@ -111,8 +111,7 @@ final class BucketResolver {
       CompletableFuture<Bucket> bucket,
       Function<Bucket, CompletableFuture<T>> action,
       int attemptNumber) {
-    return bucket
-        .thenCompose(action)
+    return Futures.compose(bucket, action)
         .exceptionallyCompose(failure ->
             Futures.unwrap(failure) instanceof BucketClosedException && attemptNumber < MAX_ATTEMPTS
                 ? attemptAction(

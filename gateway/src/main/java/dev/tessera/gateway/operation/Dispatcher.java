@@ -134,9 +134,9 @@ public final class Dispatcher implements RequestHandler {
         || (method.equals(HttpMethod.POST) && head.key().isEmpty() && head.query().isEmpty())) {
       return executeOperation(request, routeRequest(request));
     }
-    return authenticator
-        .authenticateRequest(request)
-        .thenCompose(_ -> {
+    return Futures.compose(
+        authenticator.authenticateRequest(request),
+        _ -> {
           Operation operation = routeRequest(request);
           if (operation == Operation.CREATE_BUCKET && BucketOperations.canOnlyUseBucket(request)) {
             return buckets.refuseCreation(request);
