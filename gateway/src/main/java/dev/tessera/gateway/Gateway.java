@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The S3 endpoint of a gateway process. */
 public final class Gateway implements AutoCloseable {
-  private static final int MANY_CONNECTIONS = 256;
 
   private final GatewaySettings settings;
   private final EventLoopGroup loops;
@@ -83,21 +82,18 @@ public final class Gateway implements AutoCloseable {
   }
 
   /**
-   * Returns whether requests may wait for larger batches. With fewer connections, that wait would
-   * limit the throughput of clients that send one request after another. Callable from any thread.
-   */
-  public boolean hasManyClients() {
-    S3Server current = server;
-    return current != null && current.getConnectionCount() >= MANY_CONNECTIONS;
-  }
-
-  /**
    * Closes every client connection and discards the accept backlog, so that a request that waited
    * in a socket buffer during a pause is never committed. Callable from any thread.
    */
   public CompletableFuture<?> closeAllConnections() {
     S3Server current = server;
     return current == null ? completedFuture(true) : current.closeAllConnections();
+  }
+
+  /** See {@link S3Server#getPacingLevel}. Callable from any thread. */
+  public int getPacingLevel() {
+    S3Server current = server;
+    return current == null ? 0 : current.getPacingLevel();
   }
 
   /** Stops accepting connections, and completes when the requests in progress have finished. */

@@ -8,9 +8,13 @@ public final class BatchPacer {
   /**
    * After a batch of {@code busyBatchSize} entries, the next waits for {@code intervalMillis}. That
    * pays where a batch costs an fsync, and not for reads (journal/gateway-cpu.md).
+   *
+   * @param tickMillis with a pacing level above 0, batches instead leave at multiples of this times
+   *     that level, so that those of all event loops reach their receiver together
    */
-  public record Pacing(int busyBatchSize, long intervalMillis) {
-    public static final Pacing NONE = new Pacing(Integer.MAX_VALUE, 0);
+  public record Pacing(int busyBatchSize, long intervalMillis, long tickMillis) {
+    public static final Pacing NONE = new Pacing(Integer.MAX_VALUE, 0, 0);
+    public static final long WRITE_TICK_MILLIS = 5;
   }
 
   private final Scheduler scheduler;
@@ -32,7 +36,12 @@ public final class BatchPacer {
       return;
     }
     long nowMillis = scheduler.getMillis();
-    if (full || nowMillis >= nextSendMillis) {
+    long tickMillis = pacing.tickMillis() * scheduler.getPacingLevel();
+    long delayMillis =
+        tickMillis > 0
+            ? tickMillis - Math.floorMod(nowMillis, tickMillis)
+            : Math.max(nextSendMillis, nowMillis) - nowMillis;
+    if (full || delayMillis == 0) {
       flushScheduled = true;
       scheduler.execute(() -> {
         flushScheduled = false;
@@ -41,7 +50,7 @@ public final class BatchPacer {
     } else {
       timerScheduled = true;
       scheduler.schedule(
-          nextSendMillis - nowMillis,
+          delayMillis,
           () -> {
             timerScheduled = false;
             sendBatches.run();

@@ -10,6 +10,13 @@ public interface Scheduler extends Executor {
   /** Returns monotonic milliseconds from an arbitrary origin. No safety rule depends on it. */
   long getMillis();
 
+  /**
+   * Returns 0, or a few units of delay if the process has enough clients to fill larger batches.
+   */
+  default int getPacingLevel() {
+    return 0;
+  }
+
   /** Runs {@code task} on this scheduler after {@code delayMillis}. Callable from any thread. */
   Timer schedule(long delayMillis, Runnable task);
 

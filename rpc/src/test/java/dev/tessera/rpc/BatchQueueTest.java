@@ -15,11 +15,18 @@ class BatchQueueTest {
   private final List<List<Integer>> batches = new ArrayList<>();
   private final List<CompletableFuture<Empty>> results = new ArrayList<>();
 
+  private int pacingLevel;
+
   private final Scheduler scheduler =
       new Scheduler() {
         @Override
         public long getMillis() {
           return 0;
+        }
+
+        @Override
+        public int getPacingLevel() {
+          return pacingLevel;
         }
 
         @Override
@@ -74,6 +81,20 @@ class BatchQueueTest {
   }
 
   @Test
+  void waitsForTheTickOnlyWithAPacingLevel() {
+    BatchQueue<Integer> queue = createQueue(new BatchPacer.Pacing(100, 0, 6));
+    addItems(queue, 1);
+    results.getLast().complete(Empty.INSTANCE);
+    pacingLevel = 1;
+    addItems(queue, 2);
+    addItems(queue, 3);
+    assertThat(batches).containsExactly(List.of(1));
+
+    timers.remove().run();
+    assertThat(batches).endsWith(List.of(2, 3));
+  }
+
+  @Test
   void sendsAnItemOfFullWeightAlone() {
     addItems(createQueue(BatchPacer.Pacing.NONE), 1, 10);
     assertThat(batches).containsExactly(List.of(1), List.of(10));
@@ -81,7 +102,7 @@ class BatchQueueTest {
 
   @Test
   void waitsForTheIntervalOnlyAfterABusyBatch() {
-    BatchQueue<Integer> queue = createQueue(new BatchPacer.Pacing(2, 5));
+    BatchQueue<Integer> queue = createQueue(new BatchPacer.Pacing(2, 5, 0));
     addItems(queue, 1);
     results.getLast().complete(Empty.INSTANCE);
     addItems(queue, 2, 3);

@@ -132,7 +132,7 @@ final class NodeArguments {
     flags.add("-XX:ActiveProcessorCount=" + Math.max(2, processorCount));
     // Little survives a young collection, and a growing one would fault on fresh pages under load.
     if (role == Role.GATEWAY && shareMib >= MIN_PRE_TOUCH_SHARE_MIB) {
-      long youngMib = Math.min(heapMib / 2, 2048);
+      long youngMib = heapMib / 2;
       flags.addAll(
           List.of(
               "-Xms" + (youngMib + 512) + "m",

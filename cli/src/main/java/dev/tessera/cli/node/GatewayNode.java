@@ -20,6 +20,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.netty.Addresses;
 import dev.tessera.rpc.netty.EventLoops;
+import dev.tessera.rpc.netty.NettyScheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -106,12 +108,13 @@ public final class GatewayNode extends NodeCommand {
             controlLoop.client(),
             coordinator::getMap,
             () -> createdGateway.thenCompose(Gateway::closeAllConnections));
+    IntSupplier pacingLevel =
+        () -> createdGateway.isDone() ? createdGateway.resultNow().getPacingLevel() : 0;
     Gateway gateway =
         new Gateway(
             createSettings(),
-            EventLoops.createPollingGroup("s3", capacity.threadCount),
-            createBackendFactory(
-                node, coordinator, directory, () -> createdGateway.resultNow().hasManyClients()),
+            EventLoops.createPollingGroup("s3", capacity.threadCount, pacingLevel),
+            createBackendFactory(node, coordinator, directory, pacingLevel),
             id -> findAccessKey(coordinator, id),
             node.getMeters());
     createdGateway.complete(gateway);
@@ -150,16 +153,13 @@ public final class GatewayNode extends NodeCommand {
   }
 
   private Function<EventLoop, Backends> createBackendFactory(
-      Node node,
-      CoordinatorClient coordinator,
-      GroupDirectory directory,
-      BooleanSupplier hasManyClients) {
+      Node node, CoordinatorClient coordinator, GroupDirectory directory, IntSupplier pacingLevel) {
     MeterRegistry meters = node.getMeters();
     MetadataCache metadataCache =
         new MetadataCache(capacity.cacheBytes / 3, Arena.global(), meters);
     BlobCache blobCache = new BlobCache(capacity.cacheBytes / 3 * 2);
     return eventLoop -> {
-      RpcLoop loop = node.wrapLoop(eventLoop);
+      RpcLoop loop = node.wrapLoop(new NettyScheduler(eventLoop, pacingLevel));
       return new Backends(
           new ValidatingMetadataClient(
               loop.scheduler(), loop.client(), directory, metadataCache, loop.random(), meters),
@@ -170,7 +170,6 @@ public final class GatewayNode extends NodeCommand {
               coordinator::getMap,
               () -> coordinator.refreshState(loop.scheduler()),
               blobCache,
-              hasManyClients,
               meters),
           coordinator.createBucketRegistry(loop.scheduler()),
           () -> coordinator.refreshState(loop.scheduler()),

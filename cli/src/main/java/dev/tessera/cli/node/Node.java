@@ -14,6 +14,7 @@ import dev.tessera.rpc.netty.Addresses;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import dev.tessera.rpc.netty.EventLoops;
 import dev.tessera.rpc.netty.NettyRpcServer;
+import dev.tessera.rpc.netty.NettyScheduler;
 import dev.tessera.witness.WitnessService;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -24,7 +25,6 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -106,11 +106,11 @@ final class Node {
 
   /** Returns one of the loops that serve incoming connections. */
   RpcLoop shareServerLoop() {
-    return wrapLoop(serverLoops.next());
+    return wrapLoop(new NettyScheduler(serverLoops.next()));
   }
 
-  RpcLoop wrapLoop(EventLoop eventLoop) {
-    return RpcLoop.of(eventLoop, credentials);
+  RpcLoop wrapLoop(NettyScheduler scheduler) {
+    return RpcLoop.of(scheduler, credentials);
   }
 
   RpcLoop startLoop(String name) {

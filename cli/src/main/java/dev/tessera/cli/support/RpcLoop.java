@@ -20,7 +20,10 @@ import java.util.random.RandomGenerator;
 /** An event loop with its RPC client and its source of random numbers. */
 public record RpcLoop(NettyScheduler scheduler, NettyRpcClient client, RandomGenerator random) {
   public static RpcLoop of(EventLoop eventLoop, ClusterCredentials credentials) {
-    NettyScheduler scheduler = new NettyScheduler(eventLoop);
+    return of(new NettyScheduler(eventLoop), credentials);
+  }
+
+  public static RpcLoop of(NettyScheduler scheduler, ClusterCredentials credentials) {
     return new RpcLoop(
         scheduler,
         new NettyRpcClient(scheduler, credentials),

@@ -27,7 +27,11 @@ final class BlobWriter {
   private static final int MAX_BATCH_BYTES = 512 << 10;
   private static final int MAX_BATCHES_IN_FLIGHT = 8;
   private static final BatchQueue.Policy POLICY =
-      new BatchQueue.Policy(1, MAX_BATCHES_IN_FLIGHT, MAX_BATCH_BYTES, new BatchPacer.Pacing(6, 4));
+      new BatchQueue.Policy(
+          1,
+          MAX_BATCHES_IN_FLIGHT,
+          MAX_BATCH_BYTES,
+          new BatchPacer.Pacing(6, 4, BatchPacer.Pacing.WRITE_TICK_MILLIS));
   private static final long MAX_PENDING_BYTES = 256 << 20;
   private static final long WRITE_TIMEOUT_MILLIS = 15_000;
   private static final long RETRY_DELAY_MILLIS = 50;

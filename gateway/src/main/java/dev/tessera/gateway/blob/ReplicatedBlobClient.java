@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -49,7 +48,6 @@ public final class ReplicatedBlobClient implements BlobClient {
    * @param random the source of blob IDs, which must be seeded differently for every client
    * @param mapRefresher brings {@code mapSupplier} up to date, and completes on {@code scheduler}
    * @param cache shared by all clients of the process
-   * @param hasManyClients whether storage nodes may delay small writes to commit more at once
    */
   public ReplicatedBlobClient(
       Scheduler scheduler,
@@ -58,14 +56,12 @@ public final class ReplicatedBlobClient implements BlobClient {
       Supplier<ClusterMap> mapSupplier,
       Supplier<CompletableFuture<Empty>> mapRefresher,
       BlobCache cache,
-      BooleanSupplier hasManyClients,
       MeterRegistry metrics) {
     this.cache = cache;
     VolumeDirectory directory = new VolumeDirectory(mapSupplier, mapRefresher);
     NodeHealth health = new NodeHealth(scheduler, client, directory, random);
     VolumeSelector selector = new VolumeSelector(scheduler, directory, health, random);
-    WriteContext context =
-        new WriteContext(scheduler, client, health, selector, generations, hasManyClients);
+    WriteContext context = new WriteContext(scheduler, client, health, selector, generations);
     smallWriter = new BlobWriter(context, cache, BlobRef.SLOTS_PER_BATCH, random, metrics);
     largeWriter = new BlobWriter(context, cache, 1, random, metrics);
     smallReader = new BlobReader(scheduler, client, directory, health, true, metrics);

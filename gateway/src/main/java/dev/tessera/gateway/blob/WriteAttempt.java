@@ -99,7 +99,7 @@ final class WriteAttempt {
             batchId,
             lengths,
             payload,
-            small && context.hasManyClients().getAsBoolean());
+            small && context.scheduler().getPacingLevel() > 0);
     var method = small ? BlobRpc.WRITE_SMALL_BLOBS : BlobRpc.WRITE_LARGE_BLOBS;
     Futures.onComplete(
         context.client().call(node.address(), method, request, RPC_TIMEOUT_MILLIS),

@@ -28,7 +28,8 @@ import java.util.concurrent.CompletableFuture;
  */
 final class GroupWriter {
   private static final BatchQueue.Policy REQUEST_POLICY =
-      new BatchQueue.Policy(4, 4, 256 << 10, new BatchPacer.Pacing(3, 3));
+      new BatchQueue.Policy(
+          4, 4, 256 << 10, new BatchPacer.Pacing(3, 3, BatchPacer.Pacing.WRITE_TICK_MILLIS));
   private static final long MIN_WRITE_TIMEOUT_MILLIS = 1_000;
   private static final long MAX_WRITE_TIMEOUT_MILLIS = 4_000;
 

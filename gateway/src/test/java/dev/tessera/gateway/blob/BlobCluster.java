@@ -153,7 +153,6 @@ final class BlobCluster implements AutoCloseable {
               () ->
                   CompletableFuture.runAsync(refreshMap, scheduler).thenApply(_ -> Empty.INSTANCE),
               cache,
-              () -> false,
               metrics);
     }
 

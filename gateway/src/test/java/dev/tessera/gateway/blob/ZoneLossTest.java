@@ -49,7 +49,6 @@ class ZoneLossTest implements RpcClient {
           () -> map,
           () -> completedFuture(Empty.INSTANCE),
           new BlobCache(0),
-          () -> false,
           metrics);
 
   /** Zone 0 has the IDs from 1 to {@link #ZONE_SIZE}. */

@@ -71,7 +71,7 @@ final class WritePipeline {
     this.pacer =
         new BatchPacer(
             term.getNode().scheduler(),
-            new BatchPacer.Pacing(BUSY_BATCH_MUTATION_COUNT, BUSY_INTERVAL_MILLIS),
+            new BatchPacer.Pacing(BUSY_BATCH_MUTATION_COUNT, BUSY_INTERVAL_MILLIS, 0),
             this::startBatch);
     this.lastVersion = Versions.getOpenVersion(record.epoch());
     this.fence = new WriteFence(lastVersion);

@@ -7,6 +7,7 @@ import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.function.IntSupplier;
 
 /** Creates epoll event loops. */
 public final class EventLoops {
@@ -22,9 +23,17 @@ public final class EventLoops {
    * a loop that serves batches does not show its load, and polling would only delay it.
    */
   public static EventLoopGroup createPollingGroup(String name, int threadCount) {
+    return createPollingGroup(name, threadCount, () -> 0);
+  }
+
+  /** Like the above, with a period that grows with {@code pacingLevel}. */
+  public static EventLoopGroup createPollingGroup(
+      String name, int threadCount, IntSupplier pacingLevel) {
     IoHandlerFactory factory = EpollIoHandler.newFactory();
     return createGroup(
-        name, threadCount, executor -> new PollingIoHandler(factory.newHandler(executor)));
+        name,
+        threadCount,
+        executor -> new PollingIoHandler(factory.newHandler(executor), pacingLevel));
   }
 
   private static EventLoopGroup createGroup(

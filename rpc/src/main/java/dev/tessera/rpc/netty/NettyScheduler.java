@@ -7,6 +7,7 @@ import dev.tessera.rpc.Scheduler;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.IntSupplier;
 
 /**
  * A {@link Scheduler} on a Netty event loop. An exception from a task goes to the thread's uncaught
@@ -14,13 +15,24 @@ import java.util.concurrent.RejectedExecutionException;
  */
 public final class NettyScheduler implements Scheduler {
   private final EventLoop eventLoop;
+  private final IntSupplier pacingLevel;
 
   public NettyScheduler(EventLoop eventLoop) {
+    this(eventLoop, () -> 0);
+  }
+
+  public NettyScheduler(EventLoop eventLoop, IntSupplier pacingLevel) {
+    this.pacingLevel = pacingLevel;
     this.eventLoop = eventLoop;
   }
 
   public EventLoop getEventLoop() {
     return eventLoop;
+  }
+
+  @Override
+  public int getPacingLevel() {
+    return pacingLevel.getAsInt();
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 
 /**
  * Makes a busy event loop poll on a fixed period instead of waiting for each event. Waking a
@@ -15,8 +16,10 @@ final class PollingIoHandler implements IoHandler {
   private static final long POLL_PERIOD_NANOS = 250_000;
   private static final long WINDOW_NANOS = 8_000_000;
 
-  /** Polling pays from about three events per period. */
-  private static final long MIN_BUSY_EVENTS_PER_SECOND = 12_000;
+  private static final long PERIOD_NANOS_PER_LEVEL = 500_000;
+
+  /** Polling pays from this many events. */
+  private static final long MIN_EVENTS_PER_PERIOD = 3;
 
   private static final IoHandlerContext NON_BLOCKING =
       new IoHandlerContext() {
@@ -37,12 +40,16 @@ final class PollingIoHandler implements IoHandler {
       };
 
   private final IoHandler delegate;
+  private final IntSupplier pacingLevel;
+  private long periodNanos;
   private long windowStartNanos = System.nanoTime();
   private long nextPollNanos = windowStartNanos;
   private long windowEventCount;
   private boolean polling;
 
-  PollingIoHandler(IoHandler delegate) {
+  /** At a higher {@code pacingLevel}, the loop polls from a lower event rate, and less often. */
+  PollingIoHandler(IoHandler delegate, IntSupplier pacingLevel) {
+    this.pacingLevel = pacingLevel;
     this.delegate = delegate;
   }
 
@@ -51,13 +58,14 @@ final class PollingIoHandler implements IoHandler {
     long nowNanos = System.nanoTime();
     long windowNanos = nowNanos - windowStartNanos;
     if (windowNanos >= WINDOW_NANOS) {
-      polling = windowEventCount * 1_000_000_000 / windowNanos >= MIN_BUSY_EVENTS_PER_SECOND;
+      periodNanos = Math.max(POLL_PERIOD_NANOS, pacingLevel.getAsInt() * PERIOD_NANOS_PER_LEVEL);
+      polling = windowEventCount * periodNanos >= MIN_EVENTS_PER_PERIOD * windowNanos;
       windowStartNanos = nowNanos;
       windowEventCount = 0;
     }
     long sleepNanos = polling && context.canBlock() ? Math.max(0, nextPollNanos - nowNanos) : 0;
     LockSupport.parkNanos(sleepNanos);
-    nextPollNanos = nowNanos + sleepNanos + POLL_PERIOD_NANOS;
+    nextPollNanos = nowNanos + sleepNanos + periodNanos;
     int eventCount = delegate.run(polling ? NON_BLOCKING : context);
     windowEventCount += eventCount;
     return eventCount;

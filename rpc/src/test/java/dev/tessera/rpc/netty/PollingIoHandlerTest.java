@@ -34,7 +34,8 @@ class PollingIoHandlerTest {
             public boolean isCompatible(Class<? extends IoHandle> handleType) {
               return false;
             }
-          });
+          },
+          () -> 0);
 
   private boolean runAndCheckBlocked() {
     handler.run(

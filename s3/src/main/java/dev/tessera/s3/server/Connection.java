@@ -32,6 +32,7 @@ import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,17 +60,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
       S3Error.INCOMPLETE_BODY.withMessage("The connection closed before the end of the body.");
 
   private final Channel channel;
-  private final LoopState loop;
+  private final Supplier<LoopState> loopSelector;
   private final ListenerState listener;
   private final long idleTimeoutMillis;
   private final boolean admitted;
   private final RequestDecoder decoder = new RequestDecoder(this::isReadyForInput);
+  private LoopState loop;
   private @Nullable Exchange exchange;
   private @Nullable ScheduledFuture<?> timeoutCheck;
   private long wireLength;
   private boolean reading = true;
 
   private boolean writing;
+  private boolean moving;
   private boolean malformed;
   private int idleCheckCount;
 
@@ -77,11 +80,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   Connection(
       Channel channel,
       LoopState loop,
+      Supplier<LoopState> loopSelector,
       ListenerState listener,
       long idleTimeoutMillis,
       boolean admitted) {
     this.channel = channel;
     this.loop = loop;
+    this.loopSelector = loopSelector;
     this.listener = listener;
     this.idleTimeoutMillis = idleTimeoutMillis;
     this.admitted = admitted;
@@ -89,6 +94,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
+    startTimeoutChecks();
+  }
+
+  private void startTimeoutChecks() {
     long periodMillis = (admitted ? idleTimeoutMillis : LINGER_MILLIS) / TIMEOUT_CHECKS_PER_PERIOD;
     timeoutCheck =
         channel
@@ -153,7 +162,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   boolean pollConnection() {
     return isConnected()
         && (!(channel instanceof EpollSocketChannel socket)
-            || socket.tcpInfo(loop.tcpInfo).state() == TCP_ESTABLISHED);
+            || socket.tcpInfo().state() == TCP_ESTABLISHED);
   }
 
   @Nullable SocketAddress getRemoteAddress() {
@@ -285,7 +294,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private ChannelFuture flushMessage(ByteBuf message) {
     writing = true;
     idleCheckCount = 0;
-    return channel.writeAndFlush(message);
+    loop.scheduleFlush(channel);
+    return channel.write(message);
   }
 
   private void finishResponse(Exchange current, boolean success) {
@@ -314,9 +324,52 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (current.keepAlive) {
       exchange = null;
       decoder.suspendIfBuffered();
+      if (!loopSelector.get().equals(loop)) {
+        runOnLoop(this::moveToSelectedLoop);
+      }
     } else {
       channel.close();
     }
+  }
+
+  /**
+   * Moves an idle connection. It gets no event from here until the other loop has registered it.
+   */
+  private void moveToSelectedLoop() {
+    LoopState target = loopSelector.get();
+    if (exchange != null || decoder.isSuspended() || !isConnected() || target.equals(loop)) {
+      return;
+    }
+    moving = true;
+    channel
+        .deregister()
+        .addListener(_ -> {
+          // The deregistration is a task, before which the loop may have read another request.
+          LoopState next = exchange == null && !decoder.isSuspended() ? target : loop;
+          requireNonNull(timeoutCheck).cancel(false);
+          loop = next;
+          next.eventLoop
+              .register(channel)
+              .addListener(registered -> {
+                moving = false;
+                if (registered.isSuccess()) {
+                  startTimeoutChecks();
+                }
+              });
+        });
+  }
+
+  /** Runs {@code task} on the connection's loop, even if that changes meanwhile. */
+  void runOnLoop(Runnable task) {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          if (channel.eventLoop().inEventLoop() && !moving) {
+            task.run();
+          } else {
+            runOnLoop(task);
+          }
+        });
   }
 
   /** A pipelined request waits until the previous response has been sent. */

@@ -1,27 +1,59 @@
 package dev.tessera.s3.server;
 
 import dev.tessera.s3.Timestamps;
-import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.util.AsciiString;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
 import java.util.HexFormat;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** What the connections of one event loop share. */
 final class LoopState {
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
   final RequestHandler handler;
-  final EpollTcpInfo tcpInfo = new EpollTcpInfo();
-  private long nextRequestId = new SecureRandom().nextLong();
+  final EventLoop eventLoop;
+  final int index;
+  final long threadId = Thread.currentThread().threadId();
+  private final AtomicLong requestCount = new AtomicLong();
+  private final long firstRequestId = new SecureRandom().nextLong();
+  private final Queue<Channel> unflushedChannels = new ArrayDeque<>();
   private long dateSeconds;
   private AsciiString date = AsciiString.EMPTY_STRING;
 
-  LoopState(RequestHandler handler) {
+  /** Call this on {@code eventLoop}. */
+  LoopState(RequestHandler handler, EventLoop eventLoop, int index) {
+    this.eventLoop = eventLoop;
+    this.index = index;
     this.handler = handler;
   }
 
   String createRequestId() {
-    return HEX.toHexDigits(nextRequestId++);
+    long count = requestCount.getPlain();
+    requestCount.setOpaque(count + 1);
+    return HEX.toHexDigits(firstRequestId + count);
+  }
+
+  /** Consecutive sends find the kernel's code and data in the CPU caches. */
+  void scheduleFlush(Channel channel) {
+    if (unflushedChannels.isEmpty()) {
+      eventLoop.execute(this::flushChannels);
+    }
+    unflushedChannels.add(channel);
+  }
+
+  private void flushChannels() {
+    for (Channel channel; (channel = unflushedChannels.poll()) != null; ) {
+      channel.flush();
+    }
+  }
+
+  /** Callable from any thread. */
+  long getRequestCount() {
+    return requestCount.getOpaque();
   }
 
   /** Returns the value of the {@code Date} header. */

@@ -1,6 +1,5 @@
 package dev.tessera.s3.server;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -17,10 +16,12 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,9 @@ public final class S3Server implements AutoCloseable {
   private final EventLoopGroup loops;
   private final Class<? extends ServerChannel> channelType;
   private final EventLoop acceptorLoop;
-  private final Map<EventExecutor, LoopState> loopStates = new HashMap<>();
+  private final List<LoopState> loopStates = new ArrayList<>();
+  private final LoopBalancer balancer;
+  private final Future<?> balancing;
   private final ChannelGroup connections;
   private final @Nullable CertificateLoader certificates;
   private final InetSocketAddress address;
@@ -69,13 +72,21 @@ public final class S3Server implements AutoCloseable {
     this.connections = new DefaultChannelGroup(acceptorLoop);
     this.certificates = settings.tls() == null ? null : new CertificateLoader(settings.tls());
     for (EventExecutor loop : loops) {
-      loopStates.put(
-          loop,
-          new LoopState(
-              loop.submit(() -> handlerFactory.apply((EventLoop) loop))
-                  .syncUninterruptibly()
-                  .getNow()));
+      EventLoop eventLoop = (EventLoop) loop;
+      int index = loopStates.size();
+      loopStates.add(
+          loop.submit(() -> new LoopState(handlerFactory.apply(eventLoop), eventLoop, index))
+              .syncUninterruptibly()
+              .getNow());
     }
+    this.balancer = new LoopBalancer(loopStates.size());
+    LoopBalancer.Sampler sampler = new LoopBalancer.Sampler(loopStates);
+    this.balancing =
+        acceptorLoop.scheduleWithFixedDelay(
+            () -> balancer.addSample(sampler.takeSample(connections.size())),
+            LoopBalancer.PERIOD_MILLIS,
+            LoopBalancer.PERIOD_MILLIS,
+            TimeUnit.MILLISECONDS);
     Channel channel =
         bindListener(settings.listenAddress(), listenerState).syncUninterruptibly().channel();
     this.listener = completedFuture(channel);
@@ -84,6 +95,11 @@ public final class S3Server implements AutoCloseable {
 
   public InetSocketAddress getAddress() {
     return address;
+  }
+
+  /** Returns how many units of delay larger batches are worth now, from 0 to 2. */
+  public int getPacingLevel() {
+    return balancer.getPacingLevel();
   }
 
   public int getConnectionCount() {
@@ -98,14 +114,14 @@ public final class S3Server implements AutoCloseable {
     ListenerState previous = listenerState;
     previous.revoked = true;
     if (previous.draining) {
-      return toFuture(connections.close());
+      return toFuture(closeConnections());
     }
     ListenerState next = new ListenerState();
     listenerState = next;
     listener =
         closeListener()
             .thenCompose(_ -> {
-              connections.close();
+              closeConnections();
               ChannelFuture bound = bindListener(address, next);
               return toFuture(bound).thenApply(_ -> bound.channel());
             });
@@ -123,7 +139,7 @@ public final class S3Server implements AutoCloseable {
             TimeUnit.MILLISECONDS);
     Future<?> timeout =
         acceptorLoop.schedule(
-            () -> connections.close(), DRAIN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+            () -> closeConnections(), DRAIN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     return closeListener()
         .thenCompose(_ -> toFuture(connections.newCloseFuture()))
         .whenComplete((_, failure) -> {
@@ -141,6 +157,7 @@ public final class S3Server implements AutoCloseable {
       closed = closeListener().thenCompose(_ -> closeAllConnections());
     }
     closed.join();
+    balancing.cancel(false);
     if (certificates != null) {
       certificates.close();
     }
@@ -152,11 +169,21 @@ public final class S3Server implements AutoCloseable {
         .exceptionally(failure -> false);
   }
 
+  private Future<?> closeConnections() {
+    Future<?> closed = connections.newCloseFuture();
+    runOnEachConnection((channel, _) -> channel.close());
+    return closed;
+  }
+
   private void closeIdleConnections() {
+    runOnEachConnection((_, connection) -> connection.closeIfIdle());
+  }
+
+  private void runOnEachConnection(BiConsumer<Channel, Connection> action) {
     for (Channel channel : connections) {
       Connection connection = channel.pipeline().get(Connection.class);
       if (connection != null) {
-        channel.eventLoop().execute(connection::closeIfIdle);
+        connection.runOnLoop(() -> action.accept(channel, connection));
       }
     }
   }
@@ -183,19 +210,33 @@ public final class S3Server implements AutoCloseable {
   }
 
   private void initializeConnection(Channel channel, ListenerState state) {
-    connections.add(channel);
-    int excess = connections.size() - settings.maxConnections();
-    if (state.revoked || excess > MAX_REJECTED_CONNECTIONS) {
+    int excess = connections.size() + 1 - settings.maxConnections();
+    if (excess > MAX_REJECTED_CONNECTIONS) {
       channel.close();
       return;
     }
     if (certificates != null) {
       channel.pipeline().addLast(certificates.getContext().newHandler(channel.alloc()));
     }
-    LoopState loop = requireNonNull(loopStates.get(channel.eventLoop()));
+    LoopState loop =
+        loopStates.stream()
+            .filter(candidate -> candidate.eventLoop.inEventLoop())
+            .findAny()
+            .orElseThrow();
+    int hash = ThreadLocalRandom.current().nextInt();
     Connection connection =
-        new Connection(channel, loop, state, settings.idleTimeoutMillis(), excess <= 0);
+        new Connection(
+            channel,
+            loop,
+            () -> loopStates.get(balancer.selectLoop(loop.index, hash)),
+            state,
+            settings.idleTimeoutMillis(),
+            excess <= 0);
     channel.pipeline().addLast(connection.getDecoder(), connection);
+    connections.add(channel);
+    if (state.revoked) {
+      channel.close();
+    }
   }
 
   private static CompletableFuture<Boolean> toFuture(Future<?> future) {
