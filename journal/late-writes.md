@@ -24,6 +24,9 @@ The price is one more commit for a write whose key was written in the few millis
 Storing every call's result would add a row to every write. Only a *retry* can have an earlier attempt, so only retries are stored, in the existing request history under the numbers of their earlier attempts. The hash covers the content, so a client that
 reuses an ID for other data loses nothing. A retried conditional PUT whose first attempt committed still gets 412, as at Amazon.
 
+A bucket change gives its invocation to the empty write that precedes it, and ends with 503 if a later attempt has made that write. The retry may yet fail, so its result cannot be returned, and
+a call without attempt numbers is not checked, because its retry would be stopped too. Versioning, lock and lifecycle changes make the same write: their own hash includes the revision, which a late attempt reads anew.
+
 We had hoped to delete the deadlines and the [closing of connections after a gap](clock-gaps.md). They stay: they are the only bound for a client with no invocation ID whose disconnect is hidden.
 
 **Timestamps.** A gateway with a slow clock made `LastModified` go backward. Taking the maximum with the previous object fixes that, but leaves equal timestamps, which sync tools skip too, and does nothing after a DELETE. So the gateway also lets the storage nodes' clocks outvote its own.

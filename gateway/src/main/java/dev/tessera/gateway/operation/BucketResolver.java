@@ -10,7 +10,6 @@ import dev.tessera.gateway.metadata.VersionClient;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
-import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.rpc.Futures;
@@ -26,10 +25,6 @@ import java.util.function.Function;
 final class BucketResolver {
   private static final int MAX_ATTEMPTS = 5;
   private static final byte[] NO_DELIMITER = new byte[0];
-
-  /** Changes nothing, because no bucket has ID 0. */
-  private static final Mutation DEADLINE_CHECK =
-      new Mutation.DeleteObject(ObjectKey.of(0, ""), Condition.NONE);
 
   private final BucketRegistry registry;
   private final MetadataClient metadata;
@@ -81,10 +76,24 @@ final class BucketResolver {
     return registry
         .fetchDeadline()
         .thenCompose(deadlineMillis ->
-            metadata
-                .writeMutation(DEADLINE_CHECK, request.createWriteSource(null))
+            checkOrder(request)
                 .thenCompose(_ -> request.recheckAuthorization())
                 .thenApply(_ -> deadlineMillis));
+  }
+
+  /** Fails if a later attempt of the request's SDK call has passed this check. */
+  CompletableFuture<?> checkAttempt(Request request) {
+    return Invocations.findNumberedInvocation(request) == null
+        ? completedFuture(true)
+        : checkOrder(request);
+  }
+
+  private CompletableFuture<?> checkOrder(Request request) {
+    return metadata
+        .writeMutation(
+            Mutation.DeleteObject.ORDER_CHECK,
+            request.createWriteSource(Invocations.findNumberedInvocation(request)))
+        .thenAccept(result -> Failures.checkStatus(result.status()));
   }
 
   /** Deletes a bucket, or fails with the reason why it remains. */

@@ -116,6 +116,7 @@ record BucketSettingsOperations(Store store) {
             bucket -> new BucketSettingsClient(store.metadata()).getSettings(bucket.id()));
   }
 
+  /** Checks the attempt after the settings were read, so a retry's commit fails its revision. */
   private CompletableFuture<BucketSettings> changeSettings(
       Request request, UnaryOperator<BucketSettings> change) {
     return store
@@ -128,8 +129,10 @@ record BucketSettingsOperations(Store store) {
                         bucket.id(),
                         change,
                         mutation ->
-                            request
-                                .recheckAuthorization()
+                            store
+                                .buckets()
+                                .checkAttempt(request)
+                                .thenCompose(_ -> request.recheckAuthorization())
                                 .thenCompose(_ -> store.writeMutation(request, mutation))));
   }
 

@@ -17,6 +17,15 @@ final class Invocations {
 
   private Invocations() {}
 
+  /**
+   * Returns the invocation for the order check of a bucket change, or null if it has no attempt
+   * number, without which a retry would be rejected as an earlier attempt.
+   */
+  static @Nullable Invocation findNumberedInvocation(Request request) {
+    Invocation invocation = findInvocation(request, Mutation.DeleteObject.ORDER_CHECK);
+    return invocation == null || invocation.attemptNumber() == 0 ? null : invocation;
+  }
+
   /** The hash covers the content, so a client that reuses an ID for other data loses nothing. */
   static @Nullable Invocation findInvocation(Request request, Mutation mutation) {
     HttpHeaders headers = request.head.headers();
@@ -28,6 +37,8 @@ final class Invocations {
         switch (mutation) {
           case Mutation.PutObject put -> put.object().summary().etag();
           case Mutation.PutPart put -> put.part().summary().etag();
+          // PUT and DELETE of a bucket or its configuration have the same URI and order check.
+          case Mutation.DeleteObject _ -> request.exchange.getRequest().method().name();
           case Mutation.SetTags setTags -> setTags.tags().toString();
           // One DeleteObjects call may name several versions of a key.
           case Mutation.DeleteVersion delete -> delete.versionId().format();

@@ -1,5 +1,6 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
@@ -39,10 +40,15 @@ public final class RetryHistory {
     results.restore(view);
   }
 
-  @Nullable MutationResult findResult(Invocation invocation) {
+  @Nullable MutationResult findResult(Invocation invocation, Mutation mutation) {
     List<MutationResult> stored =
         results.findResult(new WriteRequest.Id(invocation.hash(), invocation.attemptNumber()));
-    return stored == null ? null : stored.getFirst();
+    if (stored == null) {
+      return null;
+    }
+    return mutation.key().equals(Mutation.DeleteObject.ORDER_CHECK.key())
+        ? MutationResult.of(MutationStatus.ATTEMPT_ABORTED)
+        : stored.getFirst();
   }
 
   /** Stores {@code result} for the attempts that may precede {@code invocation}. */

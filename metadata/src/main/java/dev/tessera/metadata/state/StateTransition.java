@@ -134,7 +134,10 @@ final class StateTransition {
     for (int index = 0; index < request.mutations().size(); index++) {
       WriteRequest.Origin origin = request.findOrigin(index);
       WriteRequest.Invocation invocation = origin == null ? null : origin.invocation();
-      MutationResult result = invocation == null ? null : retries.findResult(invocation);
+      MutationResult result =
+          invocation == null
+              ? null
+              : retries.findResult(invocation, request.mutations().get(index));
       if (result != null) {
         repeatedIndexes.add(index);
       } else if (isStale.test(index)) {

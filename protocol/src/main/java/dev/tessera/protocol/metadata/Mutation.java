@@ -48,6 +48,13 @@ public sealed interface Mutation {
    */
   @Tag(2)
   record DeleteObject(ObjectKey key, Condition condition, long timeMillis) implements Mutation {
+    /**
+     * Precedes a bucket change, and changes nothing, because no bucket has ID 0. Its result is
+     * {@link MutationStatus#ATTEMPT_ABORTED} if a later attempt of its SDK call has written it.
+     */
+    public static final DeleteObject ORDER_CHECK =
+        new DeleteObject(ObjectKey.of(0, ""), Condition.NONE);
+
     public DeleteObject(ObjectKey key, Condition condition) {
       this(key, condition, 0);
     }

@@ -10,7 +10,7 @@ public enum MutationStatus {
   /** The bucket is deleted, or an attempt to delete it is undecided. */
   BUCKET_CLOSED,
   BUCKET_NOT_EMPTY,
-  /** The attempt to delete the bucket was already undone. */
+  /** The attempt to delete the bucket was already undone, or a retry has replaced the attempt. */
   ATTEMPT_ABORTED,
   /** The group does not own the key. */
   WRONG_RANGE,

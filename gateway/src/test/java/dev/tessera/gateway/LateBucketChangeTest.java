@@ -1,0 +1,74 @@
+package dev.tessera.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** The first attempt of an SDK call arrives after its retry, on a connection that is still open. */
+class LateBucketChangeTest extends GatewayFixture {
+  private static final String REJECTED = "503 ServiceUnavailable";
+  private static final String CORS =
+      "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin>"
+          + "<AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>";
+  private static final String VERSIONING =
+      "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>";
+
+  @Test
+  void rejectsLateCreation() throws IOException {
+    assertThat(sendAttempt(2, "PUT", "/albums", "")).isEqualTo("200");
+    s3.deleteBucket(request -> request.bucket("albums"));
+
+    assertThat(sendAttempt(1, "PUT", "/albums", "")).isEqualTo(REJECTED);
+    assertError(404, "NoSuchBucket", () -> s3.listObjectsV2(request -> request.bucket("albums")));
+  }
+
+  @Test
+  void rejectsLateDeletion() throws IOException {
+    assertThat(sendAttempt(2, "DELETE", "/photos", "")).isEqualTo("204");
+    s3.createBucket(request -> request.bucket(BUCKET));
+
+    assertThat(sendAttempt(1, "DELETE", "/photos", "")).isEqualTo(REJECTED);
+    assertThat(getOutcome(sign("GET", "/photos", ""))).isEqualTo("200");
+  }
+
+  @Test
+  void rejectsLateCorsConfiguration() throws IOException {
+    assertThat(sendAttempt(3, "PUT", "/photos?cors", CORS)).isEqualTo("200");
+    s3.deleteBucketCors(request -> request.bucket(BUCKET));
+
+    assertThat(sendAttempt(1, "PUT", "/photos?cors", CORS)).isEqualTo(REJECTED);
+    assertThat(sendAttempt(2, "PUT", "/photos?cors", CORS)).isEqualTo(REJECTED);
+    assertThat(getOutcome(sign("GET", "/photos?cors", "")))
+        .isEqualTo("404 NoSuchCORSConfiguration");
+  }
+
+  @Test
+  void rejectsLateSuspensionOfVersioning() throws IOException {
+    String target = "/photos?versioning";
+    assertThat(sendAttempt(2, "PUT", target, VERSIONING.formatted("Suspended"))).isEqualTo("200");
+    assertThat(getOutcome(sign("PUT", target, VERSIONING.formatted("Enabled")))).isEqualTo("200");
+
+    assertThat(sendAttempt(1, "PUT", target, VERSIONING.formatted("Suspended")))
+        .isEqualTo(REJECTED);
+    assertThat(s3.getBucketVersioning(request -> request.bucket(BUCKET)).statusAsString())
+        .isEqualTo("Enabled");
+  }
+
+  @Test
+  void acceptsEveryRetryWithOrWithoutAttemptNumber() throws IOException {
+    for (int attemptNumber = 1; attemptNumber <= 3; attemptNumber++) {
+      assertThat(sendAttempt(attemptNumber, "PUT", "/photos?cors", CORS)).isEqualTo("200");
+      assertThat(getOutcome(sign("PUT", "/photos?cors", CORS, "amz-sdk-invocation-id", "other")))
+          .isEqualTo("200");
+    }
+    assertThat(sendAttempt(1, "DELETE", "/photos?cors", "")).isEqualTo("204");
+  }
+
+  private String sendAttempt(int attemptNumber, String method, String target, String body)
+      throws IOException {
+    String attempt = "attempt=" + attemptNumber + "; max=4";
+    return getOutcome(
+        sign(method, target, body, "amz-sdk-invocation-id", "id", "amz-sdk-request", attempt));
+  }
+}
