@@ -393,7 +393,7 @@ more than three storage nodes, direct I/O alignment, alerts, and an internal exc
     or writes while a replica and the coordinators are down, or use further observers. The manual states the limit; the requirements do not allow it.
 19. **A partition between client and gateway lets an abandoned write undo a later one. Open for clients without such a retry; fixed for bucket changes with one.** Cuts of 1.5 to 6 s did so in both runs: TCP delivers the request after the heal, before the FIN.
     In run 3, at least 35 object writes applied late, none of them after an acknowledged retry with an invocation ID, which is the documented limit. Bucket changes also applied late after such a retry, and [no longer do](late-writes.md).
-20. **A sealed segment that is zeroed at its full length leaves `status` healthy** until the scrubber or a read reaches it, as documented for corrupt bytes.
+20. **A sealed segment that is zeroed at its full length left `status` healthy** until the scrubber or a read reached it. **Fixed:** a start verifies both ends of each segment.
 21. **`bucket lost-objects` omitted the last upload** when all nodes were killed just after it and lost their segments, in three of three runs after a load, for as long as it was watched (up to a minute).
     By reading, no index had the blob, so only orphan collection finds it. Other lost blobs kept `status` at 1. Two attempts to lose one recent blob in isolation were reported at once.
 22. **Exactly two restored coordinators elect no leader,** although the manual promised recovery without an operator. `status` names the procedure, which works, and the manual now does too.

@@ -14,8 +14,8 @@ copy left. A machine whose disk was replaced twice left its volumes blocked.
 | Two bit masks in the batch's index row, corrupt and lost | Chosen. The update that replaces or deletes a record clears them, so the counters cannot drift. |
 
 A start compares file lengths, one `stat` for each segment, and verifies differing segments in the background. Meanwhile each counts as a
-corrupt blob of every volume. Open segments are verified before the start ends, because their length proves nothing. A sealed segment of the right
-length is left to the scrubber.
+corrupt blob of every volume. Open segments are verified before the start ends, because their length proves nothing. Of a sealed segment of the right
+length, the first and the last live block are verified in the background, which finds a zeroed file; the rest is left to the scrubber. Whole records could be megabytes each.
 
 No node can notice a blob that every index lacks. The orphan collector already reads all references, so it sends each to one replica for a lookup.
 Counting the marked blobs would be cheaper, but the Bloom filter's false positives would hide single losses.

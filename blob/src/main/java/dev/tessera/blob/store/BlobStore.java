@@ -143,13 +143,13 @@ public final class BlobStore implements AutoCloseable {
     }
   }
 
-  private static long getChecksumsOffset(BlobRange range, BlobLocation location) {
+  static long getChecksumsOffset(BlobRange range, BlobLocation location) {
     return (long) location.offset()
         + SegmentFormat.HEADER_LENGTH
         + (long) range.firstBlock() * Integer.BYTES;
   }
 
-  private static long getDataOffset(BlobRange range, BlobLocation location) {
+  static long getDataOffset(BlobRange range, BlobLocation location) {
     return (long) location.offset()
         + SegmentFormat.HEADER_LENGTH
         + BlobRange.ofBlob(range.blob()).getChecksumsLength()

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares the length of each segment file with the index, and verifies the records of a segment
- * that differs. Unlike the scrubber, it reads no other segment.
+ * that differs. Of the other segments it reads two blocks, once after the start.
  */
 public final class SegmentChecker {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentChecker.class);
@@ -20,6 +20,8 @@ public final class SegmentChecker {
 
   /** The file length at which each differing segment was verified, by segment ID. */
   private final Map<Integer, Long> verifiedLengths = new HashMap<>();
+
+  private boolean endsChecked;
 
   /** Compares the lengths, so that {@link #getUnverifiedCount} is valid from the first report. */
   public SegmentChecker(BlobStore store) {
@@ -35,23 +37,44 @@ public final class SegmentChecker {
   /** Marks the corrupt records of all differing segments. Call it from one thread. */
   public void checkSegments() throws InterruptedException {
     compareLengths();
-    if (unverifiedIds.isEmpty()) {
+    if (endsChecked && unverifiedIds.isEmpty()) {
       return;
     }
     SegmentReader reader = new SegmentReader(store);
     for (int segmentId : List.copyOf(unverifiedIds)) {
-      // A log must not keep appending to a file that has been deleted or replaced.
-      store.sealSegment(segmentId);
-      long fileLength = store.getFiles().readLength(segmentId);
-      LOG.warn(
-          "Verifying segmentId={}, which has fileLength={} and indexedLength={}",
-          segmentId,
-          fileLength,
-          store.getIndex().getSegment(segmentId).length());
-      reader.readSegment(segmentId, (_, _) -> true);
-      verifiedLengths.put(segmentId, fileLength);
-      unverifiedIds.remove(segmentId);
+      verifySegment(reader, segmentId);
     }
+    if (!endsChecked) {
+      checkEnds(reader);
+      endsChecked = true;
+    }
+  }
+
+  /** Finds the segments that have the indexed length but other content, such as zeros. */
+  private void checkEnds(SegmentReader reader) throws InterruptedException {
+    for (SegmentState segment : store.getIndex().listSegments()) {
+      if (segment.sealed()
+          && !verifiedLengths.containsKey(segment.id())
+          && !reader.verifyEnds(segment.id())
+          && store.getIndex().getSegment(segment.id()).liveBytes() > 0) {
+        unverifiedIds.add(segment.id());
+        verifySegment(reader, segment.id());
+      }
+    }
+  }
+
+  private void verifySegment(SegmentReader reader, int segmentId) throws InterruptedException {
+    // A log must not keep appending to a file that has been deleted or replaced.
+    store.sealSegment(segmentId);
+    long fileLength = store.getFiles().readLength(segmentId);
+    LOG.warn(
+        "Verifying segmentId={}, which has fileLength={} and indexedLength={}",
+        segmentId,
+        fileLength,
+        store.getIndex().getSegment(segmentId).length());
+    reader.readSegment(segmentId, (_, _) -> true);
+    verifiedLengths.put(segmentId, fileLength);
+    unverifiedIds.remove(segmentId);
   }
 
   private void compareLengths() {

@@ -56,6 +56,40 @@ final class SegmentReader {
     }
   }
 
+  /** Returns whether the first and the last block of a segment's live records are intact. */
+  boolean verifyEnds(int segmentId) throws InterruptedException {
+    List<LocatedBlob> records = store.getIndex().listSegmentBlobs(segmentId);
+    return records.isEmpty()
+        || (verifyBlock(records.getFirst(), 0)
+            && verifyBlock(records.getLast(), records.getLast().blob().length() - 1));
+  }
+
+  private boolean verifyBlock(LocatedBlob record, int blobOffset) throws InterruptedException {
+    BlobRange range = BlobRange.ofBytes(record.blob(), blobOffset, 1);
+    BlobLocation location = record.location();
+    ByteBuffer encoded = ByteBuffer.allocate(range.getEncodedLength());
+    int checksumsLength = range.getChecksumsLength();
+    return copyBytes(
+            location.segmentId(),
+            BlobStore.getChecksumsOffset(range, location),
+            encoded.slice(0, checksumsLength))
+        && copyBytes(
+            location.segmentId(),
+            BlobStore.getDataOffset(range, location),
+            encoded.slice(checksumsLength, range.getDataLength()))
+        && range.verify(encoded);
+  }
+
+  /** Returns whether the segment had enough bytes from {@code offset} to fill {@code output}. */
+  private boolean copyBytes(int segmentId, long offset, ByteBuffer output)
+      throws InterruptedException {
+    int skippedLength = (int) (offset % SegmentFormat.ALIGNMENT);
+    int end = skippedLength + output.remaining();
+    readBlocks(segmentId, (int) (offset - skippedLength), SegmentFormat.alignUp(end));
+    output.put(buffer.slice(skippedLength, output.remaining()));
+    return end <= buffer.position();
+  }
+
   /** Reads as much as possible; the buffer's position tells how much that was. */
   private void readBlocks(int segmentId, int start, int length) throws InterruptedException {
     buffer.clear().limit(length);

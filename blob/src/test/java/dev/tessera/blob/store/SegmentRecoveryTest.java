@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -256,6 +257,34 @@ class SegmentRecoveryTest {
     Files.createDirectory(new SegmentFiles(directory.resolve("segments")).getPath(1));
     try (BlobStore store = openStore(directory)) {
       assertThat(readBlob(store, writeBlob(store, new byte[10]))).isEqualTo(ReadStatus.FOUND);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 100", "0, 30", "70, 100"})
+  void findsZeroedSealedSegmentAtTheStart(int startPercent, int endPercent) throws Exception {
+    List<BlobRef> blobs = new ArrayList<>();
+    try (BlobStore store = openStore(directory)) {
+      byte[] content = new byte[10_000];
+      Arrays.fill(content, (byte) 1);
+      for (int count = 0; count < 10; count++) {
+        blobs.add(writeBlob(store, content));
+      }
+      store.sealSegment(1);
+    }
+    Path path = new SegmentFiles(directory.resolve("segments")).getPath(1);
+    byte[] bytes = Files.readAllBytes(path);
+    Arrays.fill(
+        bytes, bytes.length * startPercent / 100, bytes.length * endPercent / 100, (byte) 0);
+    Files.write(path, bytes);
+
+    try (BlobStore store = openStore(directory)) {
+      new SegmentChecker(store).checkSegments();
+      long reportedCount = store.getCorruptRecords().countCorrupt();
+      assertThat(reportedCount)
+          .isGreaterThan(2)
+          .isEqualTo(
+              blobs.stream().filter(blob -> readBlob(store, blob) == ReadStatus.CORRUPT).count());
     }
   }
 
