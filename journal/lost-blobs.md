@@ -41,6 +41,9 @@ two more after it. Each second writes a blob, often with two copies, and reads a
 
 Letting a move finish despite a lost blob was rejected: the mark is up to 10 s old, so an outgoing replica that has just returned with the only copy would be dropped.
 
+After two machines were wiped in turn, the volumes that were not blocked all turned read-only for their repair, and PUTs stalled for the whole copy. A volume in repair counts toward the 12 writable ones,
+because otherwise each repair would add volumes for good. So each plan now ends with a check, and creates a single volume if none would take a write.
+
 ## Recovery of corrupt segments
 
 `SegmentRecoveryTest` applies eight kinds of fault, with a complete, an outdated and a deleted index. It found that a header whose first byte became `0xFF` passed

@@ -150,11 +150,19 @@ final class ModeledBlobCluster {
         .isEmpty();
   }
 
+  /** Returns the number of nodes that the failure detector considers live. */
+  long countLiveNodes() {
+    return state.map().nodes().stream().filter(node -> node.live()).count();
+  }
+
+  List<Volume> listWritableVolumes() {
+    return listVolumes().stream()
+        .filter(volume -> volume.writable() && listRunning(volume).size() >= 2)
+        .toList();
+  }
+
   private void writeBlob() {
-    List<Volume> writable =
-        listVolumes().stream()
-            .filter(volume -> volume.writable() && listRunning(volume).size() >= 2)
-            .toList();
+    List<Volume> writable = listWritableVolumes();
     assertThat(writable).as("writable volumes at step=%d", stepCount).isNotEmpty();
     Volume volume = writable.get(random.nextInt(writable.size()));
     List<ModeledBlobNode> receivers = new ArrayList<>(listRunning(volume));

@@ -143,6 +143,27 @@ class VolumeRecoveryTest {
   }
 
   @Test
+  void keepsWritableVolumeWhenSecondMachineIsWipedDuringTheRepair() {
+    for (int stepCount = 0; stepCount < 2 * REPLACE_AFTER_STEPS; stepCount++) {
+      ModeledBlobCluster cluster = new ModeledBlobCluster(stepCount);
+      cluster.writesBlobs = false;
+      cluster.wipeNode(cluster.nodes.get(1), "host1");
+      cluster.runSteps(stepCount);
+      cluster.wipeNode(cluster.nodes.get(2), "host2");
+      for (int step = 0; step < 3 * REPLACE_AFTER_STEPS; step++) {
+        cluster.runSteps(1);
+        if (cluster.countLiveNodes() == 3) {
+          assertThat(cluster.listWritableVolumes())
+              .as("stepCount=%d step=%d", stepCount, step)
+              .isNotEmpty();
+        }
+      }
+      assertThat(cluster.countLiveNodes()).isEqualTo(3);
+      assertThat(cluster.listVolumes()).hasSizeLessThanOrEqualTo(2 * 12 + 1);
+    }
+  }
+
+  @Test
   void lostBlobsDelayNeitherTheRepairOfOtherBlobsNorWrites() {
     ModeledBlobCluster cluster = new ModeledBlobCluster(1);
     for (Volume volume : cluster.listVolumes()) {

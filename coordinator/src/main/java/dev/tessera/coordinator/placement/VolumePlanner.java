@@ -99,7 +99,27 @@ final class VolumePlanner {
     if (!createVolumes()) {
       balanceVolumes(volume -> volume.getLiveBytes() < EMPTY_VOLUME_BYTES);
     }
+    ensureWritableVolume();
     return List.copyOf(changed.values());
+  }
+
+  /** Creates one volume if all that offer space are read-only until their repair or move ends. */
+  private void ensureWritableVolume() {
+    int lastId = getLastVolumeId();
+    if (NodePool.countReplicaSets(hosts) > 0
+        && !changed.containsKey(lastId + 1)
+        && view.getVolumes().stream().noneMatch(this::acceptsWrites)) {
+      NodePool candidates =
+          new NodePool(hosts, new HashMap<>(), ObservedNode::getCapacityBytes, random);
+      putVolume(new Volume(lastId + 1, 1, NodePool.toRefs(candidates.takeReplicaSet()), true));
+    }
+  }
+
+  /** Returns whether the volume takes blobs once this plan is applied. */
+  private boolean acceptsWrites(VolumeView state) {
+    return changed.getOrDefault(state.getVolume().id(), state.getVolume()).writable()
+        && offersSpace(state)
+        && state.getTarget().stream().filter(ObservedNode::isLive).count() >= 2;
   }
 
   private static long countLiveMembers(VolumeView volume) {
@@ -246,12 +266,16 @@ final class VolumePlanner {
       }
     }
     NodePool byCount = new NodePool(hosts, writableCounts, ObservedNode::getCapacityBytes, random);
-    List<Volume> existing = view.getMap().volumes();
-    int lastId = existing.isEmpty() ? 0 : existing.getLast().id();
+    int lastId = getLastVolumeId();
     for (int index = 1; index <= Math.min(missingCount, MAX_NEW_VOLUMES); index++) {
       putVolume(new Volume(lastId + index, 1, NodePool.toRefs(byCount.takeReplicaSet()), true));
     }
     return missingCount > 0;
+  }
+
+  private int getLastVolumeId() {
+    List<Volume> existing = view.getMap().volumes();
+    return existing.isEmpty() ? 0 : existing.getLast().id();
   }
 
   /** Returns whether the volume takes blobs, or will when its repair or move has finished. */
