@@ -396,6 +396,7 @@ more than three storage nodes, direct I/O alignment, alerts, and an internal exc
 20. **A sealed segment that is zeroed at its full length left `status` healthy** until the scrubber or a read reached it. **Fixed:** a start verifies both ends of each segment.
 21. **`bucket lost-objects` omitted the last upload** when all nodes were killed just after it and lost their segments, in three of three runs after a load, for as long as it was watched (up to a minute).
     By reading, no index had the blob, so only orphan collection finds it. Other lost blobs kept `status` at 1. Two attempts to lose one recent blob in isolation were reported at once.
+    **Fixed:** a node that finds a missing segment [checks all references](lost-blobs.md) to its volumes.
 22. **Exactly two restored coordinators elect no leader,** although the manual promised recovery without an operator. `status` names the procedure, which works, and the manual now does too.
 
 ### Changed tests

@@ -20,6 +20,9 @@ length, the first and the last live block are verified in the background, which 
 No node can notice a blob that every index lacks. The orphan collector already reads all references, so it sends each to one replica for a lookup.
 Counting the marked blobs would be cheaper, but the Bloom filter's false positives would hide single losses.
 
+That round comes every five minutes at best, and a crash leaves the newest blobs unindexed. So a node that finds a missing or corrupt segment scans the references itself. Starting a round early would
+need a request to the collector, two grace periods and a fence, and would still skip leased generations. Scanning after every crash would also cover a node that lost only unindexed records, but costs each restart a scan of all metadata.
+
 Keys come from a scan by the command. A reverse index would add a row to every PUT for an event that should never happen.
 
 ## When an old replica may be dropped

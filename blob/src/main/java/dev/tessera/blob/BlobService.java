@@ -8,6 +8,7 @@ import dev.tessera.blob.node.Workers;
 import dev.tessera.blob.orphan.OrphanCollector;
 import dev.tessera.blob.orphan.OrphanRpc;
 import dev.tessera.blob.orphan.OrphanSweeper;
+import dev.tessera.blob.orphan.ReferenceChecker;
 import dev.tessera.blob.orphan.UploadGeneration;
 import dev.tessera.blob.repair.MissedWrites;
 import dev.tessera.blob.repair.RepairService;
@@ -39,6 +40,7 @@ public final class BlobService implements AutoCloseable {
   private static final int SMALL_READ_THREAD_COUNT = 8;
   private static final int LARGE_READ_THREAD_COUNT = 4;
   private static final long MAINTENANCE_INTERVAL_MILLIS = 500;
+  private static final long REFERENCE_POLL_MILLIS = 1_000;
   private static final long GOSSIP_INTERVAL_MILLIS = 2_000;
 
   /** Delays the scrubber's disk reads while a restarted node catches up. */
@@ -158,6 +160,8 @@ public final class BlobService implements AutoCloseable {
     OrphanCollector collector = new OrphanCollector(peers, settings.graceMillis(), metrics);
     long intervalMillis = settings.orphanIntervalMillis();
     workers.startPeriodic("orphans", intervalMillis, intervalMillis, collector::collectOrphans);
+    workers.startPeriodic(
+        "references", 0, REFERENCE_POLL_MILLIS, new ReferenceChecker(peers, repair)::checkVolumes);
     workers.startPeriodic(
         "gossip", 0, GOSSIP_INTERVAL_MILLIS, () -> generation.gossipGeneration(peers));
   }

@@ -83,7 +83,7 @@ final class ReferenceScanner {
 
   private ScanPage scanGroup(int groupId, NodeRef leader, KeyRange range)
       throws InterruptedException {
-    if (fencedGroupIds.add(groupId)) {
+    if (minGeneration > 0 && fencedGroupIds.add(groupId)) {
       peers.callNode(
           leader, MetadataRpc.RAISE_GENERATION, new RaiseGenerationRequest(groupId, minGeneration));
     }

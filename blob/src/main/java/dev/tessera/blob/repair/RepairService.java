@@ -109,14 +109,25 @@ public final class RepairService {
 
   /**
    * Queues those of {@code referencedBlobs} for repair that this node lacks although it has merged
-   * the index of every peer.
+   * the index of every peer. Returns the IDs of the volumes for which it has.
    */
-  public void checkReferences(List<BlobRef> referencedBlobs) {
+  public Set<Integer> checkReferences(List<BlobRef> referencedBlobs) {
     Set<Integer> volumeIds = schedule.collectSyncedVolumeIds();
     store
         .getCorruptRecords()
         .markAbsent(
             referencedBlobs.stream().filter(blob -> volumeIds.contains(blob.volumeId())).toList());
+    return volumeIds;
+  }
+
+  /** Returns a new set with the volumes that have merged the index of every peer. */
+  public Set<Integer> collectSyncedVolumeIds() {
+    return schedule.collectSyncedVolumeIds();
+  }
+
+  /** See {@link SegmentChecker#getFaultCount}. */
+  public int getSegmentFaultCount() {
+    return checker.getFaultCount();
   }
 
   public long getRepairedBytes() {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,12 +22,24 @@ public final class SegmentChecker {
   /** The file length at which each differing segment was verified, by segment ID. */
   private final Map<Integer, Long> verifiedLengths = new HashMap<>();
 
+  private final AtomicInteger faultCount = new AtomicInteger();
   private boolean endsChecked;
 
   /** Compares the lengths, so that {@link #getUnverifiedCount} is valid from the first report. */
   public SegmentChecker(BlobStore store) {
     this.store = store;
     compareLengths();
+    if (store.getCorruptRecords().countCorrupt() > 0) {
+      faultCount.incrementAndGet();
+    }
+  }
+
+  /**
+   * Returns a count that rises with each differing segment, and starts above 0 if the store opened
+   * with corrupt records. Thread-safe.
+   */
+  public int getFaultCount() {
+    return faultCount.get();
   }
 
   /** Returns the number of differing segments whose records are not verified yet. Thread-safe. */
@@ -74,6 +87,7 @@ public final class SegmentChecker {
         store.getIndex().getSegment(segmentId).length());
     reader.readSegment(segmentId, (_, _) -> true);
     verifiedLengths.put(segmentId, fileLength);
+    faultCount.incrementAndGet();
     unverifiedIds.remove(segmentId);
   }
 

@@ -27,6 +27,8 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.netty.NettyRpcServer;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -135,6 +137,29 @@ class BlobCollectionTest extends BlobClusterFixture {
     waitUntil(
         () -> cluster.nodes.stream().allMatch(node -> node.getReport().corruptBlobCount() == 0));
     client.assertReadable(contents);
+  }
+
+  @Test
+  void missingSegmentsRevealUnindexedBlobWithoutAnOrphanRound() throws IOException {
+    startCluster(3);
+    FakeGroup group = new FakeGroup();
+    var contents = group.uploadMix(20);
+    BlobRef stored = contents.keySet().iterator().next();
+    BlobRef unindexed = new BlobRef(1, stored.generation(), stored.id() ^ 1L << 20, 100);
+    group.references.add(unindexed);
+    cluster.nodes.forEach(FaultyNode::stop);
+    for (FaultyNode node : cluster.nodes) {
+      for (Path path : node.listSegments()) {
+        Files.delete(path);
+      }
+      node.start();
+    }
+
+    for (FaultyNode node : cluster.nodes) {
+      waitUntil(() -> client.listLostBlobs(node).contains(unindexed));
+      waitUntil(() -> Set.copyOf(client.listLostBlobs(node)).equals(group.references));
+    }
+    assertThat(group.minGeneration).hasValue(0);
   }
 
   @Test
