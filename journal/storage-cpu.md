@@ -73,16 +73,21 @@ Two clusters of one build then differed by 0.5 to 2.5%. Figures are us per reque
 | Change | Load | Before | After | Pairs |
 |---|---|--:|--:|--:|
 | Refills from cached rows and listings, on the event loop | Main mix, 30,000/s, 100,000 objects | 37.6; read pool 5.7 | 30.8; 1.3 | 1, in which the gateways' time also fell by 15% |
+| Of that, the event loop instead of the pool | Main mix, 20,000/s | 74.5, 48.3 | 69.9, 45.7 | 2 |
 | Small blobs commit every 4 ms while gateways have many clients | 4,000 PUT/s | 467, 495 | 400, 422; gateways 7 to 9% less | 2 |
+| The same | Main mix, 20,000/s | 82.8, 50.0 | 69.9, 45.7 | 2 |
 | Followers apply every 15 ms | 4,000 PUT/s | 538; apply threads 128 | 515; 104 | 1 |
 | The lookups of a batch in methods of their own | 4,000 writes/s | 25 to 32 s of C2 on each node in its first minute | 26 to 28 s | 1 |
 | Large responses: 512 KiB slices, no copies in frames | 280 MB/s of photos; per MB, gateways and storage's data threads | 3,180, 2,860 | 2,370, 2,130 | 2 |
+| Everything from 4b0c6bc to e597a7a, other changes included | Main mix, 30,000/s | 55.1, 37.6 | 40.9, 31.9 | 2 |
 
 **Listings.** The row cache now keeps the complete listing of a prefix, up to 32 KiB, as encoded entries with their offsets, and each batch splices its changes in. Only a scan that a query needed anyway fills it, so a large prefix
 costs nothing extra, and gains nothing. A fill is dropped if a later batch has entered. A deletion below a common prefix drops the page, and so do 64 batches without a read. The splices take about 2% of the CPU time that remains.
 A refill first runs against a view that aborts it at any miss, and only then on the pool, so there is still one evaluator.
 
 **Pacing.** A storage node cannot tell 64 connections in a closed loop (about 3,000 blobs/s, by estimate) from 50,000 requests/s of many clients (4,000), so the gateway says which it has. The median PUT took 6 to 7 ms longer on the busy machine.
+**Reads were slower with it too,** in both pairs of the main mix: GET p50 5.0 and 23 ms against 3.7 and 19, p99 27 and 175 against 25 and 126. No read waits for a commit, so we suspect that longer bursts get preempted on a busy machine; that is unconfirmed.
+With 64 connections in a closed loop, the log's threads woke as often as before, and the throughput was no lower (10,300 against 8,600/s).
 
 **Photos.** A slice of 1 MiB and its checksums exceeded the largest buffer that Netty pools, so three buffers were mapped and zeroed for each: a sixth of all samples. That is a third more MB/s per core, not twice. What remained was almost all in the kernel:
 the read, and two TCP hops that each allocate and zero pages and copy twice. These figures precede `sendfile` (f271815).
