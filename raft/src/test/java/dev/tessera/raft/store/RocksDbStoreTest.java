@@ -47,7 +47,7 @@ class RocksDbStoreTest {
 
   @BeforeEach
   void openStore() throws IOException {
-    store = new RocksDbStore(directory.resolve("state"), options, this::recordFailure);
+    store = new RocksDbStore(directory.resolve("state"), options, failures::add);
   }
 
   @AfterEach
@@ -112,14 +112,6 @@ class RocksDbStoreTest {
     assertThat(failures).isEmpty();
   }
 
-  /** A slow scan also starts a background compaction, which may meet the same corruption. */
-  private void recordFailure(IOException failure) {
-    if (Arrays.stream(failure.getStackTrace())
-        .noneMatch(frame -> frame.getClassName().equals(TombstoneCompactor.class.getName()))) {
-      failures.add(failure);
-    }
-  }
-
   private void readWhile(AtomicBoolean running) {
     while (running.get()) {
       try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
@@ -146,7 +138,12 @@ class RocksDbStoreTest {
     assertThatThrownBy(() -> keys.forEach(store::get)).isInstanceOf(RpcException.class);
     assertThatThrownBy(() -> store.getAll(keys)).isInstanceOf(RpcException.class);
     assertThatThrownBy(() -> listAllRows(store)).isInstanceOf(RpcException.class);
-    assertThat(failures).hasSize(3).allMatch(CorruptDataException.class::isInstance);
+    // A slow scan also starts a background compaction, which may meet the same corruption.
+    assertThat(failures)
+        .allMatch(CorruptDataException.class::isInstance)
+        .filteredOn(
+            failure -> !Arrays.toString(failure.getStackTrace()).contains("TombstoneCompactor"))
+        .hasSize(3);
     assertThatThrownBy(() -> store.installCheckpoint(checkpoint, fileNames))
         .isInstanceOf(CorruptDataException.class);
   }
