@@ -388,9 +388,9 @@ more than three storage nodes, direct I/O alignment, alerts, and an internal exc
     The coordinators confirmed B's generation, which said nothing about its logs. B and C elected a leader, over 300 reads were wrong, and `status` ended healthy. The identity file now
     records each replica's position every second, and the replica compares at its start. A rollback of less than a second still needs a peer to be noticed.
 17. **The witness's checksum missed the same flipped bit in several slots. Fixed** ([details](witness-corruption.md)). The build runs `FAULTY_MEMORY` on too few seeds to have included seed 26.
-18. **An old disk passes if the coordinators cannot know better. Open.** Stop the coordinators and C, copy B, write, stop A and B, restore B, and start all but A: 291 reads were wrong.
-    The same happens when the coordinators are restored along with B. No running node can tell this from a power loss that A did not survive, so a fix must give up either that restart,
-    or writes while a replica and the coordinators are down, or use further observers. The manual states the limit; the requirements do not allow it.
+18. **An old disk passes if the coordinators cannot know better. Fixed afterwards** with witnesses and gateways as [further observers](unverified-disks.md#when-the-coordinators-cannot-know). Stop the coordinators and C, copy B, write, stop A and B, restore B, and start all but A: 291 reads were wrong.
+    The same happens when the coordinators are restored along with B. The coordinators cannot tell this from a power loss that A did not survive, so a fix must give up either that restart,
+    or writes while a replica and the coordinators are down, or use further observers.
 19. **A partition between client and gateway lets an abandoned write undo a later one. Open for clients without such a retry; fixed for bucket changes with one.** Cuts of 1.5 to 6 s did so in both runs: TCP delivers the request after the heal, before the FIN.
     In run 3, at least 35 object writes applied late, none of them after an acknowledged retry with an invocation ID, which is the documented limit. Bucket changes also applied late after such a retry, and [no longer do](late-writes.md).
 20. **A sealed segment that is zeroed at its full length left `status` healthy** until the scrubber or a read reached it. **Fixed:** a start verifies both ends of each segment.

@@ -23,6 +23,30 @@ The generation stands still during the wait.
 Voters that the identity file did not remember were first asked at the next periodic report. Two tests that stop a peer right after another's
 restart then hung. A replica now asks its voters while it opens. Five tests that restart a replica while a peer is down had no coordinator and now have one.
 
+## When the coordinators cannot know
+Writes continue without coordinators. If they were down from before the copy, or were restored with it, they accepted the old disk: 291 reads were wrong in the
+[independent check](independent-check.md#round-6), and 425 in a repetition.
+
+| Option | Result |
+|---|---|
+| Require all other voters | A restart with one dead machine stops for good. |
+| Refuse writes while a replica and the coordinators are down | Gives up a promise, and does not help after a restore. |
+| Witnesses and gateways count toward the quorum | They forget at a restart, and would then verify anything. |
+| Witnesses and gateways can only reject | Chosen. |
+
+A storage node selects three of each by rendezvous hashing, live ones first, and sends them the same report every second: six more calls per node, whatever the cluster's size.
+Their addresses are in the identity file, which is read before the cluster map. When the selection changes, the previous one gets one more report, so the observers named in any copy
+receive a later generation. The coordinators' quorum counts only after each has answered, failed or timed out (3 s); acceptance by all voters does not wait for them.
+A later rejection still retires the node.
+
+The generation stood still while any replica of the node waited, although its other replicas acknowledged writes. A minor generation now advances in that state.
+It never carries an old disk past a later major generation.
+
+Both scenarios then had no wrong read (one run without coordinators, two with restored ones; the latter had 416 and 298 wrong object reads before).
+With restored coordinators, `status` stayed unhealthy before and after the change: in both later runs only two of the three were recognized as old, so none led (finding 22 of that check).
+
 ## What remains
-- Observers know generations, not log positions. A copy as new as their last contact passes. That state equals an ordinary restart with one dead machine.
+- Observers know generations, not log positions. A copy from the node's last second passes, and so does an older one if every observer that saw more is unreachable or has forgotten it.
+  Both states equal an ordinary restart with one dead machine.
+- An observer that was selected after the copy is asked only once the node has a newer map. That matters only if the coordinators, who registered it, were restored too.
 - Voters and observers count by address, so one that has lost its own disk accepts anything. That takes two lost disks.

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,33 @@ class UnverifiedDiskIT {
   }
 
   @Test
+  void oldDiskThatOnlyWitnessesAndGatewaysRecognizeGetsANewId() throws IOException {
+    NodeRow restored = cluster.getNode("storage-2");
+    NodeRow lagging = cluster.getNode("storage-3");
+    File dataDirectory = new File(restored.dataDirectory());
+    writeObjectsAndAwaitReport(restored);
+    killNodes("storage-3", "coordinator-1", "coordinator-2", "coordinator-3");
+    awaitGenerationReport(restored);
+    LocalCluster.sendSignal("STOP", restored);
+    FileUtils.copyDirectory(dataDirectory, backup);
+    LocalCluster.sendSignal("CONT", restored);
+    CheckedWriter writer = writeObjectsAndAwaitReport(restored);
+    killNodes("storage-1", "storage-2");
+    FileUtils.deleteDirectory(dataDirectory);
+    FileUtils.copyDirectory(backup, dataDirectory);
+
+    startNodes("coordinator-1", "coordinator-2", "coordinator-3", "storage-2", "storage-3");
+    awaitState("storage-3", "not ready");
+    await()
+        .atMost(TIMEOUT)
+        .failFast("storage-3 leads without the writes", () -> countLeaderStarts(lagging) > 0)
+        .until(() -> Files.readString(Path.of(restored.logFile())).contains("has lost data"));
+
+    cluster.startMissingNodes();
+    writer.verifyContents(client);
+  }
+
+  @Test
   void oldDiskWaitsAndStatusNamesTheAwaitedPeer() throws IOException {
     NodeRow restored = cluster.getNode("storage-2");
     NodeRow lagging = cluster.getNode("storage-3");
@@ -53,6 +81,7 @@ class UnverifiedDiskIT {
     awaitState("storage-2", "ready");
     CheckedWriter writer = writeObjects();
     killNodes("storage-1", "storage-2", "coordinator-1", "coordinator-2", "coordinator-3");
+    killNodes("witness-1", "gateway-1");
     FileUtils.deleteDirectory(dataDirectory);
     FileUtils.copyDirectory(backup, dataDirectory);
 
@@ -96,6 +125,21 @@ class UnverifiedDiskIT {
     writer.awaitWrites(100);
     assertThat(writer.stopAndGetFailure()).isNull();
     return writer;
+  }
+
+  private CheckedWriter writeObjectsAndAwaitReport(NodeRow node) throws IOException {
+    CheckedWriter writer = writeObjects();
+    awaitGenerationReport(node);
+    return writer;
+  }
+
+  /** Waits for two new generations, because a node stores each one before it reports it. */
+  private static void awaitGenerationReport(NodeRow node) throws IOException {
+    Path file = Path.of(node.dataDirectory(), "identity");
+    for (int index = 0; index < 2; index++) {
+      byte[] previous = Files.readAllBytes(file);
+      await().atMost(TIMEOUT).until(() -> !Arrays.equals(previous, Files.readAllBytes(file)));
+    }
   }
 
   private static double countLeaderStarts(NodeRow node) {

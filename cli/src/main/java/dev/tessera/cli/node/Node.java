@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.cli.support.PrivateFiles;
 import dev.tessera.cli.support.RpcLoop;
+import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.CoordinatorClient;
 import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.raft.identity.DisklessObserver;
 import dev.tessera.raft.identity.NodeIdentity;
 import dev.tessera.raft.jraft.JraftHost;
 import dev.tessera.raft.jraft.RaftSettings;
@@ -181,12 +183,23 @@ final class Node {
                 new NodeState(
                     lifecycle.isReady(), client.getMap().version(), getAwaitedAddresses())));
     NodeIdentity identity = diskIdentity;
-    if (identity != null) {
-      client.addListener(
-          Runnable::run,
-          map -> map.groups().forEach(group -> group.getLostNodes().forEach(identity::revokeNode)));
+    if (identity == null) {
+      DisklessObserver.start(server, loop.scheduler());
+    } else {
+      client.addListener(Runnable::run, map -> updateIdentity(identity, map));
     }
     return client;
+  }
+
+  private void updateIdentity(NodeIdentity identity, ClusterMap map) {
+    map.groups().forEach(group -> group.getLostNodes().forEach(identity::revokeNode));
+    if (description.role() == NodeInfo.Role.STORAGE) {
+      List<String> observerAddresses =
+          ObserverSelection.selectAddresses(description.advertisedAddress(), map.nodes());
+      if (!observerAddresses.isEmpty()) {
+        identity.setObserverAddresses(observerAddresses);
+      }
+    }
   }
 
   private List<String> getAwaitedAddresses() {

@@ -12,7 +12,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>A majority of a group is not enough: it can consist of an old disk and the replica that missed
  * the same writes. A replica needs all other voters, or a quorum of observers, which exchange
  * generations with this node every second. For a storage node that is a majority of the
- * coordinators, and for a coordinator two storage nodes. Thread-safe.
+ * coordinators, and for a coordinator two storage nodes. The quorum counts only after each {@link
+ * DisklessObserver} has had the opportunity to reject the disk. Thread-safe.
  */
 public final class DiskVerification {
   private static final int STORAGE_OBSERVER_QUORUM = 2;
@@ -21,8 +22,10 @@ public final class DiskVerification {
   private final Set<String> coordinatorAddresses;
   private final Set<String> acceptingAddresses = ConcurrentHashMap.newKeySet();
   private final Set<String> voterAddresses = ConcurrentHashMap.newKeySet();
+  private final Set<Set<String>> voterSets = ConcurrentHashMap.newKeySet();
   private volatile boolean verifiedForAllGroups;
-  private volatile boolean rolledBack;
+  private boolean disklessObserversAsked;
+  private boolean rolledBack;
 
   DiskVerification(String ownAddress, List<String> coordinatorAddresses) {
     this.ownAddress = ownAddress;
@@ -35,6 +38,7 @@ public final class DiskVerification {
     Set<String> added = new HashSet<>(addresses);
     added.removeAll(voterAddresses);
     voterAddresses.addAll(added);
+    voterSets.add(Set.copyOf(addresses));
     return filterAwaited(added);
   }
 
@@ -57,21 +61,35 @@ public final class DiskVerification {
     return verifiedForAllGroups || (!voterAddresses.isEmpty() && isVerifiedFor(voterAddresses));
   }
 
+  /** Returns whether some replica may take part in its group, and so can acknowledge writes. */
+  boolean isVerifiedForAnyGroup() {
+    return voterSets.stream().anyMatch(voters -> !voters.isEmpty() && isVerifiedFor(voters));
+  }
+
   /** Notes that this run created the node ID, which therefore has no earlier state to lose. */
   void recordNewId() {
     verifiedForAllGroups = true;
   }
 
   /** Ignores later acceptances, which come from nodes that know less. */
-  void recordRollback() {
+  synchronized void recordRollback() {
     rolledBack = true;
   }
 
-  void recordAcceptance(String address) {
-    if (!verifiedForAllGroups
-        && !rolledBack
-        && acceptingAddresses.add(address)
-        && hasObserverQuorum()) {
+  synchronized void recordAcceptance(String address) {
+    if (!verifiedForAllGroups && !rolledBack && acceptingAddresses.add(address)) {
+      checkObservers();
+    }
+  }
+
+  /** Notes that each diskless observer has answered, failed or timed out. */
+  synchronized void recordDisklessObserversAsked() {
+    disklessObserversAsked = true;
+    checkObservers();
+  }
+
+  private void checkObservers() {
+    if (disklessObserversAsked && !rolledBack && hasObserverQuorum()) {
       verifiedForAllGroups = true;
     }
   }

@@ -11,22 +11,29 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reports this node's generation to other nodes, and answers their reports. */
 final class GenerationExchange {
   private static final long TIMEOUT_MILLIS = 1000;
+  private static final long DISKLESS_OBSERVER_TIMEOUT_MILLIS = 3000;
+
+  /** A node's generation. */
+  record Report(NodeRef sender, Progress progress) {}
 
   /**
-   * A node's generation.
+   * The answer to a report.
    *
-   * @param ofReceiver in a response, what the responder has recorded about the caller
+   * @param responder null for a {@link DisklessObserver}
+   * @param ofCaller what the responder has recorded about the caller
    */
-  record Report(NodeRef sender, Progress progress, @Nullable Observation ofReceiver) {}
+  record Response(@Nullable Report responder, @Nullable Observation ofCaller) {}
 
-  private static final RpcMethod<Report, Report> EXCHANGE =
-      RpcMethod.of(10, "raft.exchangeGeneration", Report.class, Report.class);
+  private static final RpcMethod<Report, Response> EXCHANGE =
+      RpcMethod.of(10, "raft.exchangeGeneration", Report.class, Response.class);
 
   /** What other nodes say about this node's disk. The strongest result comes last. */
   enum ExchangeResult {
@@ -53,51 +60,96 @@ final class GenerationExchange {
     this.verification = verification;
     this.scheduler = scheduler;
     this.client = client;
-    server.register(EXCHANGE, report -> completedFuture(respondToReport(report)));
+    registerHandler(server, ledger, ownReport);
+  }
+
+  /** Records each report that {@code server} receives in {@code ledger}, and answers it. */
+  static void registerHandler(
+      RpcServer server, PeerLedger ledger, Supplier<? extends @Nullable Report> ownReport) {
+    server.register(
+        EXCHANGE,
+        report -> {
+          ledger.recordProgress(report.sender(), PeerLedger.NODE_SCOPE, report.progress());
+          return completedFuture(
+              new Response(
+                  ownReport.get(),
+                  ledger.getObservation(report.sender().id(), PeerLedger.NODE_SCOPE)));
+        });
+  }
+
+  /**
+   * Sends the first reports of this run, and blocks for at most 1 s. It waits for {@code observers}
+   * only if a current Raft peer has not accepted the disk.
+   *
+   * @param lateResultListener receives the result of {@code observers}, unless this method returns
+   *     {@code ROLLED_BACK}
+   */
+  ExchangeResult sendFirstReports(
+      Set<String> contacts, Set<String> observers, Consumer<ExchangeResult> lateResultListener) {
+    List<String> currentPeers =
+        ledger.findRaftPeersSeenSince(ownReport.get().progress().start().sequence() - 1);
+    CompletableFuture<ExchangeResult> observerResult =
+        sendReports(observers, DISKLESS_OBSERVER_TIMEOUT_MILLIS)
+            .whenComplete((_, _) -> verification.recordDisklessObserversAsked());
+    CompletableFuture<ExchangeResult> boundedWait =
+        observerResult
+            .copy()
+            .completeOnTimeout(ExchangeResult.NO_RESPONSE, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    ExchangeResult result = sendReports(contacts).join();
+    if (!verification.isVerifiedFor(currentPeers)) {
+      boundedWait.join();
+    }
+    if (result == ExchangeResult.ROLLED_BACK
+        || observerResult.getNow(result) == ExchangeResult.ROLLED_BACK) {
+      return ExchangeResult.ROLLED_BACK;
+    }
+    observerResult.thenAccept(lateResultListener);
+    return result;
   }
 
   /** Completes when each of {@code addresses} has answered, failed or timed out. */
   CompletableFuture<ExchangeResult> sendReports(Set<String> addresses) {
+    return sendReports(addresses, TIMEOUT_MILLIS);
+  }
+
+  private CompletableFuture<ExchangeResult> sendReports(Set<String> addresses, long timeoutMillis) {
     Report report = ownReport.get();
     CompletableFuture<ExchangeResult> result = completedFuture(ExchangeResult.NO_RESPONSE);
     for (String address : addresses) {
       if (!address.equals(report.sender().address())) {
         result =
             result.thenCombine(
-                sendReport(address, report),
+                sendReport(address, report, timeoutMillis),
                 (first, second) -> Collections.max(List.of(first, second)));
       }
     }
     return result;
   }
 
-  private CompletableFuture<ExchangeResult> sendReport(String address, Report report) {
+  private CompletableFuture<ExchangeResult> sendReport(
+      String address, Report report, long timeoutMillis) {
     return completedFuture(address)
-        .thenComposeAsync(
-            target -> client.call(target, EXCHANGE, report, TIMEOUT_MILLIS), scheduler)
+        .thenComposeAsync(target -> client.call(target, EXCHANGE, report, timeoutMillis), scheduler)
         .thenApply(response -> evaluateResponse(address, report, response))
         .exceptionally(_ -> ExchangeResult.NO_RESPONSE);
   }
 
-  private ExchangeResult evaluateResponse(String address, Report report, Report response) {
-    if (response.progress().incarnation() == report.progress().incarnation()) {
-      return ExchangeResult.NO_RESPONSE; // The address is another name of this node.
+  private ExchangeResult evaluateResponse(String address, Report report, Response response) {
+    Report responder = response.responder();
+    if (responder != null) {
+      if (responder.progress().incarnation() == report.progress().incarnation()) {
+        return ExchangeResult.NO_RESPONSE; // The address is another name of this node.
+      }
+      ledger.recordProgress(responder.sender(), PeerLedger.NODE_SCOPE, responder.progress());
     }
-    ledger.recordProgress(response.sender(), PeerLedger.NODE_SCOPE, response.progress());
-    if (report.progress().isRolledBackFrom(response.ofReceiver())) {
+    if (report.progress().isRolledBackFrom(response.ofCaller())) {
       verification.recordRollback();
       return ExchangeResult.ROLLED_BACK;
     }
+    if (responder == null) {
+      return ExchangeResult.NO_RESPONSE; // A restarted diskless observer accepts any generation.
+    }
     verification.recordAcceptance(address);
     return ExchangeResult.ACCEPTED;
-  }
-
-  private Report respondToReport(Report report) {
-    ledger.recordProgress(report.sender(), PeerLedger.NODE_SCOPE, report.progress());
-    Report own = ownReport.get();
-    return new Report(
-        own.sender(),
-        own.progress(),
-        ledger.getObservation(report.sender().id(), PeerLedger.NODE_SCOPE));
   }
 }

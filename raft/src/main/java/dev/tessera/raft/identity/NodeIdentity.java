@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tessera.raft.disk.DurableFiles;
 import dev.tessera.raft.disk.RecordFormat;
+import dev.tessera.raft.identity.GenerationExchange.ExchangeResult;
 import dev.tessera.rpc.Codec;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
@@ -35,10 +36,10 @@ import org.slf4j.LoggerFactory;
 /**
  * The ID of a node, which lives in its directory: an empty disk is a new node.
  *
- * <p>The node syncs a generation counter once a second and reports it to its Raft peers and the
- * coordinators. If one of them has seen a higher generation than the disk holds, the disk has
- * rolled back and the node takes a new ID. Each ID has its own data directory, so one atomic write
- * sets the old data aside, unchanged.
+ * <p>The node syncs a generation counter once a second and reports it to its Raft peers, the
+ * coordinators and a few diskless observers. If one of them has seen a higher generation than the
+ * disk holds, the disk has rolled back and the node takes a new ID. Each ID has its own data
+ * directory, so one atomic write sets the old data aside, unchanged.
  */
 public final class NodeIdentity implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
@@ -46,16 +47,28 @@ public final class NodeIdentity implements AutoCloseable {
   private static final int MAX_REMEMBERED_CONTACTS = 32;
   private static final String LATER_GENERATION_SEEN =
       "another node has seen a later generation, or knows that the ID was declared lost";
+  private static final Position FIRST_GENERATION = new Position(0, 0);
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  record Stored(int nodeId, long generation, List<PeerLedger.Entry> peers) {}
+  /**
+   * The content of the identity file.
+   *
+   * @param minorGeneration advances instead of {@code generation} while only some replicas are
+   *     verified
+   * @param observerAddresses the diskless observers that receive the next generation
+   */
+  record Stored(
+      int nodeId,
+      long generation,
+      List<PeerLedger.Entry> peers,
+      long minorGeneration,
+      List<String> observerAddresses) {}
 
   private static final RecordFormat<Stored> FORMAT = new RecordFormat<>(1, Codec.of(Stored.class));
 
   /** The ID and the durable generation, which change together. */
   private record State(int nodeId, Progress progress) {
-    static State startRun(int nodeId, long generation) {
-      Position start = new Position(generation, 0);
+    static State startRun(int nodeId, Position start) {
       return new State(nodeId, new Progress(RANDOM.nextLong(), start, start));
     }
   }
@@ -73,6 +86,8 @@ public final class NodeIdentity implements AutoCloseable {
   private volatile State state;
   private volatile @Nullable String address;
   private volatile Supplier<Set<String>> peerAddresses = Set::of;
+  private volatile List<String> storedObserverAddresses;
+  private volatile List<String> selectedObserverAddresses;
 
   private volatile @Nullable DiskVerification verification;
   private volatile @Nullable GenerationExchange generationExchange;
@@ -82,7 +97,11 @@ public final class NodeIdentity implements AutoCloseable {
     this.createdInThisRun = createdInThisRun;
     this.directory = directory;
     this.lockFile = lockFile;
-    state = State.startRun(stored.nodeId(), stored.generation());
+    state =
+        State.startRun(
+            stored.nodeId(), new Position(stored.generation(), stored.minorGeneration()));
+    storedObserverAddresses = stored.observerAddresses();
+    selectedObserverAddresses = storedObserverAddresses;
     ledger = new PeerLedger(stored.peers(), this::getGeneration);
   }
 
@@ -99,7 +118,8 @@ public final class NodeIdentity implements AutoCloseable {
       Path file = getIdentityFile(directory);
       boolean isNew = Files.notExists(file);
       if (isNew) {
-        DurableFiles.replaceFile(file, FORMAT.encode(new Stored(drawNodeId(), 0, List.of())));
+        DurableFiles.replaceFile(
+            file, FORMAT.encode(new Stored(drawNodeId(), 0, List.of(), 0, List.of())));
       }
       return new NodeIdentity(
           directory, lockFile, FORMAT.decode(Files.readAllBytes(file), file), isNew);
@@ -110,9 +130,9 @@ public final class NodeIdentity implements AutoCloseable {
   }
 
   /**
-   * Asks the coordinators and the remembered peers whether the disk has rolled back, takes a new ID
-   * if so, and starts to report the generation. Blocks for at most about two seconds. Call it once,
-   * before anything uses the ID or the data directory.
+   * Asks the coordinators and the remembered peers and observers whether the disk has rolled back,
+   * takes a new ID if so, and starts to report the generation. Blocks for at most about two
+   * seconds. Call it once, before anything uses the ID or the data directory.
    *
    * <p>A node that does not answer now is asked again each second. Replicas wait until {@link
    * #getVerification} has enough answers.
@@ -136,11 +156,13 @@ public final class NodeIdentity implements AutoCloseable {
         .distinct()
         .limit(MAX_REMEMBERED_CONTACTS)
         .forEach(contacts::add);
-    GenerationExchange.ExchangeResult result = exchange.sendReports(contacts).join();
-    if (result == GenerationExchange.ExchangeResult.ROLLED_BACK) {
-      state = State.startRun(storeNewId(LATER_GENERATION_SEEN), 0);
+    ExchangeResult result =
+        exchange.sendFirstReports(
+            contacts, Set.copyOf(storedObserverAddresses), this::retireIfRolledBack);
+    if (result == ExchangeResult.ROLLED_BACK) {
+      state = State.startRun(storeNewId(LATER_GENERATION_SEEN), FIRST_GENERATION);
     }
-    if (createdInThisRun || result == GenerationExchange.ExchangeResult.ROLLED_BACK) {
+    if (createdInThisRun || result == ExchangeResult.ROLLED_BACK) {
       getVerification().recordNewId();
     }
     DurableFiles.createDirectories(getDataDirectory());
@@ -150,8 +172,7 @@ public final class NodeIdentity implements AutoCloseable {
     reportGeneration(
         exchange,
         contacts,
-        result != GenerationExchange.ExchangeResult.NO_RESPONSE
-            && getVerification().isVerifiedFor(contacts));
+        result != ExchangeResult.NO_RESPONSE && getVerification().isVerifiedFor(contacts));
     executor.scheduleWithFixedDelay(
         () -> {
           Set<String> addresses = new HashSet<>(coordinatorAddresses);
@@ -225,6 +246,11 @@ public final class NodeIdentity implements AutoCloseable {
     peerAddresses = addresses;
   }
 
+  /** Selects the {@link DisklessObserver}s that receive this node's generation. */
+  public void setObserverAddresses(List<String> addresses) {
+    selectedObserverAddresses = List.copyOf(addresses);
+  }
+
   /**
    * Completes with the reason if the ID is retired after {@link #verifyDisk}. The node must then
    * stop; its next start has a new ID and an empty data directory.
@@ -263,21 +289,29 @@ public final class NodeIdentity implements AutoCloseable {
     executor.close();
     try (lockFile) {
       if (lockFile.isOpen() && !retiring.get()) {
-        storeIdentity(state.nodeId(), getGeneration());
+        storeIdentity(state.nodeId(), state.progress().current());
       }
     }
   }
 
   /** Advances the generation only if {@code isVerified}: an old disk must not pass the real one. */
-  private void reportGeneration(
+  private synchronized void reportGeneration(
       GenerationExchange exchange, Set<String> addresses, boolean isVerified) {
     if (retiring.get()) {
       return;
     }
     State previous = state;
-    Position next = new Position(getGeneration() + (isVerified ? 1 : 0), 0);
+    Position next = computeNextGeneration(isVerified);
+    // A copy names the previous observers, so they too must receive a later generation.
+    Set<String> receivers = new HashSet<>(storedObserverAddresses);
+    List<String> selected = selectedObserverAddresses;
+    receivers.addAll(selected);
+    receivers.addAll(addresses);
+    if (isVerified) {
+      storedObserverAddresses = selected;
+    }
     try {
-      storeIdentity(previous.nodeId(), next.sequence());
+      storeIdentity(previous.nodeId(), next);
       Progress progress = previous.progress();
       state =
           new State(
@@ -285,11 +319,22 @@ public final class NodeIdentity implements AutoCloseable {
     } catch (IOException failure) {
       LOG.warn("Cannot store the generation in directory={}: {}", directory, failure.toString());
     }
-    exchange.sendReports(addresses).thenAccept(this::retireIfRolledBack);
+    exchange.sendReports(receivers).thenAccept(this::retireIfRolledBack);
   }
 
-  private void retireIfRolledBack(GenerationExchange.ExchangeResult result) {
-    if (result == GenerationExchange.ExchangeResult.ROLLED_BACK) {
+  /** The minor generation dates the writes of verified replicas while other replicas wait. */
+  private Position computeNextGeneration(boolean isVerified) {
+    Position current = state.progress().current();
+    if (isVerified) {
+      return new Position(current.sequence() + 1, 0);
+    }
+    return getVerification().isVerifiedForAnyGroup()
+        ? new Position(current.sequence(), current.logIndex() + 1)
+        : current;
+  }
+
+  private void retireIfRolledBack(ExchangeResult result) {
+    if (result == ExchangeResult.ROLLED_BACK) {
       retireId(LATER_GENERATION_SEEN);
     }
   }
@@ -297,12 +342,12 @@ public final class NodeIdentity implements AutoCloseable {
   private GenerationExchange.Report createExchangeReport() {
     State current = state;
     return new GenerationExchange.Report(
-        new NodeRef(current.nodeId(), requireNonNull(address)), current.progress(), null);
+        new NodeRef(current.nodeId(), requireNonNull(address)), current.progress());
   }
 
-  private int storeNewId(String reason) throws IOException {
+  private synchronized int storeNewId(String reason) throws IOException {
     int nodeId = drawNodeId();
-    storeIdentity(nodeId, 0);
+    storeIdentity(nodeId, FIRST_GENERATION);
     LOG.error(
         "The disk of nodeId={} has lost data: {}. The node rejoins empty as nodeId={}. Its old"
             + " data stays in directory={}; delete that after the cluster has repaired itself.",
@@ -313,12 +358,18 @@ public final class NodeIdentity implements AutoCloseable {
     return nodeId;
   }
 
-  private void storeIdentity(int nodeId, long generation) throws IOException {
+  private void storeIdentity(int nodeId, Position generation) throws IOException {
     progressByGroup.forEach(
         (groupName, progress) -> ledger.recordProgress(getSelf(), groupName, progress.get()));
     DurableFiles.replaceFile(
         getIdentityFile(directory),
-        FORMAT.encode(new Stored(nodeId, generation, ledger.trimEntries())));
+        FORMAT.encode(
+            new Stored(
+                nodeId,
+                generation.sequence(),
+                ledger.trimEntries(),
+                generation.logIndex(),
+                storedObserverAddresses)));
   }
 
   private static Path getIdentityFile(Path directory) {

@@ -56,6 +56,16 @@ public final class PeerLedger {
     return !progress.isRolledBackFrom(result.observation());
   }
 
+  /** Returns the addresses of the replicas whose nodes have reported since {@code generation}. */
+  List<String> findRaftPeersSeenSince(long generation) {
+    return entries.values().stream()
+        .filter(entry -> !entry.scope().equals(NODE_SCOPE))
+        .map(entry -> entries.get(new Key(entry.node().id(), NODE_SCOPE)))
+        .filter(entry -> entry != null && entry.seenAtGeneration() >= generation)
+        .map(entry -> entry.node().address())
+        .toList();
+  }
+
   /** Makes every disk of {@code node} count as rolled back, in any run. */
   void revokeNode(NodeRef node) {
     entries.compute(

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import dev.tessera.raft.RaftReplica;
 import dev.tessera.raft.identity.DiskReport;
+import dev.tessera.raft.identity.DisklessObserver;
 import dev.tessera.raft.identity.NodeIdentity;
 import dev.tessera.raft.identity.Observation;
 import dev.tessera.raft.identity.Position;
@@ -68,12 +69,32 @@ final class TestNode {
             .formatted(random.nextInt(1, 255), random.nextInt(256), random.nextInt(1, 255));
   }
 
-  void startHost() throws IOException {
+  private void startNetwork() throws IOException {
     loops = EventLoops.createGroup("test-node", 1);
     scheduler = new NettyScheduler(loops.next());
     client = new NettyRpcClient(scheduler, CREDENTIALS);
     server = new NettyRpcServer(loops, address, CREDENTIALS);
     address = server.getAddress();
+  }
+
+  /** Starts only a {@link DisklessObserver}. */
+  void startObserver() throws IOException {
+    startNetwork();
+    DisklessObserver.start(server, scheduler);
+  }
+
+  void stopNetwork() {
+    server.close();
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  /** Blocks the event loop until {@code resumption} completes. */
+  void pauseNetwork(CompletableFuture<?> resumption) {
+    scheduler.execute(resumption::join);
+  }
+
+  void startHost() throws IOException {
+    startNetwork();
     identity = NodeIdentity.open(directory);
     identity.verifyDisk(address, coordinatorAddresses, server, scheduler, client);
     self = identity.getSelf();
@@ -151,8 +172,7 @@ final class TestNode {
       state.removeStalls();
     }
     if (host != null) {
-      server.close();
-      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+      stopNetwork();
       host.close();
       identity.close();
       host = null;

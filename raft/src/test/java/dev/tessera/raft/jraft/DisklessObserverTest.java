@@ -1,0 +1,130 @@
+package dev.tessera.raft.jraft;
+
+import static dev.tessera.raft.jraft.TestGroup.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.raft.identity.Position;
+import dev.tessera.rpc.NodeRef;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restarts two of three replicas beside a coordinator that has seen none of their generations. */
+class DisklessObserverTest {
+  @TempDir Path directory;
+  @TempDir File backup;
+
+  private final CompletableFuture<Boolean> observerResumption = new CompletableFuture<>();
+  private TestGroup group;
+  private TestNode observer;
+  private TestNode restored;
+  private TestNode lagging;
+  private String absentAddress;
+
+  @BeforeEach
+  void startGroup() throws IOException {
+    TestNode absent = new TestNode(directory.resolve("absent"));
+    absent.startObserver();
+    absent.stopNetwork();
+    absentAddress = absent.address;
+    observer = new TestNode(directory.resolve("observer"));
+    observer.startObserver();
+    group = new TestGroup(directory);
+    group.writeKeys(10, 16);
+    group.nodes.forEach(group::assertComplete);
+    TestNode leader = group.awaitLeader();
+    restored = group.getOthers(leader).getFirst();
+    lagging = group.getOthers(leader).getLast();
+    restored.identity.setObserverAddresses(List.of(observer.address));
+    awaitGenerationReport();
+  }
+
+  @AfterEach
+  void stopGroup() throws IOException {
+    observerResumption.complete(true);
+    group.close();
+    observer.stopNetwork();
+  }
+
+  @Test
+  void oldDiskWaitsForASlowObserverAndIsRejected() throws IOException {
+    TestNode lostCoordinator = group.addNode();
+    restored.coordinatorAddresses = List.of(lostCoordinator.address);
+    lagging.stop();
+    restored.stop();
+    FileUtils.copyDirectory(restored.directory.toFile(), backup);
+    group.restartNode(restored);
+    writeAndRestoreDisk();
+    group.addCoordinator();
+    group.restartNode(lagging);
+    observer.pauseNetwork(observerResumption);
+    restored.startHost();
+    assertThat(restored.identity.getVerification().isVerifiedFor(List.of(absentAddress))).isFalse();
+
+    observerResumption.complete(true);
+    waitUntil(() -> restored.identity.getRetirement().isDone());
+    assertThat(restored.identity.getVerification().isVerifiedFor(List.of(absentAddress))).isFalse();
+  }
+
+  @Test
+  void writesOfAPartlyVerifiedNodeMakeItsCopyOld() throws IOException {
+    restored.stop();
+    FileUtils.copyDirectory(restored.directory.toFile(), backup);
+    restored.coordinatorAddresses = List.of(absentAddress);
+    restored.startHost();
+    restored.identity.verifyWithVoters(List.of(absentAddress));
+    restored.openReplica(group.initialVoters);
+    long generation = restored.identity.getGeneration();
+    writeAndRestoreDisk();
+    assertThat(restored.identity.getGeneration()).isEqualTo(generation);
+
+    NodeRef oldSelf = restored.self;
+    restored.startHost();
+    waitUntil(() -> !restored.self.equals(oldSelf) || restored.identity.getRetirement().isDone());
+  }
+
+  @Test
+  void currentDiskServesDespiteAnUnresponsiveObserver() throws IOException {
+    group.close();
+    observer.pauseNetwork(observerResumption);
+    group.addCoordinator();
+    group.restartNode(lagging);
+    group.restartNode(restored);
+    group.assertComplete(restored);
+  }
+
+  @Test
+  void observerDoesNotCountAsACoordinator() throws IOException {
+    group.close();
+    restored.coordinatorAddresses = List.of(observer.address);
+    restored.startHost();
+    assertThat(restored.identity.getVerification().isVerifiedFor(List.of(absentAddress))).isFalse();
+  }
+
+  private void writeAndRestoreDisk() throws IOException {
+    group.writeKeys(10, 16);
+    awaitGenerationReport();
+    group.close();
+    FileUtils.deleteDirectory(restored.directory.toFile());
+    FileUtils.copyDirectory(backup, restored.directory.toFile());
+  }
+
+  /** Waits for two new generations, because a node stores each one before it reports it. */
+  private void awaitGenerationReport() {
+    for (int index = 0; index < 2; index++) {
+      Position previous = getGeneration();
+      waitUntil(() -> previous.isBelow(getGeneration()));
+    }
+  }
+
+  private Position getGeneration() {
+    return restored.identity.createReport(0).progress().current();
+  }
+}
