@@ -139,17 +139,14 @@ class BenchTest {
     keyShape = KeyShape.DATED;
     Path stateFile = directory.resolve("state");
     Session first = createSession();
-    runMain(first, Defect.UNKNOWN_OUTCOMES, 3000);
+    runMain(first, Defect.LOST_RESPONSES, 3000);
     first.saveState(stateFile);
 
     Session second = createSession();
     second.loadState(stateFile);
     assertThat(stateFile).doesNotExist();
     BenchReport intact = second.runSteps(second::verifyDataSets);
-    // The store applies the first run's delayed writes at random times, also during this run.
-    assertThat(intact.phases())
-        .allSatisfy(
-            phase -> assertThat(phase.findings().counts().keySet()).isSubsetOf(Anomaly.LATE_WRITE));
+    assertThat(intact.violations()).isZero();
     assertThat(intact.findPhase("verify-get").orElseThrow().countSucceeded())
         .isGreaterThan(OBJECT_COUNT);
 
