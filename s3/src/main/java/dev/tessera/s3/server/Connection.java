@@ -73,6 +73,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private boolean writing;
   private boolean moving;
+  private boolean inactive;
   private boolean malformed;
   private int idleCheckCount;
 
@@ -131,7 +132,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     requireNonNull(timeoutCheck).cancel(false);
 
+    inactive = true;
     if (exchange != null) {
+      loop.countFinishedRequest();
       exchange.getBody().abortReads(DISCONNECTED);
     }
   }
@@ -323,6 +326,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void finishExchange(Exchange current) {
     if (current.keepAlive) {
       exchange = null;
+      if (!inactive) {
+        loop.countFinishedRequest();
+      }
       decoder.suspendIfBuffered();
       if (!loopSelector.get().equals(loop)) {
         runOnLoop(this::moveToSelectedLoop);

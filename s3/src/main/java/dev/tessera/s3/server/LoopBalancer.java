@@ -14,6 +14,7 @@ final class LoopBalancer {
   /** With fewer connections, clients wait for each other's responses, so latency sets the rate. */
   private static final int MIN_BUSY_CONNECTION_COUNT = 96;
 
+  private static final double MAX_PENDING_SHARE = 0.5;
   private static final long MIN_BUSY_REQUESTS_PER_SECOND = 4_000;
   private static final double TARGET_UTILIZATION = 0.65;
   private static final double MAX_MEAN_UTILIZATION = 0.78;
@@ -25,8 +26,12 @@ final class LoopBalancer {
   private volatile boolean busy;
   private int lowPeriodCount;
 
+  /** The moving average of the share of connections that wait for a response. */
+  private double pendingShare;
+
   /** The share of one period that each loop ran, and the load of the whole server. */
-  record Sample(double[] utilizations, long requestsPerSecond, int connectionCount) {}
+  record Sample(
+      double[] utilizations, long requestsPerSecond, int connectionCount, long pendingCount) {}
 
   LoopBalancer(int loopCount) {
     this.loopCount = loopCount;
@@ -48,20 +53,25 @@ final class LoopBalancer {
   }
 
   void addSample(Sample sample) {
-    long minRate = busy ? MIN_BUSY_REQUESTS_PER_SECOND / 2 : MIN_BUSY_REQUESTS_PER_SECOND;
-    busy =
-        sample.connectionCount() >= MIN_BUSY_CONNECTION_COUNT
-            && sample.requestsPerSecond() >= minRate;
     double total = 0;
     double highest = 0;
     for (double utilization : sample.utilizations()) {
       total += utilization;
       highest = Math.max(highest, utilization);
     }
+    // In a closed loop nearly every connection has a request, and each delay lowers the rate.
+    double share =
+        Math.min(1, (double) sample.pendingCount() / Math.max(1, sample.connectionCount()));
+    pendingShare += (share - pendingShare) / SHRINK_PERIOD_COUNT;
+    boolean isLatencyBound =
+        sample.connectionCount() < MIN_BUSY_CONNECTION_COUNT
+            || (pendingShare > MAX_PENDING_SHARE && total < TARGET_UTILIZATION * loopCount);
+    long minRate = busy ? MIN_BUSY_REQUESTS_PER_SECOND / 2 : MIN_BUSY_REQUESTS_PER_SECOND;
+    busy = !isLatencyBound && sample.requestsPerSecond() >= minRate;
     int count = activeCount;
     boolean isLow = total < TARGET_UTILIZATION * (count - 1) && highest < MAX_MEAN_UTILIZATION;
     lowPeriodCount = isLow ? lowPeriodCount + 1 : 0;
-    if (sample.connectionCount() < MIN_BUSY_CONNECTION_COUNT) {
+    if (isLatencyBound) {
       count = loopCount;
     } else if (total > SATURATED_UTILIZATION * count) {
       count *= 2;
@@ -92,17 +102,20 @@ final class LoopBalancer {
       sampleNanos += periodNanos;
       long previousRequestCount = requestCount;
       requestCount = 0;
+      long pendingCount = 0;
       double[] utilizations = new double[loops.size()];
       for (int index = 0; index < loops.size(); index++) {
         long previousNanos = cpuNanos[index];
         cpuNanos[index] = threads.getThreadCpuTime(loops.get(index).threadId);
         utilizations[index] = (double) (cpuNanos[index] - previousNanos) / periodNanos;
         requestCount += loops.get(index).getRequestCount();
+        pendingCount += loops.get(index).getPendingCount();
       }
       return new Sample(
           utilizations,
           (requestCount - previousRequestCount) * 1_000_000_000 / periodNanos,
-          connectionCount);
+          connectionCount,
+          pendingCount);
     }
   }
 }

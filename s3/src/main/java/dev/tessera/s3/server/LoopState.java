@@ -19,6 +19,7 @@ final class LoopState {
   final int index;
   final long threadId = Thread.currentThread().threadId();
   private final AtomicLong requestCount = new AtomicLong();
+  private final AtomicLong finishedCount = new AtomicLong();
   private final long firstRequestId = new SecureRandom().nextLong();
   private final Queue<Channel> unflushedChannels = new ArrayDeque<>();
   private long dateSeconds;
@@ -49,6 +50,15 @@ final class LoopState {
     for (Channel channel; (channel = unflushedChannels.poll()) != null; ) {
       channel.flush();
     }
+  }
+
+  void countFinishedRequest() {
+    finishedCount.setOpaque(finishedCount.getPlain() + 1);
+  }
+
+  /** Callable from any thread. */
+  long getPendingCount() {
+    return requestCount.getOpaque() - finishedCount.getOpaque();
   }
 
   /** Callable from any thread. */

@@ -9,6 +9,7 @@ class LoopBalancerTest {
   private static final int LOOP_COUNT = 8;
 
   private final LoopBalancer balancer = new LoopBalancer(LOOP_COUNT);
+  private int pendingCount = 50;
 
   @Test
   void usesAsFewLoopsAsTheLoadNeeds() {
@@ -34,8 +35,20 @@ class LoopBalancerTest {
   }
 
   @Test
+  void pacesAClosedLoopOnlyWhileItIsShortOfCpu() {
+    runLoad(1.0, 1_000, 200);
+    pendingCount = 950;
+    runLoad(1.0, 1_000, 20);
+    assertThat(balancer.getPacingLevel()).isZero();
+    assertThat(countActiveLoops()).isEqualTo(LOOP_COUNT);
+
+    runLoad(7.0, 1_000, 1);
+    assertThat(balancer.getPacingLevel()).isOne();
+  }
+
+  @Test
   void isNotBusyWithOneClientAmongIdleConnections() {
-    balancer.addSample(new LoopBalancer.Sample(new double[LOOP_COUNT], 2_000, 10_000));
+    balancer.addSample(new LoopBalancer.Sample(new double[LOOP_COUNT], 2_000, 10_000, 1));
     assertThat(balancer.getPacingLevel()).isZero();
   }
 
@@ -47,7 +60,8 @@ class LoopBalancerTest {
           IntStream.range(0, LOOP_COUNT)
               .mapToDouble(index -> index < activeCount ? Math.min(1, coreCount / activeCount) : 0)
               .toArray();
-      balancer.addSample(new LoopBalancer.Sample(utilizations, 20_000, connectionCount));
+      balancer.addSample(
+          new LoopBalancer.Sample(utilizations, 20_000, connectionCount, pendingCount));
     }
   }
 
