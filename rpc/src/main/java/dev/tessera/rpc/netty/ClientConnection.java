@@ -17,6 +17,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.SocketChannel;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,7 @@ final class ClientConnection extends FrameReader {
   private final CloseListener listener;
   private final FrameWriter writer;
   private final PendingCalls calls;
-  private @Nullable EpollSocketChannel channel;
+  private @Nullable SocketChannel channel;
   private long lastCallId = PING_CALL_ID;
   private boolean isProbing;
   private boolean hasReceivedSinceProbe;
@@ -96,7 +97,7 @@ final class ClientConnection extends FrameReader {
     ChannelFuture connected =
         new Bootstrap()
             .group(scheduler.getEventLoop())
-            .channel(EpollSocketChannel.class)
+            .channel(EventLoops.getChannelType(scheduler.getEventLoop()))
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(
                 new ChannelInitializer<>() {
@@ -108,7 +109,7 @@ final class ClientConnection extends FrameReader {
                 })
             .connect(peer);
     // Netty substitutes another type of channel if it cannot create a socket.
-    channel = connected.channel() instanceof EpollSocketChannel socket ? socket : null;
+    channel = connected.channel() instanceof SocketChannel socket ? socket : null;
     connected.addListener(_ -> {
       if (!connected.isSuccess()) {
         close(String.valueOf(connected.cause().getMessage()));
@@ -150,7 +151,8 @@ final class ClientConnection extends FrameReader {
       isProbing = false;
     } else if (channel != null
         && channel.isActive()
-        && channel.tcpInfo().retransmits() >= MAX_RETRANSMISSION_TIMEOUTS) {
+        && channel instanceof EpollSocketChannel socket
+        && socket.tcpInfo().retransmits() >= MAX_RETRANSMISSION_TIMEOUTS) {
       close("the peer's host acknowledges no packets");
     } else if (checkCount >= MAX_PROBE_CHECKS) {
       close("no answer to a ping within " + checkCount * PROBE_CHECK_PERIOD_MILLIS + " ms");
