@@ -74,7 +74,7 @@ public final class Gateway implements AutoCloseable {
   public InetSocketAddress start() {
     S3Server started =
         new S3Server(
-            settings.server(), loops, EventLoops.getS3ChannelType(), this::createDispatcher);
+            settings.server(), loops, EventLoops.getServerChannelType(), this::createDispatcher);
     server = started;
     Gauge.builder("tessera.s3.connections", started::getConnectionCount).register(metrics);
     Gauge.builder("tessera.s3.transfer.buffer.bytes", budgets::getReservedBytes).register(metrics);

@@ -17,7 +17,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.socket.SocketChannel;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +57,7 @@ final class ClientConnection extends FrameReader {
   private final CloseListener listener;
   private final FrameWriter writer;
   private final PendingCalls calls;
-  private @Nullable SocketChannel channel;
+  private @Nullable EpollSocketChannel channel;
   private long lastCallId = PING_CALL_ID;
   private boolean isProbing;
   private boolean hasReceivedSinceProbe;
@@ -97,7 +96,7 @@ final class ClientConnection extends FrameReader {
     ChannelFuture connected =
         new Bootstrap()
             .group(scheduler.getEventLoop())
-            .channel(EventLoops.getChannelType(scheduler.getEventLoop()))
+            .channel(EpollSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(
                 new ChannelInitializer<>() {
@@ -109,7 +108,7 @@ final class ClientConnection extends FrameReader {
                 })
             .connect(peer);
     // Netty substitutes another type of channel if it cannot create a socket.
-    channel = connected.channel() instanceof SocketChannel socket ? socket : null;
+    channel = connected.channel() instanceof EpollSocketChannel socket ? socket : null;
     connected.addListener(_ -> {
       if (!connected.isSuccess()) {
         close(String.valueOf(connected.cause().getMessage()));
@@ -151,8 +150,7 @@ final class ClientConnection extends FrameReader {
       isProbing = false;
     } else if (channel != null
         && channel.isActive()
-        && channel instanceof EpollSocketChannel socket
-        && socket.tcpInfo().retransmits() >= MAX_RETRANSMISSION_TIMEOUTS) {
+        && channel.tcpInfo().retransmits() >= MAX_RETRANSMISSION_TIMEOUTS) {
       close("the peer's host acknowledges no packets");
     } else if (checkCount >= MAX_PROBE_CHECKS) {
       close("no answer to a ping within " + checkCount * PROBE_CHECK_PERIOD_MILLIS + " ms");

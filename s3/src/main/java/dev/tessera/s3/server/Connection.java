@@ -15,7 +15,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.DuplexChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpContent;
@@ -164,9 +163,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Asks the kernel, which knows of a FIN or a reset behind any unread bytes. */
   boolean pollConnection() {
-    if (channel instanceof IoUringSocketChannel ring) {
-      return isConnected() && ring.tcpInfo().state() == TCP_ESTABLISHED;
-    }
     return isConnected()
         && (!(channel instanceof EpollSocketChannel socket)
             || socket.tcpInfo().state() == TCP_ESTABLISHED);

@@ -13,8 +13,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.uring.IoUringChannelOption;
-import io.netty.channel.uring.IoUringSocketChannel;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
@@ -217,10 +215,6 @@ public final class S3Server implements AutoCloseable {
       channel.close();
       return;
     }
-    boolean usesRing = channel instanceof IoUringSocketChannel;
-    if (usesRing) {
-      channel.config().setOption(IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, (short) 1);
-    }
     if (certificates != null) {
       channel.pipeline().addLast(certificates.getContext().newHandler(channel.alloc()));
     }
@@ -234,7 +228,7 @@ public final class S3Server implements AutoCloseable {
         new Connection(
             channel,
             loop,
-            () -> usesRing ? loop : loopStates.get(balancer.selectLoop(loop.index, hash)),
+            () -> loopStates.get(balancer.selectLoop(loop.index, hash)),
             state,
             settings.idleTimeoutMillis(),
             excess <= 0);
