@@ -352,7 +352,7 @@ Findings 13 and 14 are documented in `docs/blob-storage.md`, and not changed; an
 ## Round 6
 
 A fifth model, which wrote none of the changes since `4826e5d`, tried variants of the defects that they fix, with new clients and a new checker. It then wrote the fixes
-of findings 16 and 17 itself, so **nobody independent has checked those two.** Clusters ran on virtual machines of 8 cores, up to three on each, and one spanned three machines.
+of findings 16 and 17 itself, which [round 7](#round-7) checked. Clusters ran on virtual machines of 8 cores, up to three on each, and one spanned three machines.
 
 **Clients.** 69 threads send up to about 800 requests/s: PUT, DELETE, copy, DeleteObjects, multipart completion, GET, HEAD and LIST, in a plain and a versioned bucket, each with a hot key.
 Eight of them change CORS, lifecycle, versioning and a bucket's existence. Writers time out after 0.5 or 1 s and make up to six attempts, half of them with an invocation ID.
@@ -396,7 +396,7 @@ more than three storage nodes, direct I/O alignment, alerts, and an internal exc
 20. **A sealed segment that is zeroed at its full length left `status` healthy** until the scrubber or a read reached it. **Fixed:** a start verifies both ends of each segment.
 21. **`bucket lost-objects` omitted the last upload** when all nodes were killed just after it and lost their segments, in three of three runs after a load, for as long as it was watched (up to a minute).
     By reading, no index had the blob, so only orphan collection finds it. Other lost blobs kept `status` at 1. Two attempts to lose one recent blob in isolation were reported at once.
-    **Fixed:** a node that finds a missing segment [checks all references](lost-blobs.md) to its volumes.
+    **Fixed:** a node that finds a missing segment [checks all references](lost-blobs.md) to its volumes. That fix was incomplete: finding 23.
 22. **Exactly two restored coordinators elect no leader,** although the manual promised recovery without an operator. `status` names the procedure, which works, and the manual now does too.
 
 ### Changed tests
@@ -405,3 +405,55 @@ more than three storage nodes, direct I/O alignment, alerts, and an internal exc
 - **`ba05db1` and `fb37756` are as strict or stricter.** `AccessKeyTest`'s old case survives with six storage nodes, without its assertion that the command fails. `388379b` only adds a test.
 - **`61b237b` keeps every assertion, but narrows five tests:** they now have a coordinator, without which two of three replicas deliberately no longer restart. Two new tests cover that wait.
 - With the fix of finding 16, two cases of `LostDiskTest` are detected by the node itself, so a new one covers detection by a peer.
+
+## Round 7
+
+A sixth model, which wrote none of the product, repeated all of round 6's scenarios on **`8e2a11d`**, and added variants. It changed no production code. 62 runs used virtual machines of 8 cores, with up to three clusters on each;
+one cluster spanned three machines. Round 6's clients recorded 3,119,004 operations, among them 125,301 writes with a timeout or 503. All 6,211 planted stale reads were reported.
+Eight more runs stopped at a wrong path in the script, without a violation, and were repeated.
+
+**Follower refills.** Routing rules drop the packets between one or two gateways and the leader, in one or both directions. Meanwhile the leader is paused for 0.02 to 3 s, killed or given a slow disk, or a follower or the witnesses are paused.
+In a plain and a versioned bucket, single writers overwrite a hot key and move a window of keys, flat and under common prefixes. A second checker requires that no GET, HEAD or LIST, through any gateway, is older than anything that ended before it began.
+
+**Busy gateways.** Six runs had `bench --rate 12000 --threads 2` beside the clients: 17.3 million requests, with no violation and no failure. A gateway, with 4 event loops, had 96 connections and 4,000 requests/s in 76% of the samples.
+Moves of connections were not counted.
+
+| Promise | Tried | Verdict |
+|---|---|---|
+| P2, P3 with follower refills and cached pages | 4 series, 3 of them busy: 111 partitions, 412 pauses, 328,529 queries answered by followers. 478,979 read results, 31,228 of them from a gateway that was cut off. | Held |
+| No late write | 4 series of 31 pauses, directly and behind HAProxy, 2 of them busy; 6 partitions between machines | Held |
+| A successful SDK retry stops its earlier attempt (finding 19) | 36 partitions between client and gateway, with 1,017 such writes. 28 kinds of call whose first attempt was sent after the retry and a later write. | Held in the partitions and for 24 kinds. **Broken:** findings 24 and 25. |
+| Old Raft files (finding 16) | Round 6's 3 cases; a copy 2.5 s old, a graceful stop, repeated starts, no coordinators, an old `identity` file alone | Held |
+| An old disk that the coordinators cannot recognize (finding 18) | Round 6's 2 cases; only witnesses, only gateways or one gateway remember; observers answer after 2 s; a copy 2.5 s old; repeated starts | Held. See finding 26 for the documented limit. |
+| Overwritten segments (finding 20) | Zeros in all, the first half, the second half or the middle; random bytes. That node's copies alone then had to suffice. | Held |
+| Lost blobs are reported (finding 21) | 12 losses of all copies just after an upload | `status` exited with 1 in all. **The list was incomplete in 7:** finding 23. |
+| P1, second faults, coordinators, the manual, skew, security | As in round 6; power loss of one machine twice, and of all three with one returning late | Held |
+
+Reading `c487e47`, `0d98ac0`, `4e476e7`, `2bdad21` and the fixes of findings 16 to 21 found no stale or non-monotonic read. Finding 17's fix was only read.
+
+Not checked: commits after `8e2a11d`, of which `83dea8a` changes when a gateway paces; rates above 15,000 requests/s; a leader whose state machine alone stalls, which only the simulation has; and round 6's list,
+apart from one conditional write, a legal hold and a default retention.
+
+### Findings
+
+23. **`bucket lost-objects` still omits the last uploads. Open.** Upload 400 KB, kill all storage nodes at once, delete, truncate or zero their segments, and start them. One or two objects were unreadable but not listed, in 7 of 12 runs;
+    in the run that waited, until the orphan round 5 minutes later. Indexed blobs were lost too, so the documented exception does not apply. The probable cause, by reading: `ReferenceChecker` scans once, without the orphan round's Raft write,
+    and `SCAN_RANGE` reads at `minVersion` 0, so a restarted replica answers before it has applied the end of its log. In one log, repair began 1.8 s before the first epoch opened.
+24. **A late attempt applies to a recreated bucket, although its retry succeeded. Open.** Send attempt 2 of a DELETE (204), delete and create the bucket, PUT the key (200), and then deliver attempt 1: the new object is deleted.
+    A late PUT likewise creates an object. The retry's result is stored under a hash of the key with the old bucket's ID. It needs a hidden disconnect, and `docs/guarantees.md` does not exempt it.
+25. **A DeleteBucket whose retry got 404 or 409 does not stop its earlier attempt. Open.** After the client has created or emptied the bucket, attempt 1 deletes it, if it is empty. Both answers precede the order check.
+    No retry has committed, so this is within the documented limit, but a server saw the retry and could detect it.
+26. **An old disk loses acknowledged writes if all observers are silent for 3 s, and `status` ends healthy. Documented.** With the coordinators down since before the copy, and all witnesses and gateways paused for 15 s at the restart, 312 reads were wrong.
+    The observers rejected the disk when they resumed, which was too late. With all of them restarted instead, 187 reads were wrong.
+
+### What no server can detect
+
+- **A hidden disconnect without a successful retry: agreed.** Such writes explain all 505 stale reads of the partitions between client and gateway. The gateway receives the same bytes as from a slow client that still waits. Finding 25 is the exception.
+- **An old disk that no running node remembers: agreed.** The same restart with a current disk must serve, and did.
+- **An old disk whose observers are silent: not quite.** A silent observer cannot be told from a dead one, but all five being silent differs from one dead machine. Waiting for at least one answer would have prevented that loss,
+  and costs nothing while no gateway runs. It would not help if the only one that answers has restarted.
+
+### Changed tests
+
+- **`BenchTest.verifiesSavedStateInLaterRun` (`f82254d`) was weaker than needed.** It permitted any number of late writes, so a saved state that made `bench` invent them would pass. Its store now loses responses without delaying writes, and the test requires no violation again.
+- **`RequestIsolationTest` (`e8a2436`, `f271815`) is as strict.** It still expects exactly one slice before the connection closes, and the slice is now 896 KiB.
