@@ -33,6 +33,17 @@ class LateBucketChangeTest extends GatewayFixture {
   }
 
   @Test
+  void lateObjectDeletionSparesARecreatedBucket() throws IOException {
+    assertThat(sendAttempt(2, "DELETE", "/photos/key", "")).isEqualTo("204");
+    s3.deleteBucket(request -> request.bucket(BUCKET));
+    s3.createBucket(request -> request.bucket(BUCKET));
+    put("key", "new");
+
+    sendAttempt(1, "DELETE", "/photos/key", "");
+    assertThat(getText("key")).isEqualTo("new");
+  }
+
+  @Test
   void rejectsLateCorsConfiguration() throws IOException {
     assertThat(sendAttempt(3, "PUT", "/photos?cors", CORS)).isEqualTo("200");
     s3.deleteBucketCors(request -> request.bucket(BUCKET));

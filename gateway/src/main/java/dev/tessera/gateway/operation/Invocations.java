@@ -58,7 +58,8 @@ final class Invocations {
                 mutation.getClass().getSimpleName(),
                 content)
             .getBytes(UTF_8);
-    byte[] key = mutation.key().bytes();
+    // Without the bucket's ID, which changes when the bucket is deleted and created again.
+    byte[] key = mutation.key().getName();
     UUID digest =
         UUID.nameUUIDFromBytes(
             ByteBuffer.allocate(call.length + key.length).put(call).put(key).array());
