@@ -36,7 +36,7 @@ Writes continue without coordinators. If they were down from before the copy, or
 
 A storage node selects three of each by rendezvous hashing, live ones first, and sends them the same report every second: six more calls per node, whatever the cluster's size.
 Their addresses are in the identity file, which is read before the cluster map. When the selection changes, the previous one gets one more report, so the observers named in any copy
-receive a later generation. The coordinators' quorum counts only after each has answered, failed or timed out (3 s); acceptance by all voters does not wait for them.
+receive a later generation. The coordinators' quorum counts only after each has answered, failed or timed out (3 s), and at least one has answered; acceptance by all voters does not wait for them.
 A later rejection still retires the node.
 
 The generation stood still while any replica of the node waited, although its other replicas acknowledged writes. A minor generation now advances in that state.

@@ -82,7 +82,7 @@ public final class DiskVerification {
     }
   }
 
-  /** Notes that each diskless observer has answered, failed or timed out. */
+  /** Notes that one diskless observer has answered, and each other one answered or failed. */
   synchronized void recordDisklessObserversAsked() {
     disklessObserversAsked = true;
     checkObservers();

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class GenerationExchange {
   private static final long TIMEOUT_MILLIS = 1000;
   private static final long DISKLESS_OBSERVER_TIMEOUT_MILLIS = 3000;
+  private static final long OBSERVER_RETRY_MILLIS = 250;
 
   /** A node's generation. */
   record Report(NodeRef sender, Progress progress) {}
@@ -85,12 +87,13 @@ final class GenerationExchange {
    *     {@code ROLLED_BACK}
    */
   ExchangeResult sendFirstReports(
-      Set<String> contacts, Set<String> observers, Consumer<ExchangeResult> lateResultListener) {
+      Set<String> contacts,
+      Supplier<Set<String>> observers,
+      Consumer<ExchangeResult> lateResultListener) {
     List<String> currentPeers =
         ledger.findRaftPeersSeenSince(ownReport.get().progress().start().sequence() - 1);
     CompletableFuture<ExchangeResult> observerResult =
-        sendReports(observers, DISKLESS_OBSERVER_TIMEOUT_MILLIS)
-            .whenComplete((_, _) -> verification.recordDisklessObserversAsked());
+        askObservers(observers).whenComplete((_, _) -> verification.recordDisklessObserversAsked());
     CompletableFuture<ExchangeResult> boundedWait =
         observerResult
             .copy()
@@ -109,17 +112,39 @@ final class GenerationExchange {
 
   /** Completes when each of {@code addresses} has answered, failed or timed out. */
   CompletableFuture<ExchangeResult> sendReports(Set<String> addresses) {
-    return sendReports(addresses, TIMEOUT_MILLIS);
+    return sendReports(addresses, TIMEOUT_MILLIS, () -> {});
   }
 
-  private CompletableFuture<ExchangeResult> sendReports(Set<String> addresses, long timeoutMillis) {
+  /** Asks until one observer responds. A newer cluster map may name others meanwhile. */
+  private CompletableFuture<ExchangeResult> askObservers(Supplier<Set<String>> observers) {
+    CompletableFuture<ExchangeResult> result = new CompletableFuture<>();
+    askObservers(observers, result);
+    return result;
+  }
+
+  private void askObservers(
+      Supplier<Set<String>> observers, CompletableFuture<ExchangeResult> result) {
+    Set<String> addresses = observers.get();
+    AtomicBoolean responded = new AtomicBoolean(addresses.isEmpty());
+    sendReports(addresses, DISKLESS_OBSERVER_TIMEOUT_MILLIS, () -> responded.set(true))
+        .thenAccept(roundResult -> {
+          if (responded.get()) {
+            result.complete(roundResult);
+          } else {
+            scheduler.schedule(OBSERVER_RETRY_MILLIS, () -> askObservers(observers, result));
+          }
+        });
+  }
+
+  private CompletableFuture<ExchangeResult> sendReports(
+      Set<String> addresses, long timeoutMillis, Runnable onResponse) {
     Report report = ownReport.get();
     CompletableFuture<ExchangeResult> result = completedFuture(ExchangeResult.NO_RESPONSE);
     for (String address : addresses) {
       if (!address.equals(report.sender().address())) {
         result =
             result.thenCombine(
-                sendReport(address, report, timeoutMillis),
+                sendReport(address, report, timeoutMillis, onResponse),
                 (first, second) -> Collections.max(List.of(first, second)));
       }
     }
@@ -127,10 +152,13 @@ final class GenerationExchange {
   }
 
   private CompletableFuture<ExchangeResult> sendReport(
-      String address, Report report, long timeoutMillis) {
+      String address, Report report, long timeoutMillis, Runnable onResponse) {
     return completedFuture(address)
         .thenComposeAsync(target -> client.call(target, EXCHANGE, report, timeoutMillis), scheduler)
-        .thenApply(response -> evaluateResponse(address, report, response))
+        .thenApply(response -> {
+          onResponse.run();
+          return evaluateResponse(address, report, response);
+        })
         .exceptionally(_ -> ExchangeResult.NO_RESPONSE);
   }
 

@@ -29,6 +29,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -158,7 +160,11 @@ public final class NodeIdentity implements AutoCloseable {
         .forEach(contacts::add);
     ExchangeResult result =
         exchange.sendFirstReports(
-            contacts, Set.copyOf(storedObserverAddresses), this::retireIfRolledBack);
+            contacts,
+            () ->
+                Stream.concat(storedObserverAddresses.stream(), selectedObserverAddresses.stream())
+                    .collect(Collectors.toSet()),
+            this::retireIfRolledBack);
     if (result == ExchangeResult.ROLLED_BACK) {
       state = State.startRun(storeNewId(LATER_GENERATION_SEEN), FIRST_GENERATION);
     }

@@ -92,12 +92,32 @@ class DisklessObserverTest {
 
   @Test
   void currentDiskServesDespiteAnUnresponsiveObserver() throws IOException {
+    TestNode responsive = new TestNode(directory.resolve("responsive"));
+    responsive.startObserver();
+    restored.identity.setObserverAddresses(List.of(observer.address, responsive.address));
+    awaitGenerationReport();
     group.close();
     observer.pauseNetwork(observerResumption);
     group.addCoordinator();
+
     group.restartNode(lagging);
     group.restartNode(restored);
+
     group.assertComplete(restored);
+    responsive.stopNetwork();
+  }
+
+  @Test
+  void waitsWhileNoObserverResponds() throws Exception {
+    group.close();
+    observer.pauseNetwork(observerResumption);
+    group.addCoordinator();
+    restored.startHost();
+
+    Thread.sleep(4_000); // Longer than the timeout of one round.
+    assertThat(restored.identity.getVerification().isVerifiedFor(List.of(absentAddress))).isFalse();
+    observerResumption.complete(true);
+    waitUntil(() -> restored.identity.getVerification().isVerifiedFor(List.of(absentAddress)));
   }
 
   @Test
