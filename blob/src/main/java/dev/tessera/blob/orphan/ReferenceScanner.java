@@ -26,10 +26,13 @@ final class ReferenceScanner {
   private static final int MAX_ATTEMPTS_PER_PAGE = 5;
   private static final long RETRY_DELAY_MILLIS = 500;
 
+  private record Replica(int groupId, int nodeId) {}
+
   private final Peers peers;
   private final int minGeneration;
   private final Set<Integer> fencedGroupIds = new HashSet<>();
   private final Map<Integer, EpochRecord> records = new HashMap<>();
+  private final Set<Replica> currentReplicas = new HashSet<>();
   private ObjectKey position = ObjectKey.MIN;
   private long sequenceLimit;
 
@@ -83,6 +86,12 @@ final class ReferenceScanner {
 
   private ScanPage scanGroup(int groupId, NodeRef leader, KeyRange range)
       throws InterruptedException {
+    // A restarted replica answers scans before it has applied the end of its log.
+    if (!currentReplicas.contains(new Replica(groupId, leader.id()))) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE,
+          "leader=%s of groupId=%d has not caught up".formatted(leader, groupId));
+    }
     if (minGeneration > 0 && fencedGroupIds.add(groupId)) {
       peers.callNode(
           leader, MetadataRpc.RAISE_GENERATION, new RaiseGenerationRequest(groupId, minGeneration));
@@ -108,9 +117,13 @@ final class ReferenceScanner {
             .flatMap(group -> group.replicas().stream())
             .distinct()
             .toList();
-    for (var statuses :
-        peers.callEachNode(nodes, MetadataRpc.DESCRIBE_GROUPS, _ -> Empty.INSTANCE).values()) {
-      for (GroupStatus status : statuses.groups()) {
+    currentReplicas.clear();
+    for (var response :
+        peers.callEachNode(nodes, MetadataRpc.DESCRIBE_GROUPS, _ -> Empty.INSTANCE).entrySet()) {
+      for (GroupStatus status : response.getValue().groups()) {
+        if (status.confirming()) {
+          currentReplicas.add(new Replica(status.groupId(), response.getKey().id()));
+        }
         records.merge(
             status.groupId(),
             status.record(),

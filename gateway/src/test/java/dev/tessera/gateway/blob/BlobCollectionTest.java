@@ -36,6 +36,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deleted and orphaned blobs are reclaimed, and nothing else is. */
 class BlobCollectionTest extends BlobClusterFixture {
@@ -46,7 +48,9 @@ class BlobCollectionTest extends BlobClusterFixture {
     final Set<BlobRef> references = ConcurrentHashMap.newKeySet();
     final AtomicInteger minGeneration = new AtomicInteger();
     final AtomicInteger failedScanCount = new AtomicInteger();
+    final AtomicInteger describeCount = new AtomicInteger();
     volatile boolean failing;
+    volatile boolean caughtUp = true;
 
     FakeGroup() throws IOException {
       NettyRpcServer server = cluster.listen("127.0.0.1:0");
@@ -60,10 +64,14 @@ class BlobCollectionTest extends BlobClusterFixture {
               List.of(new OwnedRange(KeyRange.ALL, 0)),
               new WitnessIdentity(node, 0),
               List.of(node));
-      GroupStatus status =
-          new GroupStatus(1, record, 0, 0, true, true, List.of(node), false, 0, 0, 0);
       server.register(
-          MetadataRpc.DESCRIBE_GROUPS, _ -> completedFuture(new GroupStatuses(List.of(status), 0)));
+          MetadataRpc.DESCRIBE_GROUPS,
+          _ -> {
+            describeCount.incrementAndGet();
+            GroupStatus status =
+                new GroupStatus(1, record, 0, 0, caughtUp, caughtUp, List.of(node), false, 0, 0, 0);
+            return completedFuture(new GroupStatuses(List.of(status), 0));
+          });
       server.register(
           MetadataRpc.RAISE_GENERATION,
           request -> {
@@ -87,7 +95,13 @@ class BlobCollectionTest extends BlobClusterFixture {
         throw new RpcException(RpcException.Code.UNAVAILABLE, "Injected scan failure");
       }
       return new ScanPage(
-          range.end(), minGeneration.get(), 0, 0, List.copyOf(references), List.of(), 0);
+          range.end(),
+          minGeneration.get(),
+          0,
+          0,
+          caughtUp ? List.copyOf(references) : List.of(),
+          List.of(),
+          0);
     }
 
     synchronized boolean commitBlobs(Set<BlobRef> blobs) {
@@ -139,8 +153,10 @@ class BlobCollectionTest extends BlobClusterFixture {
     client.assertReadable(contents);
   }
 
-  @Test
-  void missingSegmentsRevealUnindexedBlobWithoutAnOrphanRound() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void missingSegmentsRevealUnindexedBlobWithoutAnOrphanRound(boolean caughtUpAtStart)
+      throws IOException {
     startCluster(3);
     FakeGroup group = new FakeGroup();
     var contents = group.uploadMix(20);
@@ -148,12 +164,15 @@ class BlobCollectionTest extends BlobClusterFixture {
     BlobRef unindexed = new BlobRef(1, stored.generation(), stored.id() ^ 1L << 20, 100);
     group.references.add(unindexed);
     cluster.nodes.forEach(FaultyNode::stop);
+    group.caughtUp = caughtUpAtStart;
     for (FaultyNode node : cluster.nodes) {
       for (Path path : node.listSegments()) {
         Files.delete(path);
       }
       node.start();
     }
+    waitUntil(() -> caughtUpAtStart || group.describeCount.get() >= cluster.nodes.size());
+    group.caughtUp = true;
 
     for (FaultyNode node : cluster.nodes) {
       waitUntil(() -> client.listLostBlobs(node).contains(unindexed));
