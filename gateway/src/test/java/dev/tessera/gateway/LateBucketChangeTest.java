@@ -44,6 +44,31 @@ class LateBucketChangeTest extends GatewayFixture {
   }
 
   @Test
+  void rejectsLateDeletionAfterRetryFoundObjects() throws IOException {
+    assertThat(getOutcome(sign("PUT", "/photos/key", "content"))).isEqualTo("200");
+    assertThat(sendAttempt(2, "DELETE", "/photos", "")).isEqualTo("409 BucketNotEmpty");
+    assertThat(getOutcome(sign("DELETE", "/photos/key", ""))).isEqualTo("204");
+
+    assertThat(sendAttempt(1, "DELETE", "/photos", "")).isEqualTo(REJECTED);
+    assertThat(getOutcome(sign("GET", "/photos", ""))).isEqualTo("200");
+  }
+
+  @Test
+  void rejectsLateChangesAfterRetryFoundNoBucket() throws IOException {
+    String versioning = VERSIONING.formatted("Enabled");
+    String missing = "404 NoSuchBucket";
+    assertThat(sendAttempt(2, "PUT", "/albums?cors", CORS)).isEqualTo(missing);
+    assertThat(sendAttempt(2, "PUT", "/albums?versioning", versioning)).isEqualTo(missing);
+    assertThat(sendAttempt(2, "DELETE", "/albums", "")).isEqualTo(missing);
+    s3.createBucket(request -> request.bucket("albums"));
+
+    assertThat(sendAttempt(1, "PUT", "/albums?cors", CORS)).isEqualTo(REJECTED);
+    assertThat(sendAttempt(1, "PUT", "/albums?versioning", versioning)).isEqualTo(REJECTED);
+    assertThat(sendAttempt(1, "DELETE", "/albums", "")).isEqualTo(REJECTED);
+    assertThat(getOutcome(sign("GET", "/albums", ""))).isEqualTo("200");
+  }
+
+  @Test
   void rejectsLateCorsConfiguration() throws IOException {
     assertThat(sendAttempt(3, "PUT", "/photos?cors", CORS)).isEqualTo("200");
     s3.deleteBucketCors(request -> request.bucket(BUCKET));

@@ -13,6 +13,7 @@ import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.rpc.Futures;
+import dev.tessera.s3.S3Error;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -25,6 +26,8 @@ import java.util.function.Function;
 final class BucketResolver {
   private static final int MAX_ATTEMPTS = 5;
   private static final byte[] NO_DELIMITER = new byte[0];
+  private static final List<S3Error> STATE_ERRORS =
+      List.of(S3Error.NO_SUCH_BUCKET, S3Error.BUCKET_NOT_EMPTY, S3Error.INVALID_BUCKET_STATE);
 
   private final BucketRegistry registry;
   private final MetadataClient metadata;
@@ -86,6 +89,17 @@ final class BucketResolver {
     return Invocations.findNumberedInvocation(request) == null
         ? completedFuture(true)
         : checkOrder(request);
+  }
+
+  /**
+   * Returns {@code change}, but a rejection due to the bucket's state only after {@link
+   * #checkAttempt}. It ends the SDK call, so an earlier attempt must not apply to a later state.
+   */
+  <T> CompletableFuture<T> orderRejection(Request request, CompletableFuture<T> change) {
+    return change.exceptionallyCompose(failure ->
+        STATE_ERRORS.stream().anyMatch(error -> Failures.hasError(failure, error))
+            ? checkAttempt(request).thenCompose(_ -> failedFuture(failure))
+            : failedFuture(failure));
   }
 
   private CompletableFuture<?> checkOrder(Request request) {

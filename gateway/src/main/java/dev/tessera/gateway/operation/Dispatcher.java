@@ -13,6 +13,8 @@ import dev.tessera.s3.server.Exchange;
 import dev.tessera.s3.server.RequestHandler;
 import dev.tessera.s3.server.S3Response;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,17 @@ import org.jspecify.annotations.Nullable;
  * Takes each request of one event loop through authentication and authorization to its operation.
  */
 public final class Dispatcher implements RequestHandler {
+  /** Excludes CreateBucket, whose order check precedes its first read of a bucket's state. */
+  private static final Set<Operation> BUCKET_CHANGES =
+      EnumSet.of(
+          Operation.DELETE_BUCKET,
+          Operation.PUT_BUCKET_VERSIONING,
+          Operation.PUT_OBJECT_LOCK_CONFIGURATION,
+          Operation.PUT_BUCKET_LIFECYCLE_CONFIGURATION,
+          Operation.DELETE_BUCKET_LIFECYCLE,
+          Operation.PUT_BUCKET_CORS,
+          Operation.DELETE_BUCKET_CORS);
+
   private final @Nullable String domain;
   private final RequestRecorder recorder;
   private final Store store;
@@ -143,7 +156,10 @@ public final class Dispatcher implements RequestHandler {
           }
           request.checkAuthorization(
               () -> Authorizer.authorizeRequest(request, operation, request.head));
-          return executeOperation(request, operation);
+          CompletableFuture<S3Response> response = executeOperation(request, operation);
+          return BUCKET_CHANGES.contains(operation)
+              ? store.buckets().orderRejection(request, response)
+              : response;
         });
   }
 
