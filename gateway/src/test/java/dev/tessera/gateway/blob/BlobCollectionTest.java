@@ -163,6 +163,8 @@ class BlobCollectionTest extends BlobClusterFixture {
     BlobRef stored = contents.keySet().iterator().next();
     BlobRef unindexed = new BlobRef(1, stored.generation(), stored.id() ^ 1L << 20, 100);
     group.references.add(unindexed);
+    // A node detects a missing segment only if its index refers to that segment.
+    waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.getLiveBytes() > 0));
     cluster.nodes.forEach(FaultyNode::stop);
     group.caughtUp = caughtUpAtStart;
     for (FaultyNode node : cluster.nodes) {
