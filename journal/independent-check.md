@@ -436,10 +436,10 @@ apart from one conditional write, a legal hold and a default retention.
 
 ### Findings
 
-23. **`bucket lost-objects` still omits the last uploads. Fixed.** Upload 400 KB, kill all storage nodes at once, delete, truncate or zero their segments, and start them. One or two objects were unreadable but not listed, in 7 of 12 runs;
+23. **`bucket lost-objects` still omits the last uploads. One cause is fixed.** Upload 400 KB, kill all storage nodes at once, delete, truncate or zero their segments, and start them. One or two objects were unreadable but not listed, in 7 of 12 runs;
     in the run that waited, until the orphan round 5 minutes later. Indexed blobs were lost too, so the documented exception does not apply. The probable cause, by reading: `ReferenceChecker` scans once, without the orphan round's Raft write,
     and `SCAN_RANGE` reads at `minVersion` 0, so a restarted replica answers before it has applied the end of its log. In one log, repair began 1.8 s before the first epoch opened.
-    The scan now waits for a replica that has caught up. `BlobCollectionTest` reproduces that cause; the cluster scenario was not repeated.
+    The scan now waits for a replica that has caught up. `BlobCollectionTest` reproduces that cause; the cluster scenario was not repeated. That test still times out intermittently, as it did before this change: one node detects its missing segments but does not mark the unindexed blob. The cause is unknown.
 24. **A late attempt applies to a recreated bucket, although its retry succeeded. Fixed if the new bucket's key is in the same metadata group;** the hash now omits the bucket's ID. Send attempt 2 of a DELETE (204), delete and create the bucket, PUT the key (200), and then deliver attempt 1: the new object is deleted.
     A late PUT likewise creates an object. The retry's result is stored under a hash of the key with the old bucket's ID. It needs a hidden disconnect, and `docs/guarantees.md` does not exempt it.
 25. **A DeleteBucket whose retry got 404 or 409 does not stop its earlier attempt. Fixed.** After the client has created or emptied the bucket, attempt 1 deletes it, if it is empty. Both answers precede the order check.
