@@ -46,7 +46,8 @@ final class SyncSchedule {
 
   private static final long CONTACT_VALIDITY_MILLIS = 5_000;
 
-  private record Pending(int fromGeneration, long notBeforeMillis) {}
+  /** With {@code repeatsCopy}, a pass has seen all batches, but could not copy some blobs. */
+  private record Pending(int fromGeneration, long notBeforeMillis, boolean repeatsCopy) {}
 
   private record PeerKey(int volumeId, int nodeId) {}
 
@@ -80,7 +81,7 @@ final class SyncSchedule {
     // Different volumes start with different peers, so that a repair draws on all of them.
     List<NodeRef> order = new ArrayList<>(peers.listPeers(volume));
     Collections.rotate(order, volume.id());
-    order.forEach(peer -> addPending(volume.id(), peer.id(), 0, 0));
+    order.forEach(peer -> addPending(volume.id(), peer.id(), 0, Outcome.COMPLETE));
     return true;
   }
 
@@ -106,18 +107,22 @@ final class SyncSchedule {
   synchronized void requestPass(int volumeId, int nodeId, int fromGeneration) {
     unavailableUntilMillis.remove(nodeId);
     liveUntilMillis.put(nodeId, peers.getMillis() + CONTACT_VALIDITY_MILLIS);
-    addPending(volumeId, nodeId, fromGeneration, 0);
+    addPending(volumeId, nodeId, fromGeneration, Outcome.COMPLETE);
   }
 
-  private void addPending(int volumeId, int nodeId, int fromGeneration, long delayMillis) {
+  private void addPending(int volumeId, int nodeId, int fromGeneration, Outcome previous) {
     if (findPeer(volumeId, nodeId) != null) {
       pending.merge(
           new PeerKey(volumeId, nodeId),
-          new Pending(fromGeneration, peers.getMillis() + delayMillis),
+          new Pending(
+              fromGeneration,
+              peers.getMillis() + previous.retryDelayMillis,
+              previous == Outcome.INCOMPLETE),
           (old, added) ->
               new Pending(
                   Math.min(old.fromGeneration(), added.fromGeneration()),
-                  Math.max(old.notBeforeMillis(), added.notBeforeMillis())));
+                  Math.max(old.notBeforeMillis(), added.notBeforeMillis()),
+                  old.repeatsCopy() && added.repeatsCopy()));
     }
   }
 
@@ -172,8 +177,7 @@ final class SyncSchedule {
   synchronized void finishPass(Pass pass, Outcome outcome) {
     runningByVolume.remove(pass.volume().id());
     if (outcome != Outcome.COMPLETE) {
-      addPending(
-          pass.volume().id(), pass.peer().id(), pass.fromGeneration(), outcome.retryDelayMillis);
+      addPending(pass.volume().id(), pass.peer().id(), pass.fromGeneration(), outcome);
     }
     if (outcome == Outcome.PEER_UNAVAILABLE) {
 
@@ -196,11 +200,15 @@ final class SyncSchedule {
     return nodes;
   }
 
-  /** Returns the volumes that need no comparison with any peer. */
+  /** Returns the volumes that have been compared with every peer. A lost blob never gets copied. */
   synchronized Set<Integer> collectSyncedVolumeIds() {
     Set<Integer> ids = new HashSet<>(volumes.keySet());
     ids.removeAll(runningByVolume.keySet());
-    pending.keySet().forEach(key -> ids.remove(key.volumeId()));
+    pending.forEach((key, pass) -> {
+      if (!pass.repeatsCopy()) {
+        ids.remove(key.volumeId());
+      }
+    });
     return ids;
   }
 
