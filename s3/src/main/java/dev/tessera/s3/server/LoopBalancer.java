@@ -11,10 +11,11 @@ import java.util.List;
 final class LoopBalancer {
   static final long PERIOD_MILLIS = 50;
 
-  /** With fewer connections, clients wait for each other's responses, so latency sets the rate. */
-  private static final int MIN_BUSY_CONNECTION_COUNT = 96;
+  /** An open loop exceeds this in its bursts, and a smaller closed loop never does. */
+  private static final int MIN_PEAK_PENDING_COUNT = 80;
 
-  private static final double MAX_PENDING_SHARE = 0.5;
+  private static final int PEAK_PERIOD_COUNT = 60;
+  private static final double MAX_PENDING_SHARE = 0.4;
   private static final long MIN_BUSY_REQUESTS_PER_SECOND = 4_000;
   private static final double TARGET_UTILIZATION = 0.65;
   private static final double MAX_MEAN_UTILIZATION = 0.78;
@@ -25,6 +26,7 @@ final class LoopBalancer {
   private volatile int activeCount;
   private volatile boolean busy;
   private int lowPeriodCount;
+  private int periodsSincePeak = PEAK_PERIOD_COUNT;
 
   /** The moving average of the share of connections that wait for a response. */
   private double pendingShare;
@@ -63,8 +65,12 @@ final class LoopBalancer {
     double share =
         Math.min(1, (double) sample.pendingCount() / Math.max(1, sample.connectionCount()));
     pendingShare += (share - pendingShare) / SHRINK_PERIOD_COUNT;
+    periodsSincePeak =
+        sample.pendingCount() >= MIN_PEAK_PENDING_COUNT
+            ? 0
+            : Math.min(periodsSincePeak + 1, PEAK_PERIOD_COUNT);
     boolean isLatencyBound =
-        sample.connectionCount() < MIN_BUSY_CONNECTION_COUNT
+        periodsSincePeak == PEAK_PERIOD_COUNT
             || (pendingShare > MAX_PENDING_SHARE && total < TARGET_UTILIZATION * loopCount);
     long minRate = busy ? MIN_BUSY_REQUESTS_PER_SECOND / 2 : MIN_BUSY_REQUESTS_PER_SECOND;
     busy = !isLatencyBound && sample.requestsPerSecond() >= minRate;

@@ -9,7 +9,7 @@ class LoopBalancerTest {
   private static final int LOOP_COUNT = 8;
 
   private final LoopBalancer balancer = new LoopBalancer(LOOP_COUNT);
-  private int pendingCount = 50;
+  private int pendingCount = 120;
 
   @Test
   void usesAsFewLoopsAsTheLoadNeeds() {
@@ -29,7 +29,8 @@ class LoopBalancerTest {
   @Test
   void leavesAFewClientsOnAllLoops() {
     runLoad(1.0, 1_000, 200);
-    runLoad(1.0, 64, 1);
+    pendingCount = 64;
+    runLoad(1.0, 1_000, 60);
     assertThat(balancer.getPacingLevel()).isZero();
     assertThat(countActiveLoops()).isEqualTo(LOOP_COUNT);
   }
