@@ -35,7 +35,7 @@ Huge pages, flushing together, the larger young generation and two fewer future 
 ## Pacing taxed closed loops, twice
 
 The first rule paced a gateway with 96 connections. A bulk upload on 512 connections then took 24 ms for each PUT, and ran at 21,000/s. A client with 64 requests in flight kept more than 96 connections open, and fell from 44,500 to 16,900/s.
-The rule now counts requests in progress instead: at least 80 at some time in the last 3 s, and on at most 40% of the connections unless the CPU is short. A closed loop of several hundred requests over a much larger pool is still paced.
+The rule now counts requests in progress instead: at least 80 at some time in the last 3 s, and on at most 40% of the connections unless the CPU is short. That client then had 36,900 to 41,900/s, against 36,400 to 45,000 at 4826e5d. A closed loop of several hundred requests over a much larger pool is still paced.
 
 ## What a request costs now
 
