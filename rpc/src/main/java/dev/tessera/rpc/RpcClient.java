@@ -12,4 +12,9 @@ public interface RpcClient {
    */
   <Q, R> CompletableFuture<R> call(
       String address, RpcMethod<Q, R> method, Q request, long timeoutMillis);
+
+  /** Returns the process's failure detector, to which this client reports its calls. */
+  default FailureDetector getFailureDetector() {
+    return FailureDetector.NONE;
+  }
 }

@@ -1,8 +1,10 @@
 package dev.tessera.simulation;
 
 import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.rpc.HeartbeatDetector;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
+import java.util.concurrent.CompletableFuture;
 
 /** A machine with a fixed address, on which one process at a time runs. */
 abstract class Node {
@@ -11,6 +13,7 @@ abstract class Node {
   private final String address;
   private int index;
   private SimulatedProcess process;
+  private HeartbeatDetector detector;
   private ClusterMap map = ClusterMap.EMPTY;
 
   Node(Cluster cluster, String address) {
@@ -28,6 +31,10 @@ abstract class Node {
     }
     simulator.trace(() -> "start " + this);
     process = new SimulatedProcess(simulator);
+    process.register(HeartbeatDetector.HEARTBEAT, CompletableFuture::completedFuture);
+    Scheduler scheduler = process.createThread();
+    detector = new HeartbeatDetector(scheduler, cluster.getNetwork().createClient(this, scheduler));
+    detector.start();
     startServices();
   }
 
@@ -59,7 +66,7 @@ abstract class Node {
   }
 
   final RpcClient createClient(Scheduler scheduler) {
-    return cluster.getNetwork().createClient(this, scheduler);
+    return detector.monitorClient(cluster.getNetwork().createClient(this, scheduler));
   }
 
   @Override

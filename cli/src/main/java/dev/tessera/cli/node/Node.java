@@ -11,6 +11,7 @@ import dev.tessera.raft.identity.DisklessObserver;
 import dev.tessera.raft.identity.NodeIdentity;
 import dev.tessera.raft.jraft.JraftHost;
 import dev.tessera.raft.jraft.RaftSettings;
+import dev.tessera.rpc.HeartbeatDetector;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.netty.Addresses;
 import dev.tessera.rpc.netty.ClusterCredentials;
@@ -69,6 +70,7 @@ final class Node {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final EventLoopGroup serverLoops;
   private final NettyRpcServer server;
+  private final HeartbeatDetector detector;
   private volatile @Nullable NodeIdentity diskIdentity;
 
   Node(Description description, ClusterCredentials credentials, int serverThreadCount)
@@ -76,6 +78,9 @@ final class Node {
     this.description = description;
     this.credentials = credentials;
     credentials.prepareTls(Addresses.resolve(description.listenAddress()));
+    RpcLoop detectorLoop = RpcLoop.start("failure-detector", credentials);
+    detector = new HeartbeatDetector(detectorLoop.scheduler(), detectorLoop.client());
+    detector.start();
     serverLoops = EventLoops.createGroup("rpc", serverThreadCount);
     server = new NettyRpcServer(serverLoops, description.listenAddress(), credentials);
     server.setRoleName(description.role().name().toLowerCase(Locale.ROOT));
@@ -112,11 +117,11 @@ final class Node {
   }
 
   RpcLoop wrapLoop(NettyScheduler scheduler) {
-    return RpcLoop.of(scheduler, credentials);
+    return RpcLoop.of(scheduler, credentials).withDetector(detector);
   }
 
   RpcLoop startLoop(String name) {
-    return RpcLoop.start(name, credentials);
+    return RpcLoop.start(name, credentials).withDetector(detector);
   }
 
   /** Returns a single thread for a service's blocking work. */

@@ -2,6 +2,8 @@ package dev.tessera.cli.support;
 
 import dev.tessera.protocol.cluster.CoordinatorAdmin;
 import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.HeartbeatDetector;
+import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import dev.tessera.rpc.netty.EventLoops;
@@ -18,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /** An event loop with its RPC client and its source of random numbers. */
-public record RpcLoop(NettyScheduler scheduler, NettyRpcClient client, RandomGenerator random) {
+public record RpcLoop(NettyScheduler scheduler, RpcClient client, RandomGenerator random) {
   public static RpcLoop of(EventLoop eventLoop, ClusterCredentials credentials) {
     return of(new NettyScheduler(eventLoop), credentials);
   }
@@ -33,6 +35,11 @@ public record RpcLoop(NettyScheduler scheduler, NettyRpcClient client, RandomGen
   /** Returns a loop on a new daemon thread, which lasts as long as the process. */
   public static RpcLoop start(String name, ClusterCredentials credentials) {
     return of(EventLoops.createGroup(name, 1).next(), credentials);
+  }
+
+  /** Returns this loop with a client that reports its calls to {@code detector}. */
+  public RpcLoop withDetector(HeartbeatDetector detector) {
+    return new RpcLoop(scheduler, detector.monitorClient(client), random);
   }
 
   /** Like {@link RpcClient#call}, from any thread. */

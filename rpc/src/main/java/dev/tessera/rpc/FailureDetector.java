@@ -1,0 +1,33 @@
+package dev.tessera.rpc;
+
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * Tells which peers do not respond to this process. A suspicion may be wrong, so no safety rule
+ * depends on it. All methods are thread-safe, and cheap enough to call for each request.
+ */
+public interface FailureDetector {
+  /** Suspects nobody. */
+  FailureDetector NONE = _ -> false;
+
+  /** Returns whether {@code address} is suspected. An unknown peer is not. Sends nothing. */
+  boolean isSuspected(String address);
+
+  /** Monitors {@code address} for the next second, even if no call to it is pending. */
+  default void watchPeer(String address) {}
+
+  /** Sends heartbeats to {@code address} until it responds once. */
+  default void probePeer(String address) {}
+
+  /** Passes to {@code listener} each address that becomes suspected, or ceases to be. */
+  default Subscription addListener(Executor executor, Consumer<String> listener) {
+    return () -> {};
+  }
+
+  /** The registration of a listener. */
+  interface Subscription {
+    /** Removes the listener. A notification that its executor has already queued still runs. */
+    void cancel();
+  }
+}

@@ -1,0 +1,275 @@
+package dev.tessera.rpc;
+
+import dev.tessera.rpc.RpcException.Code;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The failure detector of a process (journal/failure-detector.md).
+ *
+ * <p>Every response to a {@linkplain #monitorClient monitored client} shows that its peer is alive.
+ * A peer gets heartbeats only while it is silent although it has a pending call, is watched, or is
+ * suspected. It is suspected when a heartbeat's connection fails, or after a timeout of silence.
+ *
+ * <p>Silence is counted in ticks, so a pause of this process adds at most one tick. The timeout
+ * grows with the recent delays of the peer and of this process, so a starved machine does not flap.
+ */
+public final class HeartbeatDetector implements FailureDetector {
+  /** The transport responds to this method without a handler. */
+  public static final RpcMethod<Empty, Empty> HEARTBEAT =
+      RpcMethod.of(0, "rpc.heartbeat", Empty.class, Empty.class);
+
+  static final long TICK_MILLIS = 25;
+  static final long MIN_TIMEOUT_MILLIS = 150;
+
+  /** A longer delay is an outage, which predicts no further delays. */
+  static final long MAX_TIMEOUT_MILLIS = 1_000;
+
+  /** A peer that nobody has called or asked about for this long is forgotten. */
+  static final long RETENTION_MILLIS = 600_000;
+
+  private static final long WATCH_MILLIS = 1_000;
+  private static final int TIMEOUT_TO_DELAY_RATIO = 3;
+
+  /** Halves a recorded delay in 10 s. */
+  private static final double DELAY_DECAY_PER_TICK = Math.pow(0.5, TICK_MILLIS / 10_000.0);
+
+  private static final int SILENCE_TO_HEARTBEAT_PERIOD_RATIO = 4;
+  private static final long MAX_HEARTBEAT_PERIOD_MILLIS = 250;
+  private static final Logger LOG = LoggerFactory.getLogger(HeartbeatDetector.class);
+
+  private final Scheduler scheduler;
+  private final RpcClient heartbeatClient;
+  private final Map<String, PeerState> peers = new ConcurrentHashMap<>();
+  private final List<Consumer<String>> listeners = new CopyOnWriteArrayList<>();
+
+  /** Advances by {@link #TICK_MILLIS} per tick, however late the tick is. */
+  private volatile long tickClockMillis;
+
+  private long lastTickMillis;
+  private double localDelayMillis;
+
+  /** {@code heartbeatClient} belongs to {@code scheduler}, which should have little other work. */
+  public HeartbeatDetector(Scheduler scheduler, RpcClient heartbeatClient) {
+    this.scheduler = scheduler;
+    this.heartbeatClient = heartbeatClient;
+  }
+
+  public void start() {
+    lastTickMillis = scheduler.getMillis();
+    scheduler.scheduleRepeating(TICK_MILLIS, this::runTick);
+  }
+
+  /** Returns a client that sends through {@code client} and reports the outcomes here. */
+  public RpcClient monitorClient(RpcClient client) {
+    return new RpcClient() {
+      @Override
+      public <Q, R> CompletableFuture<R> call(
+          String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+        CompletableFuture<R> result = client.call(address, method, request, timeoutMillis);
+        getPeer(address).trackCall(result);
+        return result;
+      }
+
+      @Override
+      public FailureDetector getFailureDetector() {
+        return HeartbeatDetector.this;
+      }
+    };
+  }
+
+  @Override
+  public boolean isSuspected(String address) {
+    PeerState peer = peers.get(address);
+    if (peer == null || !peer.isSuspected) {
+      return false;
+    }
+    peer.recordUse();
+    return true;
+  }
+
+  /** Returns the suspected addresses in ascending order. */
+  public List<String> listSuspectedAddresses() {
+    return peers.values().stream()
+        .filter(peer -> peer.isSuspected)
+        .map(peer -> peer.address)
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public void watchPeer(String address) {
+    getPeer(address).watchDeadlineMillis = tickClockMillis + WATCH_MILLIS;
+  }
+
+  @Override
+  public void probePeer(String address) {
+    PeerState peer = getPeer(address);
+    if (!peer.isSuspected && !peer.isProbed.getAndSet(true)) {
+      scheduler.execute(peer::sendHeartbeat);
+    }
+  }
+
+  @Override
+  public Subscription addListener(Executor executor, Consumer<String> listener) {
+    Consumer<String> dispatcher = address -> executor.execute(() -> listener.accept(address));
+    listeners.add(dispatcher);
+    return () -> listeners.remove(dispatcher);
+  }
+
+  private PeerState getPeer(String address) {
+    PeerState peer = peers.get(address);
+    if (peer == null) {
+      peer = peers.computeIfAbsent(address, PeerState::new);
+    }
+    peer.recordUse();
+    return peer;
+  }
+
+  private void runTick() {
+    long nowMillis = scheduler.getMillis();
+    localDelayMillis = updateDelay(localDelayMillis, nowMillis - lastTickMillis - TICK_MILLIS);
+    lastTickMillis = nowMillis;
+    long previousMillis = tickClockMillis;
+    tickClockMillis = previousMillis + TICK_MILLIS;
+    peers.values().forEach(PeerState::runTick);
+  }
+
+  /** Returns the decaying maximum of the samples. */
+  private static double updateDelay(double delayMillis, long sampleMillis) {
+    return Math.max(
+        delayMillis * DELAY_DECAY_PER_TICK,
+        sampleMillis < MAX_TIMEOUT_MILLIS ? (double) sampleMillis : 0);
+  }
+
+  /** Times are on the tick clock. Plain fields are confined to the scheduler. */
+  private final class PeerState {
+    private final String address;
+    private final AtomicInteger pendingCallCount = new AtomicInteger();
+    private final AtomicBoolean hasResponded = new AtomicBoolean();
+    private final AtomicBoolean isProbed = new AtomicBoolean();
+    private volatile boolean isSuspected;
+    private volatile long lastUseMillis = tickClockMillis;
+    private volatile long watchDeadlineMillis;
+    private boolean hasEverResponded;
+    private long silenceMillis;
+    private long nextHeartbeatMillis;
+    private double delayMillis;
+
+    /** Whether a connection failed during the current silence, which is then no delay sample. */
+    private boolean wasDisconnected;
+
+    PeerState(String address) {
+      this.address = address;
+    }
+
+    void recordUse() {
+      long nowMillis = tickClockMillis;
+      if (lastUseMillis != nowMillis) {
+        lastUseMillis = nowMillis;
+      }
+    }
+
+    void trackCall(CompletableFuture<?> result) {
+      pendingCallCount.incrementAndGet();
+      Futures.onComplete(
+          result,
+          _ -> {
+            pendingCallCount.decrementAndGet();
+            hasResponded.set(true);
+          },
+          failure -> {
+            pendingCallCount.decrementAndGet();
+            // A relay passes on the code of its own call, so only a heartbeat is conclusive.
+            if (RpcException.hasCode(failure, Code.DISCONNECTED)
+                || RpcException.hasCode(failure, Code.TIMEOUT)) {
+              probePeer(address);
+            }
+          });
+    }
+
+    void runTick() {
+      boolean isAlive = hasResponded.getAndSet(false);
+      boolean hasSample = isAlive && hasEverResponded && !wasDisconnected;
+      delayMillis = updateDelay(delayMillis, hasSample ? silenceMillis : 0);
+      if (tickClockMillis - lastUseMillis > RETENTION_MILLIS) {
+        peers.remove(address);
+        setSuspected(false);
+      } else if (isAlive) {
+        setSuspected(false);
+        hasEverResponded = true;
+        wasDisconnected = false;
+        silenceMillis = 0;
+        nextHeartbeatMillis = 0;
+      } else if (isResponseExpected()) {
+        silenceMillis += TICK_MILLIS;
+        if (silenceMillis >= getTimeoutMillis()) {
+          setSuspected(true);
+        }
+        if (tickClockMillis >= nextHeartbeatMillis) {
+          sendHeartbeat();
+        }
+      }
+    }
+
+    private boolean isResponseExpected() {
+      return silenceMillis > 0
+          || isSuspected
+          || isProbed.get()
+          || pendingCallCount.get() > 0
+          || tickClockMillis <= watchDeadlineMillis;
+    }
+
+    /** The first response also needs a handshake, possibly between two cold processes. */
+    private double getTimeoutMillis() {
+      return hasEverResponded
+          ? Math.clamp(
+              TIMEOUT_TO_DELAY_RATIO * Math.max(delayMillis, localDelayMillis),
+              (double) MIN_TIMEOUT_MILLIS,
+              (double) MAX_TIMEOUT_MILLIS)
+          : (double) MAX_TIMEOUT_MILLIS;
+    }
+
+    void sendHeartbeat() {
+      nextHeartbeatMillis =
+          tickClockMillis
+              + Math.min(
+                  silenceMillis / SILENCE_TO_HEARTBEAT_PERIOD_RATIO, MAX_HEARTBEAT_PERIOD_MILLIS);
+      Futures.onComplete(
+          heartbeatClient.call(address, HEARTBEAT, Empty.INSTANCE, MAX_TIMEOUT_MILLIS),
+          _ -> {
+            isProbed.set(false);
+            hasResponded.set(true);
+          },
+          failure -> {
+            if (RpcException.hasCode(failure, Code.DISCONNECTED)) {
+              hasResponded.set(false);
+              wasDisconnected = true;
+              setSuspected(true);
+            }
+          });
+    }
+
+    private void setSuspected(boolean suspected) {
+      if (suspected != isSuspected) {
+        isSuspected = suspected;
+        listeners.forEach(listener -> listener.accept(address));
+        LOG.info(
+            "Peer address={} has suspected={} after silenceMillis={}, disconnected={}",
+            address,
+            suspected,
+            silenceMillis,
+            wasDisconnected);
+      }
+    }
+  }
+}

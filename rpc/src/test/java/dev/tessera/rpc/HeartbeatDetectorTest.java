@@ -1,0 +1,172 @@
+package dev.tessera.rpc;
+
+import static dev.tessera.rpc.HeartbeatDetector.MIN_TIMEOUT_MILLIS;
+import static dev.tessera.rpc.HeartbeatDetector.TICK_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.rpc.RpcException.Code;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class HeartbeatDetectorTest implements Scheduler, RpcClient {
+  private static final String PEER = "peer:1";
+  private static final RpcMethod<Empty, Empty> WORK =
+      RpcMethod.of(1, "work", Empty.class, Empty.class);
+
+  private final TreeMap<Long, List<Runnable>> timers = new TreeMap<>();
+  private final HeartbeatDetector detector = new HeartbeatDetector(this, this);
+  private final RpcClient client = detector.monitorClient(this);
+  private final List<Boolean> notifications = new ArrayList<>();
+  private long nowMillis;
+  private long peerResumeMillis;
+  private long workMillis;
+  private boolean isPeerKilled;
+  private int heartbeatCount;
+
+  @BeforeEach
+  void connectToPeer() {
+    detector.start();
+    detector.addListener(this, address -> notifications.add(detector.isSuspected(address)));
+    sendRequests(100);
+    advanceClock(100);
+  }
+
+  @Test
+  void sendsNoHeartbeatToRespondingOrIdlePeer() {
+    sendRequests(5_000);
+    advanceClock(5_000);
+    assertThat(heartbeatCount).isZero();
+    assertThat(notifications).isEmpty();
+  }
+
+  @Test
+  void suspectsKilledPeerWithoutTimeoutAndNoticesItsRestart() {
+    isPeerKilled = true;
+    sendRequests(10);
+    assertThat(notifications).containsExactly(true);
+    advanceClock(30_000);
+    isPeerKilled = false;
+    advanceClock(300);
+    assertThat(notifications).containsExactly(true, false);
+  }
+
+  @Test
+  void suspectsPausedPeerEquallyFastInEachOutage() {
+    for (int outage = 0; outage < 3; outage++) {
+      peerResumeMillis = nowMillis + 3_000;
+      sendRequests(100);
+      assertThat(detector.isSuspected(PEER)).isFalse();
+      advanceClock(MIN_TIMEOUT_MILLIS + TICK_MILLIS - 100);
+      assertThat(detector.isSuspected(PEER)).isTrue();
+      sendRequests(4_000);
+    }
+  }
+
+  @Test
+  void doesNotSuspectPeerWithSlowHandler() {
+    workMillis = 900;
+    sendRequests(10);
+    advanceClock(2_000);
+    assertThat(notifications).isEmpty();
+  }
+
+  @Test
+  void monitorsIdlePeerOnlyWhileWatched() {
+    detector.watchPeer(PEER);
+    advanceClock(1_100);
+    assertThat(heartbeatCount).isPositive();
+    heartbeatCount = 0;
+    peerResumeMillis = nowMillis + 60_000;
+    advanceClock(5_000);
+    assertThat(heartbeatCount).isZero();
+    detector.watchPeer(PEER);
+    advanceClock(200);
+    assertThat(notifications).containsExactly(true);
+  }
+
+  @Test
+  void doesNotCountItsOwnPause() {
+    peerResumeMillis = nowMillis + 950;
+    sendRequests(50);
+    nowMillis += 850;
+    sendRequests(1_000);
+    assertThat(notifications).isEmpty();
+  }
+
+  @Test
+  void suspectsRepeatedlyStallingPeerOnlyOnce() {
+    for (int stall = 0; stall < 20; stall++) {
+      peerResumeMillis = nowMillis + 300;
+      sendRequests(3_000);
+    }
+    assertThat(notifications).containsExactly(true, false);
+  }
+
+  @Test
+  void forgetsUnusedPeer() {
+    isPeerKilled = true;
+    sendRequests(10);
+    assertThat(detector.listSuspectedAddresses()).containsExactly(PEER);
+    advanceClock(HeartbeatDetector.RETENTION_MILLIS + 1_000);
+    heartbeatCount = 0;
+    advanceClock(5_000);
+    assertThat(heartbeatCount).isZero();
+    assertThat(detector.listSuspectedAddresses()).isEmpty();
+  }
+
+  private void sendRequests(long durationMillis) {
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
+      var _ = client.call(PEER, WORK, Empty.INSTANCE, 1_000);
+      advanceClock(10);
+    }
+  }
+
+  private void advanceClock(long millis) {
+    long endMillis = nowMillis + millis;
+    while (timers.firstKey() <= endMillis) {
+      nowMillis = Math.max(nowMillis, timers.firstKey());
+      timers.pollFirstEntry().getValue().forEach(Runnable::run);
+    }
+    nowMillis = endMillis;
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+    boolean isHeartbeat = method.id() == HeartbeatDetector.HEARTBEAT.id();
+    heartbeatCount += isHeartbeat ? 1 : 0;
+    CompletableFuture<R> result = new CompletableFuture<>();
+    if (isPeerKilled) {
+      schedule(1, () -> result.completeExceptionally(new RpcException(Code.DISCONNECTED, "Reset")));
+    }
+    schedule(
+        Math.max(1, peerResumeMillis - nowMillis) + (isHeartbeat ? 0 : workMillis),
+        () ->
+            result.complete(method.responseCodec().decode(method.requestCodec().encode(request))));
+    schedule(
+        timeoutMillis,
+        () -> result.completeExceptionally(new RpcException(Code.TIMEOUT, "Timeout")));
+    return result;
+  }
+
+  @Override
+  public long getMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public Timer schedule(long delayMillis, Runnable task) {
+    List<Runnable> tasks = timers.computeIfAbsent(nowMillis + delayMillis, _ -> new ArrayList<>());
+    tasks.add(task);
+    return () -> tasks.remove(task);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+}
