@@ -12,6 +12,8 @@
   <modules>
     <module>rpc</module>
     <module>protocol</module>
+    <module>cache</module>
+    <module>disk</module>
     <module>raft</module>
     <module>s3</module>
     <module>witness</module>
@@ -21,6 +23,9 @@
     <module>gateway</module>
     <module>simulation</module>
     <module>loadtest</module>
+    <module>command</module>
+    <module>node</module>
+    <module>launcher</module>
     <module>cli</module>
   </modules>
 
@@ -79,7 +84,17 @@
       </dependency>
       <dependency>
         <groupId>dev.tessera</groupId>
-        <artifactId>tessera-raft</artifactId>
+        <artifactId>tessera-cache</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tessera</groupId>
+        <artifactId>tessera-disk</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tessera</groupId>
+        <artifactId>tessera-disk</artifactId>
         <version>${project.version}</version>
         <type>test-jar</type>
         <scope>test</scope>
@@ -121,7 +136,17 @@
       </dependency>
       <dependency>
         <groupId>dev.tessera</groupId>
-        <artifactId>tessera-cli</artifactId>
+        <artifactId>tessera-command</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tessera</groupId>
+        <artifactId>tessera-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tessera</groupId>
+        <artifactId>tessera-launcher</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

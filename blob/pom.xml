@@ -18,13 +18,11 @@
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
-      <artifactId>tessera-raft</artifactId>
+      <artifactId>tessera-cache</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <version>11.8.1</version>
-      <classifier>linux64</classifier>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-disk</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -9,53 +9,16 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-cli</artifactId>
-  <description>Commands, node assembly and the local cluster launcher</description>
+  <description>The tessera command, the release layout and the multi-process tests</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.tessera</groupId>
-      <artifactId>tessera-gateway</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.tessera</groupId>
-      <artifactId>tessera-witness</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.tessera</groupId>
-      <artifactId>tessera-metadata</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.tessera</groupId>
-      <artifactId>tessera-blob</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.tessera</groupId>
-      <artifactId>tessera-coordinator</artifactId>
+      <artifactId>tessera-launcher</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
       <artifactId>tessera-loadtest</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.micrometer</groupId>
-      <artifactId>micrometer-registry-prometheus</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>tools.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>ch.qos.logback</groupId>
-      <artifactId>logback-classic</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.tomlj</groupId>
-      <artifactId>tomlj</artifactId>
-      <version>1.1.1</version>
     </dependency>
     <dependency>
       <groupId>software.amazon.awssdk</groupId>

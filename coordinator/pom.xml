@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
-      <artifactId>tessera-raft</artifactId>
+      <artifactId>tessera-disk</artifactId>
       <type>test-jar</type>
     </dependency>
   </dependencies>

@@ -18,6 +18,10 @@
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
+      <artifactId>tessera-cache</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
       <artifactId>tessera-s3</artifactId>
     </dependency>
     <dependency>
@@ -36,7 +40,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
-      <artifactId>tessera-raft</artifactId>
+      <artifactId>tessera-disk</artifactId>
       <type>test-jar</type>
     </dependency>
     <dependency>

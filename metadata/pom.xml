@@ -18,11 +18,15 @@
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
-      <artifactId>tessera-raft</artifactId>
+      <artifactId>tessera-cache</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
       <artifactId>tessera-raft</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-disk</artifactId>
       <type>test-jar</type>
     </dependency>
   </dependencies>

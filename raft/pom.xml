@@ -14,7 +14,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.tessera</groupId>
-      <artifactId>tessera-rpc</artifactId>
+      <artifactId>tessera-disk</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-disk</artifactId>
+      <type>test-jar</type>
     </dependency>
     <dependency>
       <groupId>com.alipay.sofa</groupId>
@@ -45,37 +50,9 @@
       </exclusions>
     </dependency>
     <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <version>11.8.1</version>
-      <classifier>linux64</classifier>
-    </dependency>
-    <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <executions>
-          <execution>
-            <goals>
-              <goal>test-jar</goal>
-            </goals>
-            <configuration>
-              <!-- Maven resolves this artifact even with -Dmaven.test.skip. -->
-              <skip>false</skip>
-              <includes>
-                <include>**/InMemoryKeyValueStore*</include>
-              </includes>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

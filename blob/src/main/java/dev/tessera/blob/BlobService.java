@@ -18,7 +18,7 @@ import dev.tessera.blob.store.Compactor;
 import dev.tessera.blob.store.DiskSpace;
 import dev.tessera.blob.store.Scrubber;
 import dev.tessera.blob.store.SegmentFiles;
-import dev.tessera.protocol.blob.BlobCache;
+import dev.tessera.cache.BlobCache;
 import dev.tessera.protocol.blob.BlobReport;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.ClusterMap;

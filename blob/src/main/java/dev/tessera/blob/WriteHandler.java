@@ -7,7 +7,7 @@ import dev.tessera.blob.orphan.UploadGeneration;
 import dev.tessera.blob.repair.MissedWrites;
 import dev.tessera.blob.store.BlobStore;
 import dev.tessera.blob.store.SegmentLog;
-import dev.tessera.protocol.blob.BlobCache;
+import dev.tessera.cache.BlobCache;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
-import dev.tessera.cli.support.Json;
-import dev.tessera.protocol.cluster.CoordinatorClient;
+import dev.tessera.command.Json;
+import dev.tessera.coordinator.client.CoordinatorClient;
+import dev.tessera.launcher.ClusterStatusCommand.NodeRow;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -3,8 +3,8 @@ package dev.tessera.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
-import dev.tessera.cli.support.Json;
+import dev.tessera.command.Json;
+import dev.tessera.launcher.ClusterStatusCommand.NodeRow;
 import dev.tessera.loadtest.bench.BenchReport;
 import dev.tessera.loadtest.chaos.ChaosReport;
 import dev.tessera.loadtest.chaos.FaultReport;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
+import dev.tessera.launcher.ClusterStatusCommand.NodeRow;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.URI;

@@ -3,9 +3,9 @@ package dev.tessera.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
-import dev.tessera.cli.support.Json;
-import dev.tessera.raft.disk.DurableFiles;
+import dev.tessera.command.Json;
+import dev.tessera.disk.DurableFiles;
+import dev.tessera.launcher.ClusterStatusCommand.NodeRow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
+import dev.tessera.launcher.ClusterStatusCommand.NodeRow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -23,12 +23,15 @@ class LayeringTest {
     "s3, ''",
     "loadtest, rpc",
     "protocol, rpc",
-    "raft, rpc",
+    "cache, rpc protocol",
+    "disk, rpc",
+    "raft, rpc disk",
+    "command, rpc protocol disk",
     "witness, rpc protocol",
-    "blob, rpc protocol raft",
-    "metadata, rpc protocol raft",
-    "coordinator, rpc protocol raft",
-    "gateway, rpc protocol s3"
+    "blob, rpc protocol cache disk",
+    "metadata, rpc protocol cache disk raft",
+    "coordinator, rpc protocol disk raft",
+    "gateway, rpc protocol cache s3"
   })
   void dependsOnlyOnLowerModules(String module, String lowerModules) {
     String allowed = (module + " " + lowerModules).strip().replace(' ', '|');

@@ -2,7 +2,7 @@ package dev.tessera.cli;
 
 import static org.awaitility.Awaitility.await;
 
-import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
+import dev.tessera.launcher.ClusterStatusCommand.NodeRow;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tessera.cli.local.ClusterDirectory;
-import dev.tessera.cli.local.ClusterStatusCommand;
-import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
-import dev.tessera.cli.local.ClusterStatusCommand.Report;
+import dev.tessera.launcher.ClusterDirectory;
+import dev.tessera.launcher.ClusterStatusCommand;
+import dev.tessera.launcher.ClusterStatusCommand.NodeRow;
+import dev.tessera.launcher.ClusterStatusCommand.Report;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package dev.tessera.cli;
 
-import dev.tessera.cli.local.PortAllocator;
+import dev.tessera.launcher.PortAllocator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

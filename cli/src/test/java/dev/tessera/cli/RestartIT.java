@@ -3,8 +3,8 @@ package dev.tessera.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
-import dev.tessera.cli.support.Json;
+import dev.tessera.command.Json;
+import dev.tessera.launcher.ClusterStatusCommand.NodeRow;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;

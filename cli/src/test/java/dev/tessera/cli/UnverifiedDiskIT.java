@@ -3,7 +3,7 @@ package dev.tessera.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
+import dev.tessera.launcher.ClusterStatusCommand.NodeRow;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

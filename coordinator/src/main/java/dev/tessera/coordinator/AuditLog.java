@@ -3,10 +3,10 @@ package dev.tessera.coordinator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.cluster.AuditEvent;
 import dev.tessera.protocol.cluster.AuditRecord;
 import dev.tessera.protocol.cluster.CoordinatorRpc.AuditPage;
-import dev.tessera.raft.WriteSet;
 import dev.tessera.rpc.Codec;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -2,6 +2,8 @@ package dev.tessera.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.coordinator.client.CoordinatorClient;
+import dev.tessera.coordinator.client.SharedRound;
 import dev.tessera.coordinator.placement.BucketPlanner;
 import dev.tessera.coordinator.placement.ClusterView;
 import dev.tessera.coordinator.placement.DecommissionRules;
@@ -12,7 +14,6 @@ import dev.tessera.coordinator.placement.StatusBuilder;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.Command;
-import dev.tessera.protocol.cluster.CoordinatorClient;
 import dev.tessera.protocol.cluster.CoordinatorRpc.AuditAppend;
 import dev.tessera.protocol.cluster.CoordinatorRpc.AuditPage;
 import dev.tessera.protocol.cluster.CoordinatorRpc.AuditPageRequest;
@@ -24,7 +25,6 @@ import dev.tessera.protocol.cluster.CoordinatorRpc.ResumeRequest;
 import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
 import dev.tessera.protocol.cluster.CoordinatorRpc.SyncRequest;
 import dev.tessera.protocol.cluster.NodeInfo;
-import dev.tessera.protocol.cluster.SharedRound;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.raft.ReplicatedLog;

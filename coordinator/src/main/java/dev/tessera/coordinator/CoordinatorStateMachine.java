@@ -3,15 +3,15 @@ package dev.tessera.coordinator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.disk.KeyValueStore;
+import dev.tessera.disk.KeyValueView;
+import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.cluster.StateDelta;
-import dev.tessera.raft.KeyValueStore;
-import dev.tessera.raft.KeyValueView;
 import dev.tessera.raft.StateMachine;
-import dev.tessera.raft.WriteSet;
 import dev.tessera.rpc.Codec;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package dev.tessera.coordinator;
 
-import dev.tessera.protocol.cluster.RecordStore;
-import dev.tessera.raft.disk.DurableFiles;
-import dev.tessera.raft.disk.RecordFormat;
+import dev.tessera.coordinator.client.RecordStore;
+import dev.tessera.disk.DurableFiles;
+import dev.tessera.disk.RecordFormat;
 import dev.tessera.rpc.Codec;
 import java.io.IOException;
 import java.io.UncheckedIOException;

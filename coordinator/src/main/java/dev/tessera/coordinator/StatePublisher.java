@@ -2,10 +2,10 @@ package dev.tessera.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.coordinator.client.SharedRound;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
-import dev.tessera.protocol.cluster.SharedRound;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;

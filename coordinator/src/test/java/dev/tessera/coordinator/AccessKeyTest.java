@@ -1,16 +1,16 @@
 package dev.tessera.coordinator;
 
 import static dev.tessera.coordinator.SimulatedCluster.ADDRESSES;
-import static dev.tessera.protocol.cluster.CoordinatorClient.REVOCATION_BOUND_MILLIS;
+import static dev.tessera.coordinator.client.CoordinatorClient.REVOCATION_BOUND_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessera.coordinator.client.CoordinatorClient;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.AccessKey.Grant;
 import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.protocol.cluster.AccessKeys;
 import dev.tessera.protocol.cluster.Command;
-import dev.tessera.protocol.cluster.CoordinatorClient;
 import dev.tessera.rpc.NodeRef;
 import java.nio.file.Path;
 import java.util.List;

@@ -5,11 +5,11 @@ import static dev.tessera.coordinator.SimulatedCluster.REPLACE_AFTER_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessera.coordinator.client.CoordinatorClient;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
 import dev.tessera.protocol.cluster.Command;
-import dev.tessera.protocol.cluster.CoordinatorClient;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.rpc.NodeRef;

@@ -1,12 +1,12 @@
 package dev.tessera.coordinator;
 
+import dev.tessera.coordinator.client.CoordinatorAdmin;
+import dev.tessera.coordinator.client.CoordinatorClient;
 import dev.tessera.coordinator.placement.StorageModel;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.Command;
-import dev.tessera.protocol.cluster.CoordinatorAdmin;
-import dev.tessera.protocol.cluster.CoordinatorClient;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
 import dev.tessera.protocol.cluster.StateDelta;

@@ -2,7 +2,7 @@ package dev.tessera.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.raft.InMemoryKeyValueStore;
+import dev.tessera.disk.InMemoryKeyValueStore;
 import dev.tessera.raft.RaftHost;
 import dev.tessera.raft.RaftReplica;
 import dev.tessera.raft.StateMachine;

@@ -1,7 +1,7 @@
 package dev.tessera.coordinator;
 
 import static dev.tessera.coordinator.SimulatedCluster.ADDRESSES;
-import static dev.tessera.protocol.cluster.CoordinatorClient.REVOCATION_BOUND_MILLIS;
+import static dev.tessera.coordinator.client.CoordinatorClient.REVOCATION_BOUND_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -3,6 +3,7 @@ package dev.tessera.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.disk.InMemoryKeyValueStore;
 import dev.tessera.gateway.metadata.BucketClosedException;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.Requester;
@@ -30,7 +31,6 @@ import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.protocol.object.ObjectRecord;
-import dev.tessera.raft.InMemoryKeyValueStore;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import io.netty.channel.EventLoop;

@@ -2,6 +2,7 @@ package dev.tessera.metadata;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.leader.GroupLeader;
 import dev.tessera.metadata.leader.LeaderTerm;
 import dev.tessera.metadata.leader.NodeContext;
@@ -12,7 +13,6 @@ import dev.tessera.metadata.state.RangeRows;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc.EpochStatus;
-import dev.tessera.raft.KeyValueView;
 import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.raft.StateMachine;
 import dev.tessera.rpc.Futures;

@@ -1,5 +1,7 @@
 package dev.tessera.raft;
 
+import dev.tessera.disk.KeyValueStore;
+
 /**
  * Deterministic logic over a replicated log. One thread at a time calls these methods, in log
  * order. An exception from any of them stops the replica.

@@ -1,5 +1,6 @@
 package dev.tessera.simulation;
 
+import dev.tessera.disk.InMemoryKeyValueStore;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
@@ -13,7 +14,6 @@ import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.OwnedRange;
-import dev.tessera.raft.InMemoryKeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,11 +1,11 @@
 package dev.tessera.simulation;
 
+import dev.tessera.disk.InMemoryKeyValueStore;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.metadata.state.GroupStateMachine;
 import dev.tessera.protocol.metadata.EpochRecord;
-import dev.tessera.raft.InMemoryKeyValueStore;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

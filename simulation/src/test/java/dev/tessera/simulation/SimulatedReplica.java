@@ -2,8 +2,8 @@ package dev.tessera.simulation;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.disk.InMemoryKeyValueStore;
 import dev.tessera.metadata.state.ApplyResult;
-import dev.tessera.raft.InMemoryKeyValueStore;
 import dev.tessera.raft.RaftReplica;
 import dev.tessera.raft.StateMachine;
 import dev.tessera.rpc.Empty;

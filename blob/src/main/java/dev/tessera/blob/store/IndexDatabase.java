@@ -1,7 +1,7 @@
 package dev.tessera.blob.store;
 
+import dev.tessera.cache.RingCache;
 import dev.tessera.protocol.ObjectKey;
-import dev.tessera.protocol.RingCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;

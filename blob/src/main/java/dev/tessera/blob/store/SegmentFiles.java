@@ -1,6 +1,6 @@
 package dev.tessera.blob.store;
 
-import dev.tessera.raft.disk.DurableFiles;
+import dev.tessera.disk.DurableFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

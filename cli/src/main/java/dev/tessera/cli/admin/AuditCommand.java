@@ -1,8 +1,8 @@
 package dev.tessera.cli.admin;
 
 import dev.tessera.cli.admin.ClusterOptions.Connection;
-import dev.tessera.cli.support.Json;
-import dev.tessera.cli.support.Table;
+import dev.tessera.command.Json;
+import dev.tessera.command.Table;
 import dev.tessera.protocol.cluster.AuditEvent;
 import dev.tessera.protocol.cluster.AuditRecord;
 import java.io.PrintWriter;

@@ -3,10 +3,10 @@ package dev.tessera.cli.admin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.cli.admin.ClusterOptions.Connection;
-import dev.tessera.cli.support.CommandException;
-import dev.tessera.cli.support.Json;
-import dev.tessera.cli.support.Sizes;
-import dev.tessera.cli.support.Table;
+import dev.tessera.command.CommandException;
+import dev.tessera.command.Json;
+import dev.tessera.command.Sizes;
+import dev.tessera.command.Table;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.ClusterState;

@@ -2,8 +2,8 @@ package dev.tessera.cli.admin;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.tessera.cli.support.CommandException;
-import dev.tessera.cli.support.Failures;
+import dev.tessera.command.CommandException;
+import dev.tessera.command.Failures;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.metadata.GroupStatus;

@@ -3,11 +3,11 @@ package dev.tessera.cli.admin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.cli.admin.WaitingNodes.Contact;
-import dev.tessera.cli.config.ConfigOption;
-import dev.tessera.cli.config.MembershipOptions;
-import dev.tessera.cli.local.ClusterDirectory;
-import dev.tessera.cli.support.RpcLoop;
-import dev.tessera.protocol.cluster.CoordinatorAdmin;
+import dev.tessera.command.config.ConfigOption;
+import dev.tessera.command.config.MembershipOptions;
+import dev.tessera.coordinator.client.CoordinatorAdmin;
+import dev.tessera.launcher.ClusterDirectory;
+import dev.tessera.node.RpcLoop;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import java.io.IOException;

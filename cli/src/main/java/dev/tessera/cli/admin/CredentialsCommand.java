@@ -2,8 +2,8 @@ package dev.tessera.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tessera.cli.support.CommandException;
-import dev.tessera.cli.support.PrivateFiles;
+import dev.tessera.command.CommandException;
+import dev.tessera.command.PrivateFiles;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,14 +1,14 @@
 package dev.tessera.cli.admin;
 
 import dev.tessera.cli.admin.ClusterOptions.Connection;
-import dev.tessera.cli.support.CommandException;
-import dev.tessera.cli.support.Failures;
-import dev.tessera.cli.support.Sizes;
+import dev.tessera.command.CommandException;
+import dev.tessera.command.Failures;
+import dev.tessera.command.Sizes;
+import dev.tessera.coordinator.client.CoordinatorAdmin;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
 import dev.tessera.protocol.cluster.Command.SetDraining;
-import dev.tessera.protocol.cluster.CoordinatorAdmin;
 import dev.tessera.protocol.cluster.NodeInfo;
 import java.io.PrintWriter;
 import java.util.List;

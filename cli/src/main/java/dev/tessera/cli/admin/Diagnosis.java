@@ -1,6 +1,6 @@
 package dev.tessera.cli.admin;
 
-import dev.tessera.cli.support.Sizes;
+import dev.tessera.command.Sizes;
 import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
 import dev.tessera.protocol.cluster.NodeHealth;

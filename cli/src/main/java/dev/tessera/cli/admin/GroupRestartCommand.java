@@ -2,7 +2,7 @@ package dev.tessera.cli.admin;
 
 import dev.tessera.cli.admin.ClusterOptions.Connection;
 import dev.tessera.cli.admin.RestartPlan.GroupPlan;
-import dev.tessera.cli.support.CommandException;
+import dev.tessera.command.CommandException;
 import dev.tessera.metadata.leader.RestartRpc;
 import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
 import dev.tessera.protocol.cluster.ClusterMap;

@@ -2,8 +2,8 @@ package dev.tessera.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tessera.cli.support.CommandException;
-import dev.tessera.cli.support.Failures;
+import dev.tessera.command.CommandException;
+import dev.tessera.command.Failures;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.ListLostBlobs;

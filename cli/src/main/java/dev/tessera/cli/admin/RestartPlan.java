@@ -2,7 +2,7 @@ package dev.tessera.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tessera.cli.support.CommandException;
+import dev.tessera.command.CommandException;
 import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.cluster.Command.RestartGroups;

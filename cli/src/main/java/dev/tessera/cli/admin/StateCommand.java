@@ -3,7 +3,7 @@ package dev.tessera.cli.admin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.cli.admin.ClusterOptions.Connection;
-import dev.tessera.cli.support.CommandException;
+import dev.tessera.command.CommandException;
 import dev.tessera.coordinator.RecordFile;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.StateDelta;

@@ -3,11 +3,11 @@ package dev.tessera.cli.admin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.cli.admin.LostObjectFinder.LostObject;
-import dev.tessera.cli.support.CommandException;
-import dev.tessera.cli.support.Failures;
-import dev.tessera.cli.support.Json;
-import dev.tessera.cli.support.Sizes;
-import dev.tessera.cli.support.Table;
+import dev.tessera.command.CommandException;
+import dev.tessera.command.Failures;
+import dev.tessera.command.Json;
+import dev.tessera.command.Sizes;
+import dev.tessera.command.Table;
 import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;

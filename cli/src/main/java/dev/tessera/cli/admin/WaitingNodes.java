@@ -1,7 +1,7 @@
 package dev.tessera.cli.admin;
 
-import dev.tessera.cli.node.NodeState;
-import dev.tessera.cli.support.RpcLoop;
+import dev.tessera.node.NodeState;
+import dev.tessera.node.RpcLoop;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;

@@ -2,8 +2,8 @@ package dev.tessera.cli.load;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tessera.cli.config.Units;
-import dev.tessera.cli.support.Json;
+import dev.tessera.command.Json;
+import dev.tessera.command.config.Units;
 import dev.tessera.loadtest.bench.BenchSettings;
 import dev.tessera.loadtest.bench.ReportPrinter;
 import dev.tessera.loadtest.bench.Session;

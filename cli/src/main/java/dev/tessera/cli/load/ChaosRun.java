@@ -1,7 +1,7 @@
 package dev.tessera.cli.load;
 
-import dev.tessera.cli.support.CommandException;
-import dev.tessera.cli.support.Failures;
+import dev.tessera.command.CommandException;
+import dev.tessera.command.Failures;
 import dev.tessera.loadtest.bench.BenchReport;
 import dev.tessera.loadtest.bench.BenchSettings;
 import dev.tessera.loadtest.bench.IncompleteRunException;

@@ -7,8 +7,8 @@ import static dev.tessera.cli.load.Processes.sendSignal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
-import dev.tessera.cli.local.ClusterStatusCommand.Report;
+import dev.tessera.launcher.ClusterStatusCommand.NodeRow;
+import dev.tessera.launcher.ClusterStatusCommand.Report;
 import dev.tessera.loadtest.bench.Session;
 import dev.tessera.loadtest.chaos.Fault;
 import dev.tessera.loadtest.chaos.FaultStep;

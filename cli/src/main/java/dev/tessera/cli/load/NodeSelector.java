@@ -1,9 +1,9 @@
 package dev.tessera.cli.load;
 
-import dev.tessera.cli.local.ClusterStatusCommand.GroupRow;
-import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
-import dev.tessera.cli.local.ClusterStatusCommand.Report;
-import dev.tessera.cli.support.CommandException;
+import dev.tessera.command.CommandException;
+import dev.tessera.launcher.ClusterStatusCommand.GroupRow;
+import dev.tessera.launcher.ClusterStatusCommand.NodeRow;
+import dev.tessera.launcher.ClusterStatusCommand.Report;
 import dev.tessera.loadtest.chaos.Fault;
 import java.util.ArrayList;
 import java.util.Comparator;

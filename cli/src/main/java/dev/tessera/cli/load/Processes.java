@@ -2,8 +2,8 @@ package dev.tessera.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
-import dev.tessera.cli.support.CommandException;
+import dev.tessera.command.CommandException;
+import dev.tessera.launcher.ClusterStatusCommand.NodeRow;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -3,8 +3,8 @@ package dev.tessera.cli.load;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.tessera.cli.local.ClusterDirectory;
-import dev.tessera.cli.local.ClusterProbe;
+import dev.tessera.launcher.ClusterDirectory;
+import dev.tessera.launcher.ClusterProbe;
 import dev.tessera.loadtest.bench.Session;
 import dev.tessera.loadtest.driver.PhaseRunner;
 import dev.tessera.metadata.leader.MoveRpc;

@@ -1,6 +1,6 @@
 package dev.tessera.cli.load;
 
-import dev.tessera.cli.config.Units;
+import dev.tessera.command.config.Units;
 import dev.tessera.loadtest.bench.BenchSettings;
 import dev.tessera.loadtest.bench.Scenario;
 import dev.tessera.loadtest.workload.DataSetSpec.NameOrder;

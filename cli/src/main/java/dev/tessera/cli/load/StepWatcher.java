@@ -2,7 +2,7 @@ package dev.tessera.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
+import dev.tessera.launcher.ClusterStatusCommand.NodeRow;
 import dev.tessera.loadtest.chaos.FaultStep;
 import java.io.IOException;
 import java.io.InputStream;

@@ -2,7 +2,7 @@ package dev.tessera.cli.load;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tessera.cli.config.Units;
+import dev.tessera.command.config.Units;
 import dev.tessera.loadtest.bench.BenchSettings;
 import dev.tessera.loadtest.client.RetryPolicy;
 import dev.tessera.loadtest.data.KeyShape;

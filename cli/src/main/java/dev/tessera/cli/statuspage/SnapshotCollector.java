@@ -3,11 +3,11 @@ package dev.tessera.cli.statuspage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.cli.admin.Diagnosis;
-import dev.tessera.cli.node.TrafficReporter;
-import dev.tessera.cli.support.RpcLoop;
+import dev.tessera.coordinator.client.CoordinatorAdmin;
+import dev.tessera.node.RpcLoop;
+import dev.tessera.node.TrafficReporter;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.ClusterStatus;
-import dev.tessera.protocol.cluster.CoordinatorAdmin;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;

@@ -2,7 +2,7 @@ package dev.tessera.cli.statuspage;
 
 import dev.tessera.cli.admin.AdminCommand;
 import dev.tessera.cli.admin.ClusterOptions;
-import dev.tessera.cli.support.CommandException;
+import dev.tessera.command.CommandException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.BindException;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.tessera.cli.support.Json;
+import dev.tessera.command.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;

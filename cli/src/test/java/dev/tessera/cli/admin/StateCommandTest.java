@@ -3,7 +3,7 @@ package dev.tessera.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tessera.cli.support.Failures;
+import dev.tessera.command.Failures;
 import dev.tessera.coordinator.RecordFile;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.StateChange;

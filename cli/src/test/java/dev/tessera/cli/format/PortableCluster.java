@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tessera.cli.Launcher;
 import dev.tessera.cli.LocalCluster;
-import dev.tessera.cli.support.Json;
+import dev.tessera.command.Json;
 import dev.tessera.protocol.cluster.AccessKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,7 +1,7 @@
 package dev.tessera.cli.format;
 
 import dev.tessera.cli.Launcher;
-import dev.tessera.raft.disk.DurableFiles;
+import dev.tessera.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -6,7 +6,7 @@ import dev.tessera.cli.LoadBalancer;
 import dev.tessera.cli.LocalCluster;
 import dev.tessera.cli.Programs;
 import dev.tessera.cli.latewrite.SequenceVariant.Route;
-import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
+import dev.tessera.launcher.ClusterStatusCommand.NodeRow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package dev.tessera.cli.latewrite;
 
 import dev.tessera.cli.Launcher;
 import dev.tessera.cli.LocalCluster;
-import dev.tessera.cli.local.ClusterStatusCommand.NodeRow;
+import dev.tessera.launcher.ClusterStatusCommand.NodeRow;
 import dev.tessera.rpc.netty.Addresses;
 
 /** A fault that holds writes on their way. The cut-off faults need {@code bin/chaos-isolated}. */

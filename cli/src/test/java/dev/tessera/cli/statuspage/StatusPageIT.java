@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.cli.Programs;
 import dev.tessera.cli.admin.Diagnosis;
-import dev.tessera.cli.node.HotPrefixes;
-import dev.tessera.cli.node.TrafficReporter;
 import dev.tessera.cli.statuspage.SnapshotCollector.Group;
 import dev.tessera.cli.statuspage.SnapshotCollector.Snapshot;
+import dev.tessera.node.HotPrefixes;
+import dev.tessera.node.TrafficReporter;
 import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;

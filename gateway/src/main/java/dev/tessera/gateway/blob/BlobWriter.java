@@ -2,8 +2,8 @@ package dev.tessera.gateway.blob;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.cache.BlobCache;
 import dev.tessera.gateway.blob.VolumeSelector.Target;
-import dev.tessera.protocol.blob.BlobCache;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.rpc.BatchPacer;
 import dev.tessera.rpc.BatchQueue;

@@ -2,7 +2,7 @@ package dev.tessera.gateway.blob;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tessera.protocol.blob.BlobCache;
+import dev.tessera.cache.BlobCache;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc;

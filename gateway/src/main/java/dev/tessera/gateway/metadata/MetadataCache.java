@@ -1,7 +1,7 @@
 package dev.tessera.gateway.metadata;
 
+import dev.tessera.cache.RingCache;
 import dev.tessera.protocol.ObjectKey;
-import dev.tessera.protocol.RingCache;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.rpc.Codec;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tessera.blob.BlobSettings;
-import dev.tessera.protocol.blob.BlobCache;
+import dev.tessera.cache.BlobCache;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.DeleteBlobs;

@@ -3,8 +3,8 @@ package dev.tessera.gateway.blob;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.cache.BlobCache;
 import dev.tessera.gateway.VirtualScheduler;
-import dev.tessera.protocol.blob.BlobCache;
 import dev.tessera.protocol.blob.BlobRpc.ReadBlobs;
 import dev.tessera.protocol.blob.BlobRpc.ReadResult;
 import dev.tessera.protocol.blob.BlobRpc.WriteResult;

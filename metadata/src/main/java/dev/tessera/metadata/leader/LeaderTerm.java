@@ -3,13 +3,13 @@ package dev.tessera.metadata.leader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.disk.KeyValueStore;
+import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.metadata.state.GroupStateMachine;
 import dev.tessera.protocol.cluster.GroupPlacement;
-import dev.tessera.raft.KeyValueStore;
-import dev.tessera.raft.KeyValueView;
 import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;

@@ -1,11 +1,11 @@
 package dev.tessera.metadata.leader;
 
+import dev.tessera.disk.KeyValueStore;
 import dev.tessera.metadata.state.RangeRows;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.OwnedRange;
-import dev.tessera.raft.KeyValueStore;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Comparator;

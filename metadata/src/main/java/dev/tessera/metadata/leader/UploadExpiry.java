@@ -2,6 +2,7 @@ package dev.tessera.metadata.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.state.BucketFence;
 import dev.tessera.metadata.state.QueryEvaluator;
 import dev.tessera.protocol.KeyRange;
@@ -11,7 +12,6 @@ import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.UploadRecord;
-import dev.tessera.raft.KeyValueView;
 import dev.tessera.rpc.Empty;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package dev.tessera.metadata.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.state.BucketFence;
 import dev.tessera.metadata.state.VersionCursor;
 import dev.tessera.protocol.KeyRange;
@@ -12,7 +13,6 @@ import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.VersionInfo;
-import dev.tessera.raft.KeyValueView;
 import dev.tessera.rpc.Empty;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

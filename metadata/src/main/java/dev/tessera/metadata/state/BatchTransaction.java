@@ -1,5 +1,7 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.disk.KeyValueView;
+import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
@@ -11,8 +13,6 @@ import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
-import dev.tessera.raft.KeyValueView;
-import dev.tessera.raft.WriteSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

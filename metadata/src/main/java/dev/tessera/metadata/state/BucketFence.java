@@ -1,8 +1,8 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.disk.KeyValueView;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.metadata.BucketSettings;
-import dev.tessera.raft.KeyValueView;
 import dev.tessera.rpc.Codec;
 import java.nio.ByteBuffer;
 import java.util.Map;

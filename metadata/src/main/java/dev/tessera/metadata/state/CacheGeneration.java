@@ -1,9 +1,9 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.cache.RingCache;
+import dev.tessera.disk.KeyValueView;
+import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.ObjectKey;
-import dev.tessera.protocol.RingCache;
-import dev.tessera.raft.KeyValueView;
-import dev.tessera.raft.WriteSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,8 +1,8 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.disk.KeyValueView;
 import dev.tessera.protocol.metadata.ObjectPage;
 import dev.tessera.protocol.metadata.Query;
-import dev.tessera.raft.KeyValueView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

@@ -2,11 +2,11 @@ package dev.tessera.metadata.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.disk.KeyValueView;
+import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.ChangeRecord;
 import dev.tessera.protocol.metadata.MetadataRpc.ChangeLogPage;
-import dev.tessera.raft.KeyValueView;
-import dev.tessera.raft.WriteSet;
 import dev.tessera.rpc.Codec;
 import java.util.ArrayList;
 import java.util.List;

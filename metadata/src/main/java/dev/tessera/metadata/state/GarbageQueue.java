@@ -1,8 +1,8 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.disk.KeyValueView;
+import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.blob.BlobRef;
-import dev.tessera.raft.KeyValueView;
-import dev.tessera.raft.WriteSet;
 import dev.tessera.rpc.Codec;
 import java.util.ArrayList;
 import java.util.List;

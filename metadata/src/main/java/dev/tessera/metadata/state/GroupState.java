@@ -1,7 +1,7 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.disk.KeyValueView;
 import dev.tessera.protocol.metadata.EpochRecord;
-import dev.tessera.raft.KeyValueView;
 import dev.tessera.rpc.Codec;
 
 /**

@@ -1,9 +1,9 @@
 package dev.tessera.metadata.state;
 
-import dev.tessera.raft.KeyValueStore;
-import dev.tessera.raft.KeyValueView;
+import dev.tessera.disk.KeyValueStore;
+import dev.tessera.disk.KeyValueView;
+import dev.tessera.disk.WriteSet;
 import dev.tessera.raft.StateMachine;
-import dev.tessera.raft.WriteSet;
 import dev.tessera.rpc.RpcException;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package dev.tessera.metadata.state;
 
-import dev.tessera.raft.KeyValueView;
+import dev.tessera.disk.KeyValueView;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

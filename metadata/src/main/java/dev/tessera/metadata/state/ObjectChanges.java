@@ -2,13 +2,13 @@ package dev.tessera.metadata.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.disk.KeyValueView;
+import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.object.ObjectRecord;
-import dev.tessera.raft.KeyValueView;
-import dev.tessera.raft.WriteSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package dev.tessera.metadata.state;
 
-import dev.tessera.protocol.RingCache;
+import dev.tessera.cache.RingCache;
 import java.lang.foreign.Arena;
 import java.util.concurrent.atomic.AtomicLong;
 

@@ -1,7 +1,7 @@
 package dev.tessera.metadata.state;
 
-import dev.tessera.raft.KeyValueView;
-import dev.tessera.raft.WriteSet;
+import dev.tessera.disk.KeyValueView;
+import dev.tessera.disk.WriteSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;

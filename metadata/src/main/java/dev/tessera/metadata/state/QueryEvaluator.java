@@ -2,6 +2,7 @@ package dev.tessera.metadata.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tessera.disk.KeyValueView;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.CommonPrefixes;
@@ -15,7 +16,6 @@ import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.protocol.object.VersionInfo;
-import dev.tessera.raft.KeyValueView;
 import dev.tessera.rpc.Codec;
 import java.util.ArrayList;
 import java.util.Arrays;

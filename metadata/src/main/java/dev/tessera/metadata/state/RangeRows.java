@@ -1,5 +1,8 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.disk.KeyValueStore;
+import dev.tessera.disk.KeyValueView;
+import dev.tessera.disk.WriteSet;
 import dev.tessera.metadata.state.RowKeys.RowRange;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
@@ -10,9 +13,6 @@ import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
 import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.ObjectRecord;
-import dev.tessera.raft.KeyValueStore;
-import dev.tessera.raft.KeyValueView;
-import dev.tessera.raft.WriteSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.disk.KeyValueView;
+import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
-import dev.tessera.raft.KeyValueView;
-import dev.tessera.raft.WriteSet;
 import dev.tessera.rpc.Codec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

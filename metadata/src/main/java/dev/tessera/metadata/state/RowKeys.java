@@ -2,9 +2,9 @@ package dev.tessera.metadata.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tessera.disk.KeyValueView;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
-import dev.tessera.raft.KeyValueView;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

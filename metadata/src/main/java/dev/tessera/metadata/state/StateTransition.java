@@ -1,5 +1,7 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.disk.KeyValueView;
+import dev.tessera.disk.WriteSet;
 import dev.tessera.metadata.state.MoveState.Incoming;
 import dev.tessera.metadata.state.MoveState.Outgoing;
 import dev.tessera.metadata.state.MoveState.Phase;
@@ -12,8 +14,6 @@ import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
-import dev.tessera.raft.KeyValueView;
-import dev.tessera.raft.WriteSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

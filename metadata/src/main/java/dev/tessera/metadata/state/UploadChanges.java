@@ -1,12 +1,12 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.disk.KeyValueView;
+import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.UploadRecord;
-import dev.tessera.raft.KeyValueView;
-import dev.tessera.raft.WriteSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;

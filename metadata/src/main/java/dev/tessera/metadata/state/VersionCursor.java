@@ -1,9 +1,9 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.disk.KeyValueView;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.object.ObjectRecord;
-import dev.tessera.raft.KeyValueView;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over all versions in a range, by key and then from the newest to the oldest. */

@@ -1,12 +1,12 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.disk.KeyValueView;
+import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.protocol.object.VersionInfo;
-import dev.tessera.raft.KeyValueView;
-import dev.tessera.raft.WriteSet;
 import dev.tessera.rpc.Codec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

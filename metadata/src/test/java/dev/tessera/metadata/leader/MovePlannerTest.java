@@ -2,14 +2,14 @@ package dev.tessera.metadata.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.disk.InMemoryKeyValueStore;
+import dev.tessera.disk.WriteSet;
 import dev.tessera.metadata.state.RangeRows;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.OwnedRange;
-import dev.tessera.raft.InMemoryKeyValueStore;
-import dev.tessera.raft.WriteSet;
 import dev.tessera.rpc.NodeRef;
 import java.nio.ByteBuffer;
 import java.util.List;

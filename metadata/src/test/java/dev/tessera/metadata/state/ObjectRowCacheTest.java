@@ -2,11 +2,11 @@ package dev.tessera.metadata.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.disk.InMemoryKeyValueStore;
+import dev.tessera.disk.KeyValueStore;
+import dev.tessera.disk.KeyValueView;
+import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.ObjectKey;
-import dev.tessera.raft.InMemoryKeyValueStore;
-import dev.tessera.raft.KeyValueStore;
-import dev.tessera.raft.KeyValueView;
-import dev.tessera.raft.WriteSet;
 import java.lang.foreign.Arena;
 import java.util.ArrayDeque;
 import java.util.Deque;

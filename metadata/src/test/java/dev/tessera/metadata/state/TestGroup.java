@@ -2,6 +2,8 @@ package dev.tessera.metadata.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.disk.InMemoryKeyValueStore;
+import dev.tessera.disk.KeyValueView;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
@@ -21,8 +23,6 @@ import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.UploadRecord;
 import dev.tessera.protocol.object.VersionId;
-import dev.tessera.raft.InMemoryKeyValueStore;
-import dev.tessera.raft.KeyValueView;
 import dev.tessera.rpc.NodeRef;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package dev.tessera.raft.identity;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tessera.raft.disk.DurableFiles;
-import dev.tessera.raft.disk.RecordFormat;
+import dev.tessera.disk.DurableFiles;
+import dev.tessera.disk.RecordFormat;
 import dev.tessera.raft.identity.GenerationExchange.ExchangeResult;
 import dev.tessera.rpc.Codec;
 import dev.tessera.rpc.NodeRef;

@@ -3,12 +3,12 @@ package dev.tessera.raft.jraft;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.entity.LogId;
-import dev.tessera.raft.disk.CorruptDataException;
-import dev.tessera.raft.disk.DurableFiles;
+import dev.tessera.disk.CorruptDataException;
+import dev.tessera.disk.DurableFiles;
+import dev.tessera.disk.log.SegmentLog;
 import dev.tessera.raft.identity.Position;
 import dev.tessera.raft.identity.Progress;
 import dev.tessera.raft.jraft.VoteRecord.Phase;
-import dev.tessera.raft.log.SegmentLog;
 import dev.tessera.rpc.NodeRef;
 import java.io.IOException;
 import java.nio.file.Files;

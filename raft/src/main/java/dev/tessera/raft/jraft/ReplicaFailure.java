@@ -1,6 +1,6 @@
 package dev.tessera.raft.jraft;
 
-import dev.tessera.raft.disk.CorruptDataException;
+import dev.tessera.disk.CorruptDataException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;

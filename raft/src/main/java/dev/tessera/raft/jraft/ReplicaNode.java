@@ -2,7 +2,7 @@ package dev.tessera.raft.jraft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
-import dev.tessera.raft.store.RocksDbStore;
+import dev.tessera.disk.store.RocksDbStore;
 
 /** A JRaft node whose lock an event loop can try without waiting. */
 final class ReplicaNode extends NodeImpl {

@@ -1,7 +1,7 @@
 package dev.tessera.raft.jraft;
 
 import com.google.protobuf.Message;
-import dev.tessera.raft.disk.CorruptDataException;
+import dev.tessera.disk.CorruptDataException;
 import dev.tessera.raft.identity.DiskReport;
 import dev.tessera.raft.identity.NodeIdentity;
 import dev.tessera.raft.identity.Observation;

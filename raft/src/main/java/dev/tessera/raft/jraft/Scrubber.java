@@ -1,10 +1,10 @@
 package dev.tessera.raft.jraft;
 
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
-import dev.tessera.raft.disk.CorruptDataException;
-import dev.tessera.raft.disk.DurableFiles;
-import dev.tessera.raft.log.SegmentLog;
-import dev.tessera.raft.store.RocksDbStore;
+import dev.tessera.disk.CorruptDataException;
+import dev.tessera.disk.DurableFiles;
+import dev.tessera.disk.log.SegmentLog;
+import dev.tessera.disk.store.RocksDbStore;
 import dev.tessera.rpc.RpcException;
 import java.io.IOException;
 import java.nio.file.Files;

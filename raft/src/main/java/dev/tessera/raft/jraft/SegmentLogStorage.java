@@ -8,7 +8,7 @@ import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
-import dev.tessera.raft.log.SegmentLog;
+import dev.tessera.disk.log.SegmentLog;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;

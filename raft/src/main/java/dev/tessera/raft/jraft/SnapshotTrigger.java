@@ -1,7 +1,7 @@
 package dev.tessera.raft.jraft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
-import dev.tessera.raft.log.SegmentLog;
+import dev.tessera.disk.log.SegmentLog;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -2,9 +2,9 @@ package dev.tessera.raft.jraft;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tessera.raft.disk.CorruptDataException;
-import dev.tessera.raft.disk.DurableFiles;
-import dev.tessera.raft.disk.RecordFormat;
+import dev.tessera.disk.CorruptDataException;
+import dev.tessera.disk.DurableFiles;
+import dev.tessera.disk.RecordFormat;
 import dev.tessera.rpc.Codec;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -4,8 +4,8 @@ import static dev.tessera.raft.jraft.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tessera.raft.disk.FileDamage;
-import dev.tessera.raft.log.SegmentLog;
+import dev.tessera.disk.FileDamage;
+import dev.tessera.disk.log.SegmentLog;
 import dev.tessera.rpc.Empty;
 import java.io.File;
 import java.io.IOException;

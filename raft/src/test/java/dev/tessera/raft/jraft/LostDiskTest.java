@@ -4,8 +4,8 @@ import static dev.tessera.raft.jraft.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tessera.raft.disk.CorruptDataException;
-import dev.tessera.raft.disk.FileDamage;
+import dev.tessera.disk.CorruptDataException;
+import dev.tessera.disk.FileDamage;
 import dev.tessera.raft.identity.Observation;
 import dev.tessera.raft.identity.Position;
 import dev.tessera.rpc.NodeRef;

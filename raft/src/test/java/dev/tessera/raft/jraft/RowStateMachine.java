@@ -3,10 +3,10 @@ package dev.tessera.raft.jraft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tessera.raft.KeyValueStore;
-import dev.tessera.raft.KeyValueView;
+import dev.tessera.disk.KeyValueStore;
+import dev.tessera.disk.KeyValueView;
+import dev.tessera.disk.WriteSet;
 import dev.tessera.raft.StateMachine;
-import dev.tessera.raft.WriteSet;
 import dev.tessera.rpc.Empty;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

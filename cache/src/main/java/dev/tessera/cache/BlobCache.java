@@ -1,0 +1,55 @@
+package dev.tessera.cache;
+
+import dev.tessera.protocol.blob.BlobRef;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+
+/** A thread-safe cache of small blobs. Blobs are immutable, so nothing is ever invalidated. */
+public final class BlobCache implements AutoCloseable {
+  private static final long MIN_CAPACITY_BYTES = 8 << 20;
+  private static final int BYTES_PER_INDEX_SLOT = 2048;
+  private static final int KEY_LENGTH = Long.BYTES + 2 * Integer.BYTES;
+
+  private final Arena arena = Arena.ofShared();
+  private final RingCache entries;
+
+  /** Creates a cache of {@code capacityBytes}, or of 8 MiB if that is more. */
+  public BlobCache(long capacityBytes) {
+    entries =
+        new RingCache(Math.max(MIN_CAPACITY_BYTES, capacityBytes), BYTES_PER_INDEX_SLOT, arena);
+  }
+
+  /** Stores a copy of the remaining bytes of {@code value} for a small blob. */
+  public void put(BlobRef blob, ByteBuffer value) {
+    entries.put(createKey(blob), value);
+  }
+
+  /**
+   * Fills the remaining bytes of {@code output} from {@code offset} of the cached value, without
+   * changing its position. Returns false if the cache does not have these bytes.
+   */
+  public boolean get(BlobRef blob, int offset, ByteBuffer output) {
+    return entries.read(
+            createKey(blob),
+            value ->
+                value.remaining() < offset + output.remaining()
+                    ? null
+                    : output.put(output.position(), value, offset, output.remaining()))
+        != null;
+  }
+
+  /** Frees the memory. The cache must not be used afterwards. */
+  @Override
+  public void close() {
+    entries.awaitAllocations();
+    arena.close();
+  }
+
+  private static byte[] createKey(BlobRef blob) {
+    return ByteBuffer.allocate(KEY_LENGTH)
+        .putLong(blob.id())
+        .putInt(blob.volumeId())
+        .putInt(blob.generation())
+        .array();
+  }
+}

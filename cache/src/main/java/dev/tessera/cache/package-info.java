@@ -1,0 +1,5 @@
+/** Caches outside the heap. */
+@NullMarked
+package dev.tessera.cache;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Settings from flags, environment variables and TOML files. */
-@NullMarked
-package dev.tessera.cli.config;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Log output. */
-@NullMarked
-package dev.tessera.cli.logging;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** One node process: its options, its lifecycle, and the assembly of each role. */
-@NullMarked
-package dev.tessera.cli.node;
-
-import org.jspecify.annotations.NullMarked;

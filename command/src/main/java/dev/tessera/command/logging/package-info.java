@@ -1,0 +1,5 @@
+/** Log output. */
+@NullMarked
+package dev.tessera.command.logging;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,85 @@
+package dev.tessera.coordinator.client;
+
+import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.cluster.ClusterState;
+import dev.tessera.protocol.cluster.ClusterStatus;
+import dev.tessera.protocol.cluster.Command;
+import dev.tessera.protocol.cluster.CoordinatorRpc;
+import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
+import dev.tessera.protocol.cluster.CoordinatorRpc.SyncRequest;
+import dev.tessera.protocol.cluster.StateDelta;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.Scheduler;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * The coordinator's interface for operator tools. Methods are callable from any thread. A rejected
+ * command fails with {@link RpcException.Code#INVALID} and a message for the operator, and a call
+ * to a leader that waits with {@link RpcException.Code#OVERLOADED}.
+ */
+public final class CoordinatorAdmin {
+  private static final long TIMEOUT_MILLIS = 5_000;
+
+  private final Scheduler scheduler;
+  private final CoordinatorConnection connection;
+  private final String actor;
+
+  /** {@code actor} names the caller in the audit log. */
+  public CoordinatorAdmin(
+      Scheduler scheduler,
+      RpcClient client,
+      RandomGenerator random,
+      List<String> addresses,
+      String actor) {
+    this.actor = actor;
+    this.scheduler = scheduler;
+    this.connection = new CoordinatorConnection(scheduler, client, random, addresses);
+  }
+
+  /** Adds {@code key}. It has no effect if a key with the same ID and secret exists. */
+  public CompletableFuture<Long> createAccessKey(AccessKey key) {
+    return executeCommand(new Command.CreateAccessKey(key));
+  }
+
+  /** Executes {@code command}, and returns the first state version that includes it. */
+  public CompletableFuture<Long> executeCommand(Command command) {
+    return Futures.composeAsync(
+            () -> connection.executeCommand(command, actor, TIMEOUT_MILLIS), scheduler)
+        .thenApply(CoordinatorRpc.CommandResult::version);
+  }
+
+  public CompletableFuture<ClusterStatus> getStatus() {
+    return callLeader(CoordinatorRpc.GET_STATUS, Empty.INSTANCE);
+  }
+
+  /** See {@link CoordinatorRpc#READ_AUDIT_LOG}. */
+  public CompletableFuture<CoordinatorRpc.AuditPage> readAuditLog(long afterSequence) {
+    return callLeader(
+        CoordinatorRpc.READ_AUDIT_LOG, new CoordinatorRpc.AuditPageRequest(afterSequence));
+  }
+
+  /** Returns the current map, buckets and access keys. */
+  public CompletableFuture<ClusterState> fetchState() {
+    SyncRequest request = new SyncRequest(StateVersion.of(ClusterState.EMPTY), true);
+    return callLeader(CoordinatorRpc.SYNC, request).thenApply(ClusterState.EMPTY::apply);
+  }
+
+  /** See {@link CoordinatorRpc#RESTORE}. */
+  public CompletableFuture<Empty> restoreState(StateDelta snapshot) {
+    return callLeader(CoordinatorRpc.RESTORE, snapshot);
+  }
+
+  /** See {@link CoordinatorRpc#RESUME}. */
+  public CompletableFuture<Empty> resumeWithoutQuorum(boolean force) {
+    return callLeader(CoordinatorRpc.RESUME, new CoordinatorRpc.ResumeRequest(force));
+  }
+
+  private <Q, R> CompletableFuture<R> callLeader(RpcMethod<Q, R> method, Q request) {
+    return Futures.composeAsync(() -> connection.call(method, request, TIMEOUT_MILLIS), scheduler);
+  }
+}

@@ -1,0 +1,325 @@
+package dev.tessera.coordinator.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.protocol.blob.BlobReport;
+import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.cluster.AuditEvent;
+import dev.tessera.protocol.cluster.BucketRegistry;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.ClusterState;
+import dev.tessera.protocol.cluster.Command;
+import dev.tessera.protocol.cluster.CoordinatorRpc;
+import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
+import dev.tessera.protocol.cluster.CoordinatorRpc.Heartbeat;
+import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
+import dev.tessera.protocol.cluster.CoordinatorRpc.SyncRequest;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.cluster.NodeReport;
+import dev.tessera.protocol.cluster.StateDelta;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcServer;
+import dev.tessera.rpc.Scheduler;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's link to the coordinator: sends heartbeats, and keeps a copy of the {@link ClusterState}.
+ * Configure it, then call {@link #start}. Afterwards every public method is thread-safe.
+ */
+public final class CoordinatorClient {
+  /** The longest time for which a gateway still honors a key after its revocation propagated. */
+  public static final long REVOCATION_BOUND_MILLIS = 10_000;
+
+  /** A coordinator answers heartbeats for this long after it last confirmed its leadership. */
+  public static final long LEADER_LEASE_MILLIS = 2_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
+  private static final long KEY_LEASE_MILLIS = REVOCATION_BOUND_MILLIS - LEADER_LEASE_MILLIS;
+  private static final long STORAGE_SYNC_AGE_MILLIS = 3_000;
+  private static final long STORAGE_SYNC_PERIOD_MILLIS = 500;
+  private static final long HEARTBEAT_PERIOD_MILLIS = 1_000;
+
+  /** A small cluster forms sooner with this period. A large one would overload its coordinators. */
+  private static final long STARTUP_HEARTBEAT_PERIOD_MILLIS = 200;
+
+  private static final long STARTUP_MILLIS = 10_000;
+
+  /** Without an answer for this long, the coordinators count as unavailable. */
+  private static final long OUTAGE_MILLIS = 2 * HEARTBEAT_PERIOD_MILLIS;
+
+  private static final long OUTAGE_READ_TIMEOUT_MILLIS = 500;
+  private static final long HEARTBEAT_TIMEOUT_MILLIS = 1_000;
+  private static final long READ_TIMEOUT_MILLIS = 2_500;
+  private static final long COMMAND_TIMEOUT_MILLIS = 5_000;
+  private static final long DOWNLOAD_TIMEOUT_MILLIS = 20_000;
+
+  private final Scheduler scheduler;
+  private final InstantSource wallClock;
+  private final NodeInfo self;
+  private final CoordinatorConnection connection;
+  private final LocalState local;
+  private final SharedRound download;
+  private final SharedRound linearizableSync;
+  private final SharedRound outageSync;
+  private final SharedRound storageSync;
+  private final long startMillis;
+  private Supplier<? extends @Nullable List<GroupStatus>> groupReports = () -> null;
+  private Supplier<? extends @Nullable BlobReport> blobReports = () -> null;
+  private long lastResponseMillis;
+  private boolean inOutage;
+  private boolean startedWithGroups;
+  private volatile long keyLeaseEndMillis = Long.MIN_VALUE;
+
+  public CoordinatorClient(
+      Scheduler scheduler,
+      RpcClient client,
+      RandomGenerator random,
+      InstantSource wallClock,
+      List<String> coordinatorAddresses,
+      NodeInfo self) {
+    this.scheduler = scheduler;
+    this.wallClock = wallClock;
+    this.self = self;
+    this.connection = new CoordinatorConnection(scheduler, client, random, coordinatorAddresses);
+    this.local = new LocalState(scheduler);
+    StorageQuorumSync storage = new StorageQuorumSync(client, random, local);
+    this.startMillis = scheduler.getMillis();
+    this.lastResponseMillis = startMillis;
+    this.download = new SharedRound(() -> syncState(false, DOWNLOAD_TIMEOUT_MILLIS));
+    this.linearizableSync =
+        new SharedRound(() -> renewKeyLease(() -> syncState(true, READ_TIMEOUT_MILLIS)));
+    this.outageSync = new SharedRound(() -> renewKeyLease(this::syncStateOnce));
+    this.storageSync = new SharedRound(() -> renewKeyLease(storage::syncState));
+  }
+
+  /**
+   * Loads this storage node's copies of the state, which blocks, saves every later state, and
+   * serves both copies. See {@link StateCopyService}.
+   */
+  public void serveState(
+      RpcServer server,
+      RecordStore<StateDelta> publishedStore,
+      RecordStore<StateDelta> recoveryStore,
+      Executor blockingExecutor) {
+    local.persistTo(publishedStore, blockingExecutor);
+    LocalState recovery = new LocalState(scheduler);
+    recovery.persistTo(recoveryStore, blockingExecutor);
+    new StateCopyService(local, recovery).registerHandlers(server, scheduler);
+  }
+
+  /** Offers this node for metadata groups. {@code reports} runs on the client's scheduler. */
+  public void reportGroups(Supplier<List<GroupStatus>> reports) {
+    groupReports = reports;
+  }
+
+  /** Keeps empty coordinators from forming a new cluster on this node's replicas. */
+  public void setStartedWithGroups(boolean startedWithGroups) {
+    this.startedWithGroups = startedWithGroups;
+  }
+
+  /** Offers this node for volumes. {@code reports} runs on the client's scheduler. */
+  public void reportBlobs(Supplier<BlobReport> reports) {
+    blobReports = reports;
+  }
+
+  public void start() {
+    local.addListener(scheduler, connection::learnAddresses);
+    scheduler.execute(this::sendHeartbeat);
+    if (self.role() == NodeInfo.Role.GATEWAY) {
+      scheduler.scheduleRepeating(STORAGE_SYNC_PERIOD_MILLIS, this::syncFromStorageIfDue);
+    }
+  }
+
+  public ClusterMap getMap() {
+    return local.getState().map();
+  }
+
+  /** Runs {@code listener} on {@code executor} with the current map, and with each later one. */
+  public void addListener(Executor executor, Consumer<ClusterMap> listener) {
+    local.addListener(executor, listener);
+  }
+
+  /** Returns whether the known map has groups. The first volumes are created with them. */
+  public boolean isFormed() {
+    return !getMap().groups().isEmpty();
+  }
+
+  /** Returns the locally known key. Authorize with it only while {@link #isKeySetCurrent}. */
+  public @Nullable AccessKey getAccessKey(String id) {
+    return local.getState().accessKeys().get(id);
+  }
+
+  /** Returns whether the local keys were confirmed recently enough for the revocation bound. */
+  public boolean isKeySetCurrent() {
+    return scheduler.getMillis() < keyLeaseEndMillis;
+  }
+
+  /**
+   * Updates the state and renews {@link #isKeySetCurrent}: from the coordinator, or else from
+   * storage nodes. Concurrent calls share one request. The future completes on {@code loop}.
+   */
+  public CompletableFuture<Empty> refreshState(Executor loop) {
+    return callFrom(
+        loop,
+        () ->
+            (inOutage ? outageSync : linearizableSync)
+                .joinNextRound()
+                .exceptionallyCompose(_ -> storageSync.joinNextRound()));
+  }
+
+  /** Returns a registry whose futures complete on {@code loop}. All share this client's copy. */
+  public BucketRegistry createBucketRegistry(Executor loop) {
+    return new RemoteBucketRegistry(this, loop, "node=" + self.name());
+  }
+
+  /** Completes on {@code loop} once a majority of the coordinators has saved {@code events}. */
+  public CompletableFuture<?> appendAuditEvents(Executor loop, List<AuditEvent> events) {
+    return callFrom(loop, () -> connection.appendAuditEvents(events, COMMAND_TIMEOUT_MILLIS));
+  }
+
+  ClusterState getState() {
+    return local.getState();
+  }
+
+  /** Returns a state that includes every change committed before the call. */
+  CompletableFuture<ClusterState> fetchState(Executor loop) {
+    return callFrom(loop, () -> linearizableSync.joinNextRound().thenApply(_ -> getState()));
+  }
+
+  /** See {@link BucketRegistry#fetchDeadline}. */
+  CompletableFuture<Long> fetchDeadline(Executor loop) {
+    return callFrom(
+        loop,
+        () ->
+            connection
+                .call(CoordinatorRpc.ISSUE_DEADLINE, Empty.INSTANCE, COMMAND_TIMEOUT_MILLIS)
+                .thenApply(CoordinatorRpc.Deadline::epochMillis));
+  }
+
+  /** Executes {@code command}, then tries to bring the local copy up to its result. */
+  CompletableFuture<CommandResult> executeCommand(Executor loop, Command command, String actor) {
+    return callFrom(
+        loop,
+        () ->
+            connection
+                .executeCommand(command, actor, COMMAND_TIMEOUT_MILLIS)
+                .thenCompose(result ->
+                    result.version() <= getState().version()
+                        ? completedFuture(result)
+                        : linearizableSync.joinNextRound().handle((_, _) -> result)));
+  }
+
+  private <T> CompletableFuture<T> callFrom(Executor loop, Supplier<CompletableFuture<T>> call) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    scheduler.execute(() ->
+        Futures.onCompleteAsync(
+            call.get(),
+            loop,
+            result::complete,
+            failure -> result.completeExceptionally(toRequestFailure(failure))));
+    return result;
+  }
+
+  /** A leader that waits responds {@code OVERLOADED}, which a lower request rate does not end. */
+  private static Throwable toRequestFailure(Throwable failure) {
+    return RpcException.hasCode(failure, RpcException.Code.OVERLOADED)
+        ? new RpcException(
+            RpcException.Code.UNAVAILABLE, String.valueOf(Futures.unwrap(failure).getMessage()))
+        : failure;
+  }
+
+  /** The next heartbeat is the retry, so an outage costs one call per coordinator and period. */
+  private void sendHeartbeat() {
+    long requestMillis = scheduler.getMillis();
+    Heartbeat heartbeat =
+        new Heartbeat(
+            self,
+            local.getSavedVersion(),
+            new NodeReport(groupReports.get(), blobReports.get()),
+            wallClock.millis(),
+            startedWithGroups);
+    Futures.onComplete(
+        connection.callOnce(CoordinatorRpc.HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_MILLIS),
+        leaderVersion -> {
+          if (inOutage) {
+            LOG.info("The coordinator answers heartbeats");
+          }
+          inOutage = false;
+          lastResponseMillis = scheduler.getMillis();
+          followLeader(leaderVersion, requestMillis);
+          scheduleHeartbeat(requestMillis);
+        },
+        failure -> {
+          recordHeartbeatFailure(failure);
+          scheduleHeartbeat(requestMillis);
+        });
+  }
+
+  private void recordHeartbeatFailure(Throwable failure) {
+    if (RpcException.hasCode(failure, RpcException.Code.INVALID)
+        || (!inOutage && scheduler.getMillis() - lastResponseMillis >= OUTAGE_MILLIS)) {
+      LOG.warn("Heartbeat failed: {}", failure.getMessage());
+      inOutage = true;
+    }
+  }
+
+  private void scheduleHeartbeat(long previousMillis) {
+    boolean isStarting = !isFormed() && previousMillis - startMillis < STARTUP_MILLIS;
+    long periodMillis = isStarting ? STARTUP_HEARTBEAT_PERIOD_MILLIS : HEARTBEAT_PERIOD_MILLIS;
+    scheduler.schedule(
+        Math.max(0, previousMillis + periodMillis - scheduler.getMillis()), this::sendHeartbeat);
+  }
+
+  private void followLeader(StateVersion leaderVersion, long requestMillis) {
+    if (leaderVersion.version() <= local.getSavedVersion().version()) {
+      extendKeyLease(requestMillis);
+    } else if (!download.isRunning()) {
+      download.joinNextRound().thenRun(() -> extendKeyLease(requestMillis));
+    }
+  }
+
+  private CompletableFuture<Empty> syncState(boolean linearizable, long timeoutMillis) {
+    SyncRequest request = new SyncRequest(local.getNewestVersion(), linearizable);
+    return connection
+        .call(CoordinatorRpc.SYNC, request, timeoutMillis)
+        .thenCompose(local::applyDelta);
+  }
+
+  /** A leader may have returned since the last heartbeat, and created a key that only it has. */
+  private CompletableFuture<Empty> syncStateOnce() {
+    SyncRequest request = new SyncRequest(local.getNewestVersion(), true);
+    return connection
+        .callOnce(CoordinatorRpc.SYNC, request, OUTAGE_READ_TIMEOUT_MILLIS)
+        .thenCompose(local::applyDelta);
+  }
+
+  private void syncFromStorageIfDue() {
+    long dueMillis = scheduler.getMillis() + KEY_LEASE_MILLIS - STORAGE_SYNC_AGE_MILLIS;
+    if (keyLeaseEndMillis < dueMillis && !storageSync.isRunning()) {
+      storageSync.joinNextRound();
+    }
+  }
+
+  private CompletableFuture<?> renewKeyLease(Supplier<CompletableFuture<Empty>> sync) {
+    long requestMillis = scheduler.getMillis();
+    return sync.get().thenRun(() -> extendKeyLease(requestMillis));
+  }
+
+  /** The lease counts from the request, so an answer that waited through a pause renews nothing. */
+  private void extendKeyLease(long requestMillis) {
+    keyLeaseEndMillis = Math.max(keyLeaseEndMillis, requestMillis + KEY_LEASE_MILLIS);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.tessera.coordinator.client;
+
+import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.BucketRegistry;
+import dev.tessera.protocol.cluster.ClusterState;
+import dev.tessera.protocol.cluster.Command;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** One event loop's view of the buckets in a {@link CoordinatorClient}. */
+final class RemoteBucketRegistry implements BucketRegistry {
+  private final CoordinatorClient client;
+  private final Executor loop;
+  private final String actor;
+
+  RemoteBucketRegistry(CoordinatorClient client, Executor loop, String actor) {
+    this.client = client;
+    this.loop = loop;
+    this.actor = actor;
+  }
+
+  @Override
+  public BucketRegistry withActor(String newActor) {
+    return new RemoteBucketRegistry(client, loop, newActor);
+  }
+
+  @Override
+  public @Nullable Bucket getCachedBucket(String name) {
+    return client.getState().buckets().get(name);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> fetchBucket(String name) {
+    return client
+        .fetchState(loop)
+        .thenApply(state -> Optional.ofNullable(state.buckets().get(name)));
+  }
+
+  @Override
+  public CompletableFuture<List<Bucket>> listBuckets() {
+    return client.fetchState(loop).thenApply(ClusterState::listBuckets);
+  }
+
+  @Override
+  public CompletableFuture<Long> fetchDeadline() {
+    return client.fetchDeadline(loop);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> createBucket(String name, long deadlineMillis) {
+    return executeCommand(new Command.CreateBucket(name, deadlineMillis));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> configureBucket(
+      Bucket bucket, String name, @Nullable String value, long deadlineMillis) {
+    return executeCommand(
+        new Command.ConfigureBucket(bucket.name(), bucket.id(), name, value, deadlineMillis));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> startDeletion(Bucket bucket, long deadlineMillis) {
+    return executeCommand(new Command.StartDeletion(bucket.name(), bucket.id(), deadlineMillis));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> finishDeletion(Bucket bucket, boolean delete) {
+    return executeCommand(
+        new Command.FinishDeletion(bucket.name(), bucket.id(), bucket.deletionAttempt(), delete));
+  }
+
+  private CompletableFuture<Optional<Bucket>> executeCommand(Command command) {
+    return client
+        .executeCommand(loop, command, actor)
+        .thenApply(result -> Optional.ofNullable(result.bucket()));
+  }
+}

@@ -1,0 +1,87 @@
+package dev.tessera.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+
+/** File operations that are durable when they return. */
+public final class DurableFiles {
+  private DurableFiles() {}
+
+  /** Calls fsync on a file or directory. */
+  public static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    }
+  }
+
+  public static void createDirectories(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      createDirectories(getParent(directory));
+      Files.createDirectories(directory);
+      syncPath(getParent(directory));
+    }
+  }
+
+  /**
+   * Creates or replaces {@code file} atomically. The temporary file has a fixed name, so the next
+   * call removes one that a crash has left.
+   */
+  public static void replaceFile(Path file, byte[] content, FileAttribute<?>... attributes)
+      throws IOException {
+    Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.deleteIfExists(temporary);
+    try (FileChannel channel = FileChannel.open(temporary, Set.of(CREATE_NEW, WRITE), attributes)) {
+      writeFully(channel, ByteBuffer.wrap(content), 0);
+      channel.force(false);
+    }
+    renamePath(temporary, file);
+  }
+
+  /** Renames a file or directory within its parent directory. */
+  public static void renamePath(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(getParent(target));
+  }
+
+  /** Deletes {@code directory} and its contents, if it exists. This is not atomic. */
+  public static void deleteDirectory(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      FileUtils.deleteDirectory(directory.toFile());
+      syncPath(getParent(directory));
+    }
+  }
+
+  /** Writes all of {@code content} at {@code offset}, without fsync. */
+  public static void writeFully(FileChannel channel, ByteBuffer content, long offset)
+      throws IOException {
+    long position = offset;
+    while (content.hasRemaining()) {
+      position += channel.write(content, position);
+    }
+  }
+
+  /** Returns the entries of {@code directory}, sorted by name. */
+  public static List<Path> listDirectory(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.sorted().toList();
+    }
+  }
+
+  private static Path getParent(Path path) {
+    return requireNonNull(path.toAbsolutePath().getParent());
+  }
+}

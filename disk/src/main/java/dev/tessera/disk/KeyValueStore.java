@@ -1,0 +1,28 @@
+package dev.tessera.disk;
+
+/**
+ * The rows of one replica. Keys that start with a zero byte are reserved for the store. Only the
+ * state machine's thread calls the inherited read methods and {@link #write}.
+ */
+public interface KeyValueStore extends KeyValueView {
+  /**
+   * Opens a consistent view. Callable from any thread.
+   *
+   * @throws RpcException {@code UNAVAILABLE} while the store is closed or being replaced
+   */
+  Snapshot openSnapshot();
+
+  /** Applies {@code changes} and records {@code logIndex} as applied, atomically. */
+  void write(WriteSet changes, long logIndex);
+
+  /**
+   * Returns the approximate bytes stored in [{@code start}, {@code end}). Callable from any thread.
+   */
+  long estimateSize(byte[] start, byte[] end);
+
+  /** A view that later writes do not change. Close it promptly, on the thread that opened it. */
+  interface Snapshot extends KeyValueView, AutoCloseable {
+    @Override
+    void close();
+  }
+}

@@ -1,0 +1,5 @@
+/** The Raft log on disk: checksummed records in preallocated, recycled segment files. */
+@NullMarked
+package dev.tessera.disk.log;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,166 @@
+package dev.tessera.disk.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.disk.CorruptDataException;
+import dev.tessera.rpc.RpcException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/**
+ * One open RocksDB instance. A native call after close would crash the JVM, so every use holds a
+ * reference, and {@link #close} waits for the last one.
+ */
+final class Database {
+  private static final long CLOSE_TIMEOUT_SECONDS = 120;
+
+  final RocksDB rocks;
+  final Consumer<IOException> onFailure;
+  final TombstoneCompactor tombstones = new TombstoneCompactor(this);
+  final ReadOptions latestOptions = new ReadOptions();
+
+  private final CountDownLatch unused = new CountDownLatch(1);
+  private final ReferenceCount references = new ReferenceCount(unused::countDown);
+  private volatile boolean closing;
+
+  /** The snapshot that all readers share until the next write. Guarded by this, for writing. */
+  private volatile @Nullable SharedSnapshot currentSnapshot;
+
+  Database(Path directory, StoreOptions options, Consumer<IOException> onFailure)
+      throws IOException {
+    this.onFailure = onFailure;
+    try {
+      rocks = RocksDB.open(options.databaseOptions, directory.toString());
+    } catch (RocksDBException failure) {
+      latestOptions.close();
+      tombstones.close();
+      throw translateFailure(failure);
+    }
+  }
+
+  /** Adds a reference, or throws {@code UNAVAILABLE} once closing has begun. */
+  void retain() {
+    if (!tryRetain()) {
+      throw new RpcException(RpcException.Code.UNAVAILABLE, "The store is closed");
+    }
+  }
+
+  boolean tryRetain() {
+    return !closing && references.tryRetain();
+  }
+
+  void release() {
+    references.release();
+  }
+
+  /** Returns a retained snapshot that includes every completed write. */
+  SharedSnapshot retainSnapshot() {
+    SharedSnapshot shared = currentSnapshot;
+    if (shared != null && shared.references.tryRetain()) {
+      return shared;
+    }
+    synchronized (this) {
+      shared = currentSnapshot;
+      if (shared == null) {
+        shared = new SharedSnapshot();
+        currentSnapshot = shared;
+      }
+      shared.references.tryRetain();
+      return shared;
+    }
+  }
+
+  /** Makes later readers take a new snapshot. Call it after each write. */
+  void invalidateSnapshot() {
+    SharedSnapshot previous;
+    synchronized (this) {
+      previous = currentSnapshot;
+      currentSnapshot = null;
+    }
+    if (previous != null) {
+      previous.references.release();
+    }
+  }
+
+  byte @Nullable [] get(ReadOptions options, byte[] key) {
+    try {
+      return rocks.get(options, key);
+    } catch (RocksDBException failure) {
+      throw reportFailure(failure);
+    }
+  }
+
+  /** RocksJava's multiGetAsList returns null for a key in a corrupt block, so it is not used. */
+  List<byte @Nullable []> getAll(ReadOptions options, List<byte[]> keys) {
+    List<byte @Nullable []> values = new ArrayList<>(keys.size());
+    for (byte[] key : keys) {
+      values.add(get(options, key));
+    }
+    return values;
+  }
+
+  /** Stops the replica, and returns the exception for the caller whose operation failed. */
+  RpcException reportFailure(RocksDBException failure) {
+    onFailure.accept(translateFailure(failure));
+    return new RpcException(
+        RpcException.Code.UNAVAILABLE, "The store failed: " + failure.getMessage());
+  }
+
+  static IOException translateFailure(RocksDBException failure) {
+    Status status = failure.getStatus();
+    return status != null && status.getCode() == Status.Code.Corruption
+        ? new CorruptDataException("The state store is corrupt: " + failure.getMessage(), failure)
+        : new IOException("The state store failed: " + failure.getMessage(), failure);
+  }
+
+  /** Waits for readers and closes the instance. If one never finishes, the instance stays open. */
+  void close() throws IOException {
+    closing = true;
+    tombstones.cancelCompaction();
+    invalidateSnapshot();
+    references.release();
+    try {
+      if (!unused.await(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        throw new IOException(
+            "A store snapshot is still open after timeoutSeconds=" + CLOSE_TIMEOUT_SECONDS);
+      }
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new IOException("Interrupted while waiting for the store's readers", interrupted);
+    }
+    latestOptions.close();
+    tombstones.close();
+    rocks.close();
+  }
+
+  /** A RocksDB snapshot. It holds one reference to the database. */
+  final class SharedSnapshot {
+    final org.rocksdb.Snapshot snapshot;
+    final ReadOptions options;
+    final ReferenceCount references;
+
+    private SharedSnapshot() {
+      retain();
+      snapshot = requireNonNull(rocks.getSnapshot());
+      options = new ReadOptions();
+      options.setSnapshot(snapshot);
+      references = new ReferenceCount(this::releaseSnapshot);
+    }
+
+    private void releaseSnapshot() {
+      options.close();
+      rocks.releaseSnapshot(snapshot);
+      release();
+    }
+  }
+}

@@ -1,0 +1,277 @@
+package dev.tessera.disk.store;
+
+import dev.tessera.disk.CorruptDataException;
+import dev.tessera.disk.DurableFiles;
+import dev.tessera.disk.KeyValueStore;
+import dev.tessera.disk.WriteSet;
+import dev.tessera.rpc.RpcException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.Range;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.WriteBatch;
+
+/**
+ * A store without a write-ahead log. A crash returns it to its last flush; each write carries its
+ * log index, so the Raft log replays exactly the rest.
+ */
+public final class RocksDbStore implements KeyValueStore, AutoCloseable {
+  private static final int FORMAT_VERSION = 1;
+
+  /** Its value is the format version and the applied index. */
+  private static final byte[] APPLIED_INDEX_KEY = {0};
+
+  private final Path directory;
+  private final Path stagingDirectory;
+  private final Path trashDirectory;
+  private final StoreOptions options;
+  private final Consumer<IOException> onFailure;
+  private volatile @Nullable Database database;
+  private volatile long appliedIndex;
+
+  /**
+   * Opens or creates a store.
+   *
+   * @param onFailure receives each storage error of a read or write, on the thread that hit it
+   */
+  public RocksDbStore(Path directory, StoreOptions options, Consumer<IOException> onFailure)
+      throws IOException {
+    this.directory = directory;
+    this.options = options;
+    this.onFailure = onFailure;
+    stagingDirectory = directory.resolveSibling(directory.getFileName() + ".staging");
+    trashDirectory = directory.resolveSibling(directory.getFileName() + ".trash");
+    DurableFiles.deleteDirectory(stagingDirectory);
+    DurableFiles.deleteDirectory(trashDirectory);
+    DurableFiles.createDirectories(directory);
+    openDatabase();
+  }
+
+  /** Returns the {@code logIndex} of the last write, or 0. */
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  @Override
+  public Snapshot openSnapshot() {
+    return new SnapshotView(getDatabase());
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return useDatabase(open -> open.get(open.latestOptions, key));
+  }
+
+  @Override
+  public List<byte @Nullable []> getAll(List<byte[]> keys) {
+    return useDatabase(open -> open.getAll(open.latestOptions, keys));
+  }
+
+  @Override
+  public Cursor openCursor(byte[] start, byte[] end) {
+    try (Snapshot snapshot = openSnapshot()) {
+      return snapshot.openCursor(start, end);
+    }
+  }
+
+  @Override
+  public void write(WriteSet changes, long logIndex) {
+    appliedIndex =
+        useDatabase(open -> {
+          try (WriteBatch batch = new WriteBatch()) {
+            addChanges(changes, batch);
+            batch.put(
+                APPLIED_INDEX_KEY,
+                ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+                    .putInt(FORMAT_VERSION)
+                    .putLong(logIndex)
+                    .array());
+            open.rocks.write(options.writeOptions, batch);
+          }
+          open.invalidateSnapshot();
+          return logIndex;
+        });
+  }
+
+  private static void addChanges(WriteSet changes, WriteBatch batch) throws RocksDBException {
+    for (WriteSet.Change change : changes.getChanges()) {
+      switch (change) {
+        case WriteSet.Put put -> batch.put(put.key(), put.value());
+        case WriteSet.Delete delete -> batch.delete(delete.key());
+        case WriteSet.DeleteRange range -> {
+          if (Arrays.compareUnsigned(range.start(), range.end()) < 0) {
+            batch.deleteRange(range.start(), range.end());
+          }
+        }
+      }
+    }
+  }
+
+  @Override
+  public long estimateSize(byte[] start, byte[] end) {
+    if (Arrays.compareUnsigned(start, end) >= 0) {
+      return 0;
+    }
+    return useDatabase(open -> {
+      try (Slice startSlice = new Slice(start);
+          Slice endSlice = new Slice(end)) {
+        long[] sizes =
+            open.rocks.getApproximateSizes(
+                List.of(new Range(startSlice, endSlice)),
+                SizeApproximationFlag.INCLUDE_FILES,
+                SizeApproximationFlag.INCLUDE_MEMTABLES);
+        return sizes[0];
+      }
+    });
+  }
+
+  /**
+   * Flushes the store and links its files into {@code target}, an existing directory that the
+   * caller then syncs. Callable from any thread.
+   *
+   * @return the file names
+   */
+  public List<String> createCheckpoint(Path target) throws IOException {
+    Path temporary = target.resolve("checkpoint");
+    useDatabase(open -> {
+      try (Checkpoint checkpoint = Checkpoint.create(open.rocks)) {
+        checkpoint.createCheckpoint(temporary.toString());
+      }
+      return temporary;
+    });
+    List<String> fileNames = new ArrayList<>();
+    for (Path file : DurableFiles.listDirectory(temporary)) {
+      String name = String.valueOf(file.getFileName());
+      Files.move(file, target.resolve(name));
+      fileNames.add(name);
+    }
+    Files.delete(temporary);
+    return fileNames;
+  }
+
+  /**
+   * Replaces the store's contents with a checkpoint. A crash leaves the old store, the new one or
+   * none; in each case the checkpoint, which stays unchanged, restores it.
+   */
+  public void installCheckpoint(Path source, Collection<String> fileNames) throws IOException {
+    DurableFiles.createDirectories(stagingDirectory);
+    for (String name : fileNames) {
+      Path file = source.resolve(name);
+      if (Files.notExists(file)) {
+        throw new CorruptDataException("The snapshot lacks file=" + file);
+      }
+      if (isTableFile(file)) {
+        verifyTableFile(file);
+        Files.createLink(stagingDirectory.resolve(name), file);
+      } else {
+        Files.copy(file, stagingDirectory.resolve(name));
+      }
+      DurableFiles.syncPath(stagingDirectory.resolve(name));
+    }
+    DurableFiles.syncPath(stagingDirectory);
+    close();
+    DurableFiles.renamePath(directory, trashDirectory);
+    DurableFiles.renamePath(stagingDirectory, directory);
+    openDatabase();
+    DurableFiles.deleteDirectory(trashDirectory);
+  }
+
+  /** Returns the table files of the store's current version. Callable from any thread. */
+  public List<Path> listTableFiles() {
+    return useDatabase(open ->
+        open.rocks.getLiveFilesMetaData().stream()
+            .map(table -> Path.of(table.path(), table.fileName()))
+            .toList());
+  }
+
+  public static boolean isTableFile(Path file) {
+    return file.toString().endsWith(".sst");
+  }
+
+  /** Verifies every block checksum of a table file. */
+  public void verifyTableFile(Path file) throws IOException {
+    try (SstFileReader reader = new SstFileReader(options.verificationOptions)) {
+      reader.open(file.toString());
+      reader.verifyChecksum();
+    } catch (RocksDBException failure) {
+      throw Database.translateFailure(failure);
+    }
+  }
+
+  /** Waits for open snapshots, and closes the store. */
+  @Override
+  public void close() throws IOException {
+    Database open = database;
+    if (open != null) {
+      database = null;
+      open.close();
+    }
+  }
+
+  private void openDatabase() throws IOException {
+    Database opened = new Database(directory, options, onFailure);
+    try {
+      appliedIndex = readAppliedIndex(opened);
+    } catch (IOException failure) {
+      opened.close();
+      throw failure;
+    }
+    database = opened;
+  }
+
+  private long readAppliedIndex(Database open) throws IOException {
+    byte[] value;
+    try {
+      value = open.rocks.get(APPLIED_INDEX_KEY);
+    } catch (RocksDBException failure) {
+      throw Database.translateFailure(failure);
+    }
+    if (value == null) {
+      return 0;
+    }
+    ByteBuffer fields = ByteBuffer.wrap(value);
+    int version = fields.getInt();
+    if (version != FORMAT_VERSION) {
+      throw new IOException(
+          "directory=%s has format version=%d; this release reads version=%d"
+              .formatted(directory, version, FORMAT_VERSION));
+    }
+    return fields.getLong();
+  }
+
+  private Database getDatabase() {
+    Database open = database;
+    if (open == null) {
+      throw new RpcException(RpcException.Code.UNAVAILABLE, "The store is closed");
+    }
+    return open;
+  }
+
+  private <T extends @Nullable Object> T useDatabase(Operation<T> operation) {
+    Database open = getDatabase();
+    open.retain();
+    try {
+      return operation.apply(open);
+    } catch (RocksDBException failure) {
+      throw open.reportFailure(failure);
+    } finally {
+      open.release();
+    }
+  }
+
+  private interface Operation<T extends @Nullable Object> {
+    T apply(Database database) throws RocksDBException;
+  }
+}

@@ -1,0 +1,29 @@
+package dev.tessera.disk;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Simulates media errors. */
+public final class FileDamage {
+  private FileDamage() {}
+
+  public static void flipByte(Path file, long offset) throws IOException {
+    try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+      content.seek(offset);
+      int original = content.read();
+      content.seek(offset);
+      content.write(~original);
+    }
+  }
+
+  /** Returns the files below {@code directory} whose names end with {@code suffix}, sorted. */
+  public static List<Path> findFiles(Path directory, String suffix) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.filter(file -> file.toString().endsWith(suffix)).sorted().toList();
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package dev.tessera.launcher;
+
+import dev.tessera.command.CommandException;
+import dev.tessera.launcher.ClusterLayout.Member;
+import dev.tessera.rpc.netty.ClusterCredentials;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+
+/** Starts the processes of a local cluster. */
+final class ClusterStarter {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
+
+  private final ClusterDirectory directory;
+  private final ClusterLayout layout;
+  private final NodeArguments nodeArguments;
+  private final Duration timeout;
+  private final PrintWriter progress;
+  private volatile boolean isExiting;
+
+  ClusterStarter(
+      ClusterDirectory directory,
+      ClusterLayout layout,
+      NodeArguments nodeArguments,
+      Duration timeout,
+      PrintWriter progress) {
+    this.directory = directory;
+    this.layout = layout;
+    this.nodeArguments = nodeArguments;
+    this.timeout = timeout;
+    this.progress = progress;
+  }
+
+  /** Starts the nodes that are not running, and waits until the cluster is ready. */
+  void startNodes() throws IOException, InterruptedException {
+    ClusterCredentials credentials = directory.readCredentials();
+    List<Member> stopped =
+        layout.members().stream()
+            .filter(member -> !directory.getProcess(member).isRunning())
+            .toList();
+    progress.println(
+        "Starting "
+            + stopped.size()
+            + " of "
+            + layout.members().size()
+            + " nodes in "
+            + directory.getPath());
+    for (Member member : stopped) {
+      startNode(member);
+    }
+    try (ClusterProbe probe = new ClusterProbe(layout, credentials)) {
+      waitUntilReady(probe);
+      if (!layout.keyInstalled()) {
+        probe.getAdmin().createAccessKey(layout.adminKey()).join();
+        directory.writeLayout(layout.withKeyInstalled());
+      }
+    } catch (CommandException exception) {
+      // An established cluster may be serving without the node that failed.
+      if (!layout.keyInstalled()) {
+        ClusterStopCommand.stopNodes(directory, layout);
+      }
+      throw exception;
+    }
+  }
+
+  private synchronized void startNode(Member member) throws IOException {
+    if (!isExiting) {
+      directory.getProcess(member).start(nodeArguments.buildArguments(directory, layout, member));
+    }
+  }
+
+  /**
+   * Stops all nodes, also those that a later command has added. Excludes {@link #startNode}, so
+   * that an early Ctrl-C leaves no node behind.
+   */
+  synchronized void stopOnExit() {
+    isExiting = true;
+    ClusterLayout currentLayout;
+    try {
+      currentLayout = directory.readLayout();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    ClusterStopCommand.stopNodes(directory, currentLayout);
+  }
+
+  private void waitUntilReady(ClusterProbe probe) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    Duration nextReport = PROGRESS_INTERVAL;
+    for (String unmetCondition = probe.findUnmetCondition();
+        unmetCondition != null;
+        unmetCondition = probe.findUnmetCondition()) {
+      Thread.sleep(POLL_INTERVAL);
+      for (Member member : layout.members()) {
+        NodeProcess process = directory.getProcess(member);
+        if (!process.isRunning()) {
+          throw new CommandException(
+              isExiting
+                  ? "Interrupted"
+                  : member.name()
+                      + " exited. The end of "
+                      + process.getLogFile()
+                      + ":\n"
+                      + process.readLogTail());
+        }
+      }
+      Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+      if (elapsed.compareTo(timeout) > 0) {
+        throw new CommandException(
+            "The cluster is not ready after %d s (%s). See %s/*/node.log"
+                .formatted(timeout.toSeconds(), unmetCondition, directory.getPath()));
+      }
+      if (elapsed.compareTo(nextReport) > 0) {
+        progress.println("Waiting (" + unmetCondition + ")");
+        nextReport = nextReport.plus(PROGRESS_INTERVAL);
+      }
+    }
+  }
+}

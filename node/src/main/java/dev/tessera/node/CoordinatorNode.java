@@ -1,0 +1,99 @@
+package dev.tessera.node;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.command.config.Converters;
+import dev.tessera.command.config.Settings;
+import dev.tessera.coordinator.CoordinatorContext;
+import dev.tessera.coordinator.CoordinatorService;
+import dev.tessera.coordinator.CoordinatorSettings;
+import dev.tessera.coordinator.client.CoordinatorClient;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.raft.jraft.RaftSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+
+/** Assembles a coordinator. */
+@Command(
+    name = "coordinator",
+    description = "Run a coordinator, which keeps membership, placement, buckets and access keys.")
+public final class CoordinatorNode extends NodeCommand {
+  private static final long STORE_MEMORY_BYTES = 32 << 20;
+
+  @Option(names = "--data-dir", paramLabel = "DIR", description = "Directory of this node's data.")
+  @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--groups",
+      paramLabel = "N",
+      converter = Converters.Count.class,
+      description = "Metadata groups for every 3 storage nodes.")
+  int groupCount = CoordinatorSettings.DEFAULTS.groupCount();
+
+  @Option(
+      names = "--replace-after",
+      paramLabel = "DURATION",
+      converter = Converters.Period.class,
+      showDefaultValue = CommandLine.Help.Visibility.NEVER,
+      description =
+          "How long a storage node may be down before its replicas move to other nodes. Default: 5m.")
+  Duration replaceAfter = Duration.ofMillis(CoordinatorSettings.DEFAULTS.replaceAfterMillis());
+
+  @Option(
+      names = "--expected-storage-nodes",
+      paramLabel = "N",
+      converter = Converters.Count.class,
+      description = "Storage nodes that must run before a new cluster forms.")
+  int expectedStorageCount = CoordinatorSettings.DEFAULTS.expectedStorageCount();
+
+  CoordinatorNode() {
+    super(NodeInfo.Role.COORDINATOR, 7100);
+  }
+
+  @Override
+  void validateSettings(CommandSpec commandSpec, Node.Description description) {
+    Settings.requireValue(commandSpec, "data-dir", dataDirectory);
+    if (!description.coordinatorAddresses().contains(description.advertisedAddress())) {
+      throw new ParameterException(
+          commandSpec.commandLine(),
+          "coordinators="
+              + description.coordinatorAddresses()
+              + " must contain this node's advertised address, "
+              + description.advertisedAddress());
+    }
+  }
+
+  @Override
+  void startRole(Node node) throws IOException {
+    CoordinatorSettings settings =
+        new CoordinatorSettings(groupCount, replaceAfter.toMillis(), expectedStorageCount);
+    Node.Disk disk =
+        node.openDisk(
+            requireNonNull(dataDirectory),
+            RaftSettings.of(STORE_MEMORY_BYTES, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL));
+    RpcLoop loop = node.shareServerLoop();
+    CoordinatorContext context =
+        new CoordinatorContext(
+            loop.scheduler(),
+            loop.client(),
+            Node.startBlockingThread("coordinator-disk"),
+            loop.random(),
+            InstantSource.system(),
+            disk.raftHost(),
+            node.getDescription().coordinatorAddresses(),
+            settings);
+    CoordinatorService.start(context, node.getServer(), disk.dataDirectory(), node.getMeters());
+    CoordinatorClient coordinator = node.createCoordinatorClient(loop, disk.self());
+    coordinator.start();
+    node.getLifecycle().addShutdownStep(disk::handOverGroups);
+    node.getLifecycle().setReadiness(coordinator::isKeySetCurrent);
+  }
+}

@@ -1,0 +1,197 @@
+package dev.tessera.node;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.cache.BlobCache;
+import dev.tessera.command.config.Converters;
+import dev.tessera.command.config.Settings;
+import dev.tessera.coordinator.client.CoordinatorClient;
+import dev.tessera.gateway.Gateway;
+import dev.tessera.gateway.GatewaySettings;
+import dev.tessera.gateway.blob.ReplicatedBlobClient;
+import dev.tessera.gateway.metadata.GroupDirectory;
+import dev.tessera.gateway.metadata.MetadataCache;
+import dev.tessera.gateway.metadata.ValidatingMetadataClient;
+import dev.tessera.gateway.operation.Backends;
+import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.netty.Addresses;
+import dev.tessera.rpc.netty.EventLoops;
+import dev.tessera.rpc.netty.NettyScheduler;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+
+/** Assembles a gateway. Each event loop has its own clients, and all share the caches. */
+@Command(
+    name = "gateway",
+    description = "Run a gateway, which serves the S3 API from its cache and from storage nodes.")
+public final class GatewayNode extends NodeCommand {
+  private static final Duration MAX_LISTEN_DELAY = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  @Option(
+      names = "--s3-listen",
+      paramLabel = "HOST:PORT",
+      converter = Converters.Address.class,
+      description = "Address of the S3 API.")
+  String s3Address = "127.0.0.1:9000";
+
+  @Option(
+      names = "--tls-cert",
+      paramLabel = "FILE",
+      description = "PEM certificate chain for HTTPS; reloaded when it changes.")
+  @Nullable Path certificateFile;
+
+  @Option(
+      names = "--tls-key",
+      paramLabel = "FILE",
+      description = "PEM private key of that certificate.")
+  @Nullable Path keyFile;
+
+  @Option(
+      names = "--region",
+      paramLabel = "NAME",
+      converter = Converters.Name.class,
+      description = "Region that the S3 API reports.")
+  String region = "us-east-1";
+
+  @Option(
+      names = "--domain",
+      paramLabel = "NAME",
+      converter = Converters.Name.class,
+      description = "Also accept BUCKET.NAME as the host (virtual-hosted addressing).")
+  @Nullable String domain;
+
+  @Option(names = "--access-log", description = "Log every S3 request.")
+  boolean logsAccess;
+
+  @Mixin CapacityOptions capacity = new CapacityOptions();
+
+  GatewayNode() {
+    super(NodeInfo.Role.GATEWAY, 7400);
+  }
+
+  @Override
+  void validateSettings(CommandSpec commandSpec, Node.Description description) {
+    capacity.validateOptions(commandSpec);
+    if (certificateFile != null || keyFile != null) {
+      Settings.requireValue(commandSpec, "tls-cert", certificateFile);
+      Settings.requireValue(commandSpec, "tls-key", keyFile);
+    }
+  }
+
+  @Override
+  void startRole(Node node) throws IOException, InterruptedException {
+    RpcLoop controlLoop = node.shareServerLoop();
+    NodeRef self = node.drawIdentity();
+    CoordinatorClient coordinator = node.createCoordinatorClient(controlLoop, self);
+    CompletableFuture<Gateway> createdGateway = new CompletableFuture<>();
+    GroupDirectory directory =
+        new GroupDirectory(
+            controlLoop.scheduler(),
+            controlLoop.client(),
+            coordinator::getMap,
+            () -> createdGateway.thenCompose(Gateway::closeAllConnections));
+    IntSupplier pacingLevel =
+        () -> createdGateway.isDone() ? createdGateway.resultNow().getPacingLevel() : 0;
+    Gateway gateway =
+        new Gateway(
+            createSettings(),
+            EventLoops.createPollingGroup("s3", capacity.threadCount, pacingLevel),
+            createBackendFactory(node, coordinator, directory, pacingLevel),
+            id -> findAccessKey(coordinator, id),
+            node.getMeters());
+    createdGateway.complete(gateway);
+    TrafficReporter traffic =
+        new TrafficReporter(self, node.getServer(), controlLoop.scheduler(), node.getMeters());
+    gateway.sampleRequests(TrafficReporter.SAMPLE_PERIOD, traffic::recordSample);
+    coordinator.start();
+    directory.start();
+    BooleanSupplier canServe =
+        () -> coordinator.isFormed() && coordinator.isKeySetCurrent() && directory.isReady();
+    listenWhenReady(gateway, canServe);
+    node.getLifecycle().addShutdownStep(() -> gateway.drainConnections().join());
+    node.getLifecycle().setReadiness(canServe);
+  }
+
+  /**
+   * A rejected connection goes to another gateway at once, whereas an accepted request would wait.
+   * The wait is bounded, because one unavailable group must not keep the others' keys from clients.
+   */
+  private void listenWhenReady(Gateway gateway, BooleanSupplier canServe)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + MAX_LISTEN_DELAY.toNanos();
+    while (!canServe.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+    try {
+      gateway.start();
+    } catch (Exception exception) {
+      // Netty throws a failed bind's IOException without declaring it.
+      if (exception instanceof IOException) {
+        throw new IOException(
+            "Cannot listen on " + s3Address + ": " + exception.getMessage(), exception);
+      }
+      throw exception;
+    }
+  }
+
+  private Function<EventLoop, Backends> createBackendFactory(
+      Node node, CoordinatorClient coordinator, GroupDirectory directory, IntSupplier pacingLevel) {
+    MeterRegistry meters = node.getMeters();
+    MetadataCache metadataCache =
+        new MetadataCache(capacity.cacheBytes / 3, Arena.global(), meters);
+    BlobCache blobCache = new BlobCache(capacity.cacheBytes / 3 * 2);
+    return eventLoop -> {
+      RpcLoop loop = node.wrapLoop(new NettyScheduler(eventLoop, pacingLevel));
+      return new Backends(
+          new ValidatingMetadataClient(
+              loop.scheduler(), loop.client(), directory, metadataCache, loop.random(), meters),
+          new ReplicatedBlobClient(
+              loop.scheduler(),
+              loop.client(),
+              loop.random(),
+              coordinator::getMap,
+              () -> coordinator.refreshState(loop.scheduler()),
+              blobCache,
+              meters),
+          coordinator.createBucketRegistry(loop.scheduler()),
+          () -> coordinator.refreshState(loop.scheduler()),
+          events -> coordinator.appendAuditEvents(loop.scheduler(), events));
+    };
+  }
+
+  private static @Nullable AccessKey findAccessKey(CoordinatorClient coordinator, String id) {
+    if (!coordinator.isKeySetCurrent()) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE, "This gateway's access keys may be out of date");
+    }
+    return coordinator.getAccessKey(id);
+  }
+
+  private GatewaySettings createSettings() {
+    GatewaySettings settings =
+        GatewaySettings.of(Addresses.resolve(s3Address), region).withAccessLog(logsAccess);
+    if (domain != null) {
+      settings = settings.withDomain(domain);
+    }
+    return certificateFile == null
+        ? settings
+        : settings.withTls(certificateFile, requireNonNull(keyFile));
+  }
+}

@@ -1,0 +1,228 @@
+package dev.tessera.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.command.PrivateFiles;
+import dev.tessera.coordinator.client.CoordinatorClient;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.raft.identity.DisklessObserver;
+import dev.tessera.raft.identity.NodeIdentity;
+import dev.tessera.raft.jraft.JraftHost;
+import dev.tessera.raft.jraft.RaftSettings;
+import dev.tessera.rpc.HeartbeatDetector;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.netty.Addresses;
+import dev.tessera.rpc.netty.ClusterCredentials;
+import dev.tessera.rpc.netty.EventLoops;
+import dev.tessera.rpc.netty.NettyRpcServer;
+import dev.tessera.rpc.netty.NettyScheduler;
+import dev.tessera.witness.WitnessService;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What every role is assembled from: the RPC server, event loops, metrics and the lifecycle. */
+final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /** The validated settings that all roles share. */
+  record Description(
+      NodeInfo.Role role,
+      String name,
+      String zone,
+      String listenAddress,
+      String advertisedAddress,
+      String metricsAddress,
+      String metricsUrl,
+      List<String> coordinatorAddresses) {}
+
+  /** The identity and the Raft replicas of a node that has a disk. */
+  record Disk(NodeRef self, Path dataDirectory, JraftHost raftHost) {
+    void handOverGroups() throws InterruptedException {
+      new LeadershipHandover(raftHost).handOverGroups();
+    }
+  }
+
+  private final Description description;
+  private final ClusterCredentials credentials;
+  private final Lifecycle lifecycle = new Lifecycle();
+  private final PrometheusMeterRegistry meters =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final EventLoopGroup serverLoops;
+  private final NettyRpcServer server;
+  private final HeartbeatDetector detector;
+  private volatile @Nullable NodeIdentity diskIdentity;
+
+  Node(Description description, ClusterCredentials credentials, int serverThreadCount)
+      throws IOException {
+    this.description = description;
+    this.credentials = credentials;
+    credentials.prepareTls(Addresses.resolve(description.listenAddress()));
+    RpcLoop detectorLoop = RpcLoop.start("failure-detector", credentials);
+    detector = new HeartbeatDetector(detectorLoop.scheduler(), detectorLoop.client());
+    detector.start();
+    serverLoops = EventLoops.createGroup("rpc", serverThreadCount);
+    server = new NettyRpcServer(serverLoops, description.listenAddress(), credentials);
+    server.setRoleName(description.role().name().toLowerCase(Locale.ROOT));
+    meters.config().meterFilter(new MetricDescriptions());
+    MonitoringServer.start(description.metricsAddress(), meters, lifecycle::isReady);
+    List.of(
+            new JvmMemoryMetrics(),
+            new JvmGcMetrics(),
+            new ProcessorMetrics(),
+            new UptimeMetrics(),
+            new FileDescriptorMetrics())
+        .forEach(binder -> binder.bindTo(meters));
+  }
+
+  Description getDescription() {
+    return description;
+  }
+
+  Lifecycle getLifecycle() {
+    return lifecycle;
+  }
+
+  MeterRegistry getMeters() {
+    return meters;
+  }
+
+  NettyRpcServer getServer() {
+    return server;
+  }
+
+  /** Returns one of the loops that serve incoming connections. */
+  RpcLoop shareServerLoop() {
+    return wrapLoop(new NettyScheduler(serverLoops.next()));
+  }
+
+  RpcLoop wrapLoop(NettyScheduler scheduler) {
+    return RpcLoop.of(scheduler, credentials).withDetector(detector);
+  }
+
+  RpcLoop startLoop(String name) {
+    return RpcLoop.start(name, credentials).withDetector(detector);
+  }
+
+  /** Returns a single thread for a service's blocking work. */
+  static Executor startBlockingThread(String name) {
+    return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
+  }
+
+  /** Returns a new identity, for a node that has no disk. */
+  NodeRef drawIdentity() {
+    return new NodeRef(
+        new SecureRandom().nextInt(1, Integer.MAX_VALUE), description.advertisedAddress());
+  }
+
+  /** Locks {@code directory}, checks that it has not rolled back, and starts the Raft host. */
+  Disk openDisk(Path directory, RaftSettings settings) throws IOException {
+    RpcLoop loop = startLoop("raft");
+    PrivateFiles.createDirectories(directory);
+    NodeIdentity identity = NodeIdentity.open(directory);
+    lifecycle.addShutdownStep(identity);
+    DirectoryBinding.checkOrCreate(directory, description.role(), description.advertisedAddress());
+    identity.verifyDisk(
+        description.advertisedAddress(),
+        description.coordinatorAddresses(),
+        server,
+        loop.scheduler(),
+        loop.client());
+    diskIdentity = identity;
+    Gauge.builder("tessera.disk.awaited.peers", () -> getAwaitedAddresses().size())
+        .register(meters);
+    identity
+        .getRetirement()
+        .thenAccept(reason -> {
+          LOG.error("Stopping, because {}. Start the node again, and it rejoins empty.", reason);
+          Lifecycle.haltProcess(1);
+        });
+    JraftHost raftHost =
+        new JraftHost(identity, server, loop.scheduler(), loop.client(), settings, meters);
+    return new Disk(identity.getSelf(), identity.getDataDirectory(), raftHost);
+  }
+
+  /** Returns a coordinator client that has not started yet. */
+  CoordinatorClient createCoordinatorClient(RpcLoop loop, NodeRef self) {
+    NodeInfo info =
+        new NodeInfo(
+            self,
+            description.name(),
+            description.role(),
+            description.zone(),
+            description.metricsUrl(),
+            true,
+            false);
+    CoordinatorClient client =
+        new CoordinatorClient(
+            loop.scheduler(),
+            loop.client(),
+            loop.random(),
+            InstantSource.system(),
+            description.coordinatorAddresses(),
+            info);
+    server.register(
+        NodeState.DESCRIBE,
+        _ ->
+            completedFuture(
+                new NodeState(
+                    lifecycle.isReady(), client.getMap().version(), getAwaitedAddresses())));
+    NodeIdentity identity = diskIdentity;
+    if (identity == null) {
+      DisklessObserver.start(server, loop.scheduler());
+    } else {
+      client.addListener(Runnable::run, map -> updateIdentity(identity, map));
+    }
+    return client;
+  }
+
+  private void updateIdentity(NodeIdentity identity, ClusterMap map) {
+    map.groups().forEach(group -> group.getLostNodes().forEach(identity::revokeNode));
+    if (description.role() == NodeInfo.Role.STORAGE) {
+      List<String> observerAddresses =
+          ObserverSelection.selectAddresses(description.advertisedAddress(), map.nodes());
+      if (!observerAddresses.isEmpty()) {
+        identity.setObserverAddresses(observerAddresses);
+      }
+    }
+  }
+
+  private List<String> getAwaitedAddresses() {
+    NodeIdentity identity = diskIdentity;
+    return identity == null ? List.of() : identity.getVerification().getAwaitedAddresses();
+  }
+
+  /**
+   * Starts a witness service on {@code loop}, whose tables may fill {@code heapShare} of the heap.
+   */
+  void startWitness(RpcLoop loop, NodeRef self, double heapShare) {
+    new WitnessService(
+            self,
+            WitnessService.DEFAULT_SLOT_COUNT,
+            (long) (heapShare * Runtime.getRuntime().maxMemory()),
+            loop.scheduler(),
+            loop.client(),
+            loop.random(),
+            meters)
+        .start(server);
+  }
+}

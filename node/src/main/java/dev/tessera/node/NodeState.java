@@ -1,0 +1,27 @@
+package dev.tessera.node;
+
+import dev.tessera.protocol.cluster.NodeInfo.Role;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.RpcMethod;
+import java.util.List;
+
+/**
+ * A node's answer to {@link #DESCRIBE}.
+ *
+ * @param ready the result of its readiness probe
+ * @param mapVersion the version of its copy of the cluster map
+ * @param awaitedAddresses the peers that have yet to confirm that its disk is current
+ */
+public record NodeState(boolean ready, long mapVersion, List<String> awaitedAddresses) {
+  public static final RpcMethod<Empty, NodeState> DESCRIBE =
+      RpcMethod.of(140, "describeNode", Empty.class, NodeState.class);
+
+  /** Returns the advice for the node {@code name}, which waits for {@code peerNames}. */
+  public static String formatWait(String name, Role role, List<String> peerNames) {
+    return "%s waits for confirmation that its disk is current. Start %s, or %s."
+        .formatted(
+            name,
+            String.join(" and ", peerNames),
+            role == Role.COORDINATOR ? "two storage nodes" : "a majority of the coordinators");
+  }
+}

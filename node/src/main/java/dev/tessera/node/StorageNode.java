@@ -1,0 +1,183 @@
+package dev.tessera.node;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tessera.blob.BlobService;
+import dev.tessera.command.config.Converters;
+import dev.tessera.command.config.Settings;
+import dev.tessera.coordinator.RecordFile;
+import dev.tessera.coordinator.client.CoordinatorClient;
+import dev.tessera.metadata.GroupHost;
+import dev.tessera.metadata.MetadataService;
+import dev.tessera.metadata.PeerCatchUp;
+import dev.tessera.metadata.RestartService;
+import dev.tessera.metadata.leader.NodeContext;
+import dev.tessera.metadata.state.ObjectRowCache;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.cluster.StateDelta;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.raft.jraft.RaftSettings;
+import dev.tessera.rpc.NodeRef;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+
+/** Assembles a storage node: metadata groups, blob volumes, and a witness of last resort. */
+@Command(
+    name = "storage",
+    description = "Run a storage node, which holds replicas of metadata groups and blob volumes.")
+public final class StorageNode extends NodeCommand {
+  private static final double TABLE_HEAP_SHARE = 0.5;
+  private static final int MAX_QUEUED_READ_BATCHES = 4096;
+
+  /** The services of a storage node. */
+  enum Service {
+    METADATA,
+    BLOBS
+  }
+
+  @Option(names = "--data-dir", paramLabel = "DIR", description = "Directory of this node's data.")
+  @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--only",
+      paramLabel = "SERVICE",
+      description = "Run only one service: metadata or blobs.")
+  @Nullable Service onlyService;
+
+  @Option(
+      names = "--snapshot-interval",
+      paramLabel = "DURATION",
+      converter = Converters.Period.class,
+      showDefaultValue = Visibility.NEVER,
+      description = "Longest pause between two snapshots of a metadata replica. Default: 10m.")
+  Duration snapshotInterval = RaftSettings.DEFAULT_SNAPSHOT_INTERVAL;
+
+  @Mixin BlobOptions blobOptions = new BlobOptions();
+
+  @Mixin CapacityOptions capacity = new CapacityOptions();
+
+  StorageNode() {
+    super(NodeInfo.Role.STORAGE, 7200);
+  }
+
+  @Override
+  void validateSettings(CommandSpec commandSpec, Node.Description description) {
+    Settings.requireValue(commandSpec, "data-dir", dataDirectory);
+    capacity.validateOptions(commandSpec);
+  }
+
+  @Override
+  int getServerThreadCount() {
+    return capacity.threadCount;
+  }
+
+  @Override
+  void startRole(Node node) throws IOException {
+    long serviceCacheBytes = capacity.cacheBytes / (onlyService == null ? 2 : 1);
+    // The row cache's index, a twelfth of its size, is on the heap.
+    long rowCacheBytes = Math.min(serviceCacheBytes / 3, Runtime.getRuntime().maxMemory() / 2);
+    Node.Disk disk =
+        node.openDisk(
+            requireNonNull(dataDirectory),
+            RaftSettings.of(serviceCacheBytes - rowCacheBytes, snapshotInterval));
+    RpcLoop controlLoop = node.startLoop("control");
+    CoordinatorClient coordinator = node.createCoordinatorClient(controlLoop, disk.self());
+    coordinator.serveState(
+        node.getServer(),
+        new RecordFile<>(disk.dataDirectory().resolve("cluster-state"), StateDelta.class),
+        new RecordFile<>(disk.dataDirectory().resolve("cluster-state-recovery"), StateDelta.class),
+        Node.startBlockingThread("cluster-state"));
+    coordinator.setStartedWithGroups(!disk.raftHost().listGroups().isEmpty());
+    if (onlyService != Service.METADATA) {
+      startBlobs(node, disk, coordinator, controlLoop, serviceCacheBytes);
+    }
+    node.getLifecycle().addShutdownStep(node.getServer());
+    if (onlyService == Service.BLOBS) {
+      node.getLifecycle().setReadiness(coordinator::isFormed);
+    } else {
+      startMetadata(node, disk, coordinator, rowCacheBytes);
+    }
+    coordinator.start();
+  }
+
+  private void startBlobs(
+      Node node, Node.Disk disk, CoordinatorClient coordinator, RpcLoop loop, long cacheBytes)
+      throws IOException {
+    BlobService blobs =
+        BlobService.start(
+            disk.dataDirectory().resolve("blobs"),
+            disk.self(),
+            node.getServer(),
+            loop.scheduler(),
+            loop.client(),
+            coordinator::getMap,
+            blobOptions.createSettings(cacheBytes),
+            node.getMeters());
+    coordinator.reportBlobs(blobs::getReport);
+  }
+
+  private void startMetadata(
+      Node node, Node.Disk disk, CoordinatorClient coordinator, long rowCacheBytes) {
+    RpcLoop loop = node.startLoop("metadata");
+    node.startWitness(node.shareServerLoop(), disk.self(), TABLE_HEAP_SHARE);
+    MetadataService metadata =
+        new MetadataService(
+            new NodeContext(
+                disk.self(),
+                loop.scheduler(),
+                loop.client(),
+                createReadPool(),
+                new ObjectRowCache(rowCacheBytes, Arena.global()),
+                coordinator::getMap,
+                InstantSource.system(),
+                loop.random(),
+                node.getMeters()));
+    metadata.start(node.getServer());
+    new RestartService(metadata, disk.raftHost()).start(node.getServer());
+    GroupHost groups =
+        new GroupHost(metadata, disk.raftHost(), Node.startBlockingThread("group-host"));
+    coordinator.addListener(Runnable::run, groups::updatePlacement);
+    coordinator.reportGroups(metadata::describeGroups);
+    node.getLifecycle().addShutdownStep(disk::handOverGroups);
+    node.getLifecycle().addShutdownStep(() -> new PeerCatchUp(metadata).awaitPeers().join());
+    node.getLifecycle()
+        .setReadiness(() ->
+            coordinator.isFormed()
+                && hasCaughtUp(disk.self(), coordinator.getMap(), metadata.describeGroups()));
+  }
+
+  /** Returns whether each group that is placed on {@code self} has a current replica there. */
+  private static boolean hasCaughtUp(NodeRef self, ClusterMap map, List<GroupStatus> replicas) {
+    return map.groups().stream()
+        .filter(group -> group.replicas().contains(self))
+        .allMatch(group ->
+            replicas.stream()
+                .anyMatch(replica -> replica.groupId() == group.id() && replica.confirming()));
+  }
+
+  private Executor createReadPool() {
+    int threadCount = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
+    return new ThreadPoolExecutor(
+        threadCount,
+        threadCount,
+        0,
+        SECONDS,
+        new ArrayBlockingQueue<>(MAX_QUEUED_READ_BATCHES),
+        Thread.ofPlatform().name("metadata-read-", 0).daemon().factory());
+  }
+}

@@ -1,0 +1,26 @@
+package dev.tessera.node;
+
+import dev.tessera.coordinator.client.CoordinatorClient;
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.rpc.NodeRef;
+import picocli.CommandLine.Command;
+
+/** Assembles a witness. A validation stays on one event loop, and map updates run on another. */
+@Command(name = "witness", description = "Run a witness, which validates cached reads from memory.")
+public final class WitnessNode extends NodeCommand {
+  private static final double TABLE_HEAP_SHARE = 0.7;
+
+  WitnessNode() {
+    super(NodeInfo.Role.WITNESS, 7300);
+  }
+
+  @Override
+  void startRole(Node node) {
+
+    NodeRef self = node.drawIdentity();
+    node.startWitness(node.shareServerLoop(), self, TABLE_HEAP_SHARE);
+    CoordinatorClient coordinator = node.createCoordinatorClient(node.startLoop("control"), self);
+    coordinator.start();
+    node.getLifecycle().setReadiness(coordinator::isFormed);
+  }
+}

@@ -1,5 +1,0 @@
-/** The Raft log on disk: checksummed records in preallocated, recycled segment files. */
-@NullMarked
-package dev.tessera.raft.log;
-
-import org.jspecify.annotations.NullMarked;

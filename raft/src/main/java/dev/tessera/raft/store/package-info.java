@@ -1,5 +1,0 @@
-/** The replicated state on disk, in RocksDB. */
-@NullMarked
-package dev.tessera.raft.store;
-
-import org.jspecify.annotations.NullMarked;
