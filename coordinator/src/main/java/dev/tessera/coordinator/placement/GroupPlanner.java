@@ -1,5 +1,7 @@
 package dev.tessera.coordinator.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.GroupPlacement;
@@ -15,7 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
-/** Creates metadata groups, and chooses their replicas and preferred leaders. */
+/** Creates metadata groups in {@link Cells}, and chooses their replicas and preferred leaders. */
 final class GroupPlanner {
   /** Every gateway and group leader knows every group, so their number is limited. */
   static final int MAX_GROUP_COUNT = 256;
@@ -50,24 +52,41 @@ final class GroupPlanner {
   List<GroupPlacement> planGroups(int groupsPerReplicaSet) {
     List.copyOf(groups.values()).forEach(this::replaceLeavingReplica);
     if (view.isComplete()) {
+      Cells cells = new Cells(hosts, groups.values());
       createGroups(
-          Math.min(MAX_GROUP_COUNT, groupsPerReplicaSet * NodePool.countReplicaSets(hosts)));
-      pool.listOverloaded().forEach(this::moveReplicaFrom);
+          cells, Math.min(MAX_GROUP_COUNT, groupsPerReplicaSet * cells.listCells().size()));
+      // A node outside the cells must take its share too, and one that is down keeps its cell.
+      if (cells.containsAllHosts() && groups.values().stream().allMatch(this::isOnHosts)) {
+        cells.assignGroups(groups.values()).forEach(this::moveReplicaToCell);
+      } else {
+        pool.listOverloaded().forEach(this::moveReplicaFrom);
+      }
       List.copyOf(groups.values()).forEach(this::balanceLeader);
     }
     return List.copyOf(groups.values());
   }
 
-  private void createGroups(int targetCount) {
+  private void createGroups(Cells cells, int targetCount) {
     boolean initial = groups.isEmpty();
     while (groups.size() < targetCount) {
-      List<NodeRef> replicas = new ArrayList<>(NodePool.toRefs(pool.takeReplicaSet()));
+      List<NodeRef> replicas =
+          new ArrayList<>(
+              Collections.min(cells.listCells(), Comparator.comparingDouble(this::countReplicas)));
+      replicas.forEach(replica -> pool.addLoad(replica.id(), 1));
       replicas.sort(Comparator.comparingInt(this::getLeaderCount));
       leaderCounts.merge(replicas.getFirst().id(), 1, Integer::sum);
       int id = groups.isEmpty() ? 1 : groups.lastKey() + 1;
       List<KeyRange> ranges = initial ? List.of(getInitialRange(id - 1, targetCount)) : List.of();
       groups.put(id, new GroupPlacement(id, replicas, ranges, replicas, 0));
     }
+  }
+
+  private double countReplicas(List<NodeRef> cell) {
+    return view.getNodes(cell).stream().mapToDouble(pool::getLoad).sum();
+  }
+
+  private boolean isOnHosts(GroupPlacement group) {
+    return view.getNodes(group.replicas()).stream().allMatch(ObservedNode::acceptsGroups);
   }
 
   private static KeyRange getInitialRange(int index, int count) {
@@ -101,6 +120,23 @@ final class GroupPlanner {
       if (incoming != null) {
         replaceReplica(group, outgoing, incoming);
         return;
+      }
+    }
+  }
+
+  private void moveReplicaToCell(int groupId, List<NodeRef> cell) {
+    GroupPlacement group = requireNonNull(groups.get(groupId));
+    List<ObservedNode> replicas = view.getNodes(group.replicas());
+    if (!isConverged(group) || !hasChangeCapacity(replicas)) {
+      return;
+    }
+    for (ObservedNode outgoing : replicas) {
+      for (ObservedNode incoming : view.getNodes(cell)) {
+        if (!cell.contains(outgoing.info().ref())
+            && canJoin(incoming, outgoing, NodePool.copyWithout(replicas, outgoing))) {
+          replaceReplica(group, outgoing, incoming);
+          return;
+        }
       }
     }
   }

@@ -67,14 +67,16 @@ final class NodePool {
             .collect(Collectors.groupingBy(node -> node.info().zone(), Collectors.counting()))
             .values();
     int setCount = nodes.size() / ClusterView.REPLICA_COUNT;
-    while (true) {
-      long limit = setCount;
-      long usableCount = zoneSizes.stream().mapToLong(size -> Math.min(size, limit)).sum();
-      if (usableCount >= limit * ClusterView.REPLICA_COUNT) {
-        return setCount;
-      }
+    while (!canFormReplicaSets(zoneSizes, setCount)) {
       setCount--;
     }
+    return setCount;
+  }
+
+  /** Returns whether zones with these numbers of nodes can form {@code setCount} disjoint sets. */
+  static boolean canFormReplicaSets(Collection<Long> zoneSizes, long setCount) {
+    return zoneSizes.stream().mapToLong(size -> Math.min(size, setCount)).sum()
+        >= setCount * ClusterView.REPLICA_COUNT;
   }
 
   /** Returns whether {@code node} shares a zone with none of {@code others}. */

@@ -47,7 +47,7 @@ public final class PlacementPlanner {
         changes.add(new PutGroup(group));
       }
     }
-    new VolumePlanner(view, random)
+    new VolumePlanner(view, groups, random)
         .planVolumes()
         .forEach(volume -> changes.add(new PutVolume(volume)));
     return changes;

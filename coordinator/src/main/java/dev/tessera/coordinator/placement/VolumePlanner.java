@@ -2,7 +2,9 @@ package dev.tessera.coordinator.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -60,12 +62,14 @@ final class VolumePlanner {
   private final Map<Integer, Integer> copyCounts = new HashMap<>();
   private final Map<Integer, Long> incomingBytes = new HashMap<>();
   private final Map<Integer, Volume> changed = new TreeMap<>();
+  private final CellVolumes cellVolumes;
   private boolean copyingData;
 
-  VolumePlanner(ClusterView view, RandomGenerator random) {
+  VolumePlanner(ClusterView view, List<GroupPlacement> groups, RandomGenerator random) {
     this.view = view;
     this.random = random;
     this.hosts = view.getNodes(ObservedNode::acceptsVolumes);
+    this.cellVolumes = new CellVolumes(view, groups, VolumePlanner::offersSpace);
     Map<Integer, Double> loads = new HashMap<>();
     Map<Integer, Double> counts = new HashMap<>();
     for (VolumeView volume : view.getVolumes()) {
@@ -230,6 +234,7 @@ final class VolumePlanner {
     if (changed.containsKey(volume.getVolume().id())
         || volume.hasOutgoing()
         || !volume.isTargetComplete()
+        || cellVolumes.isPinned(volume)
         || !hasCopyCapacity(volume.getMembers(), MAX_BALANCING_COPIES_PER_NODE)) {
       return;
     }
@@ -267,10 +272,16 @@ final class VolumePlanner {
     }
     NodePool byCount = new NodePool(hosts, writableCounts, ObservedNode::getCapacityBytes, random);
     int lastId = getLastVolumeId();
-    for (int index = 1; index <= Math.min(missingCount, MAX_NEW_VOLUMES); index++) {
-      putVolume(new Volume(lastId + index, 1, NodePool.toRefs(byCount.takeReplicaSet()), true));
+    List<List<NodeRef>> replicaSets =
+        new ArrayList<>(copyingData ? List.of() : cellVolumes.listMissingVolumes(missingCount));
+    replicaSets.forEach(cell -> cell.forEach(node -> byCount.addLoad(node.id(), 1)));
+    while (replicaSets.size() < Math.min(missingCount, MAX_NEW_VOLUMES)) {
+      replicaSets.add(NodePool.toRefs(byCount.takeReplicaSet()));
     }
-    return missingCount > 0;
+    for (List<NodeRef> replicas : replicaSets) {
+      putVolume(new Volume(++lastId, 1, replicas, true));
+    }
+    return !replicaSets.isEmpty();
   }
 
   private int getLastVolumeId() {

@@ -1,11 +1,15 @@
 package dev.tessera.coordinator.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +19,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses each group's preferred witness. Shards are spread by count. Every move costs an epoch
- * change, so load causes one only when a witness is close to its capacity.
+ * Chooses each group's preferred witness. Shards are spread by count, and groups with the same
+ * replicas share a witness where the counts allow it, because one message confirms them all. Every
+ * move costs an epoch change, so load causes one only when a witness is close to its capacity.
  */
 final class WitnessPlanner {
   /** A witness above this rate gives a busy shard away. */
@@ -33,7 +38,12 @@ final class WitnessPlanner {
   private final NodePool byCount;
   private final NodePool byLoad;
 
-  /** The witnesses that got a running group without a witness in this round. */
+  /** By group ID: how many groups with the same replicas each witness has. */
+  private final Map<Integer, Map<Integer, Integer>> cellShardCounts = new HashMap<>();
+
+  private final int evenShardCount;
+
+  /** The witnesses that got a running group in this round, other than by balancing. */
   private final Set<Integer> recipientIds = new HashSet<>();
 
   WitnessPlanner(ClusterView view, List<GroupPlacement> groups, RandomGenerator random) {
@@ -43,7 +53,14 @@ final class WitnessPlanner {
         view.getNodes(node -> node.info().role() == NodeInfo.Role.WITNESS && node.isAvailable());
     this.byCount = new NodePool(witnesses, Map.of(), random);
     this.byLoad = new NodePool(witnesses, Map.of(), random);
-    groups.forEach(group -> countShard(group, 1));
+    this.evenShardCount = groups.size() / Math.max(1, witnesses.size());
+    Map<List<NodeRef>, Map<Integer, Integer>> countsByCell = new HashMap<>();
+    for (GroupPlacement group : groups) {
+      cellShardCounts.put(
+          group.id(),
+          countsByCell.computeIfAbsent(Cells.toReplicaSet(group.replicas()), _ -> new HashMap<>()));
+      countShard(group, 1);
+    }
   }
 
   /** Returns the placement of every group, changed or not. */
@@ -60,10 +77,54 @@ final class WitnessPlanner {
           .forEach(source ->
               moveShard(
                   source,
-                  groups.reversed(),
+                  groups.reversed().stream()
+                      .sorted(
+                          Comparator.comparingInt(
+                              group -> countCellShards(group, group.preferredWitness())))
+                      .toList(),
                   group -> byCount.findMoveTarget(source, 1, target -> staysQuiet(target, group))));
+      for (int index = 0; index < groups.size(); index++) {
+        exchangeWitness(index);
+      }
     }
     return groups;
+  }
+
+  /** Exchanges the witnesses of two groups, if more pairs of a cell's groups then share one. */
+  private void exchangeWitness(int index) {
+    GroupPlacement first = groups.get(index);
+    for (int otherIndex = 0; otherIndex < groups.size(); otherIndex++) {
+      GroupPlacement second = groups.get(otherIndex);
+      if (first.preferredWitness() != second.preferredWitness()
+          && countAddedPairs(first, second) + countAddedPairs(second, first) > 0
+          && !first.replicas().containsAll(second.replicas())
+          && canExchange(first, second)
+          && canExchange(second, first)) {
+        recipientIds.addAll(List.of(first.preferredWitness(), second.preferredWitness()));
+        groups.set(index, assignWitness(first, view.findNode(second.preferredWitness())));
+        groups.set(otherIndex, assignWitness(second, view.findNode(first.preferredWitness())));
+        return;
+      }
+    }
+  }
+
+  private int countAddedPairs(GroupPlacement group, GroupPlacement replaced) {
+    return countCellShards(group, replaced.preferredWitness())
+        - (countCellShards(group, group.preferredWitness()) - 1);
+  }
+
+  private boolean canExchange(GroupPlacement group, GroupPlacement replaced) {
+    ObservedNode witness =
+        byCount.findLeastLoaded(node -> node.getId() == replaced.preferredWitness());
+    return witness != null && !recipientIds.contains(witness.getId()) && staysQuiet(witness, group);
+  }
+
+  private int countCellShards(GroupPlacement group, int witnessId) {
+    return getCellShardCounts(group).getOrDefault(witnessId, 0);
+  }
+
+  private Map<Integer, Integer> getCellShardCounts(GroupPlacement group) {
+    return requireNonNull(cellShardCounts.get(group.id()));
   }
 
   private boolean needsWitness(GroupPlacement group) {
@@ -79,7 +140,13 @@ final class WitnessPlanner {
     if (current != null) {
       return current;
     }
-    ObservedNode quiet = byCount.findLeastLoaded(witness -> staysQuiet(witness, group));
+    ObservedNode shared =
+        byCount.findLeastLoaded(witness ->
+            countCellShards(group, witness.getId()) > 0
+                && byCount.getLoad(witness) < evenShardCount
+                && staysQuiet(witness, group));
+    ObservedNode quiet =
+        shared != null ? shared : byCount.findLeastLoaded(witness -> staysQuiet(witness, group));
     ObservedNode selected = quiet != null ? quiet : byLoad.findLeastLoaded(_ -> true);
     // A running group has a stand-in and can wait. With one such group for each witness and round,
     // the first of several returning witnesses does not get them all.
@@ -121,6 +188,7 @@ final class WitnessPlanner {
   }
 
   private void countShard(GroupPlacement group, int sign) {
+    getCellShardCounts(group).merge(group.preferredWitness(), sign, Integer::sum);
     byCount.addLoad(group.preferredWitness(), sign);
     byLoad.addLoad(group.preferredWitness(), sign * getLoad(group));
   }

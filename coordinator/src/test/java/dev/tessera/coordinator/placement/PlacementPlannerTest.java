@@ -14,6 +14,8 @@ import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.cluster.Volume;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +60,42 @@ class PlacementPlannerTest {
         .extracting(GroupPlacement::preferredWitness)
         .containsExactlyInAnyOrder(4, 5, 6);
     assertThat(cluster.runUntilSteady()).isZero();
+  }
+
+  @Test
+  void formsCellsWithOneWitnessAndOwnVolumes() {
+    cluster.addStorageNodes(48, 3);
+    IntStream.range(0, 16).forEach(_ -> cluster.addNode(Role.WITNESS, ""));
+
+    assertThat(cluster.runUntilSteady()).isOne();
+
+    assertCells(cluster, 16);
+    assertThat(countVolumesOfGroup(cluster, cluster.getMap().groups().getFirst()))
+        .isBetween(CellVolumes.VOLUMES_PER_CELL, CellVolumes.VOLUMES_PER_CELL + 1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void restoresCellsAfterNodesJoinAndFail(int seed) {
+    PlannedCluster cluster = new PlannedCluster(seed);
+    int zoneCount = seed % 2 == 0 ? 3 : 100;
+    for (int count = 0; count < 15; count++) {
+      cluster.addStorageNodes(1, zoneCount);
+      IntStream.range(0, cluster.random.nextInt(8)).forEach(_ -> cluster.runStep());
+    }
+    for (int count = 0; count < 5; count++) {
+      cluster.addNode(Role.WITNESS, "");
+      cluster.runUntilSteady();
+    }
+    assertCells(cluster, 5);
+
+    NodeInfo failed = cluster.getMap().nodes().get(cluster.random.nextInt(15));
+    cluster.setHealth(failed.ref().id(), NodeHealth.FAILED);
+    cluster.runUntilSteady();
+    cluster.addNode(Role.STORAGE, failed.zone());
+    cluster.runUntilSteady();
+
+    assertCells(cluster, 5);
   }
 
   @Test
@@ -414,6 +452,29 @@ class PlacementPlannerTest {
     cluster.runUntilSteady();
     cluster.fillVolumes(() -> GIGABYTE);
     cluster.runUntilSteady();
+  }
+
+  private static void assertCells(PlannedCluster cluster, int cellCount) {
+    List<GroupPlacement> groups = cluster.getMap().groups();
+    assertThat(
+            groups.stream()
+                .collect(Collectors.groupingBy(group -> Set.copyOf(group.replicas())))
+                .values())
+        .hasSize(cellCount)
+        .allSatisfy(cell ->
+            assertThat(cell)
+                .hasSize(3)
+                .allMatch(group -> group.preferredWitness() == cell.getFirst().preferredWitness()));
+    assertThat(groups).extracting(group -> group.replicas().getFirst()).doesNotHaveDuplicates();
+    assertThat(groups.stream().map(GroupPlacement::preferredWitness).distinct()).hasSize(cellCount);
+    assertThat(groups).allMatch(group -> countVolumesOfGroup(cluster, group) > 0);
+  }
+
+  private static int countVolumesOfGroup(PlannedCluster cluster, GroupPlacement group) {
+    return (int)
+        cluster.getMap().volumes().stream()
+            .filter(volume -> volume.writable() && volume.replicas().containsAll(group.replicas()))
+            .count();
   }
 
   private static void assertRedundant(PlannedCluster cluster) {
