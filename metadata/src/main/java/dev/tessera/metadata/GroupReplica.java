@@ -10,6 +10,7 @@ import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.metadata.state.GroupStateMachine;
 import dev.tessera.metadata.state.RangeRows;
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc.EpochStatus;
@@ -103,6 +104,13 @@ public final class GroupReplica {
     GroupLeader current = leader;
     EpochRecord record = getRecord();
     return current != null && record.epoch() == epoch && record.term() == current.getTerm();
+  }
+
+  void recordReadKeys(List<ObjectKey> keys) {
+    GroupLeader current = leader;
+    if (current != null && !keys.isEmpty()) {
+      current.recordReadKeys(keys);
+    }
   }
 
   void fenceEpoch(int epoch) {

@@ -109,6 +109,8 @@ public final class MetadataService {
         request ->
             getLeader(request.groupId()).moveRange(request.range(), request.destinationGroupId()));
     server.register(
+        MoveRpc.BALANCE, scheduler, move -> getLeader(move.sourceGroupId()).runPlannedMove(move));
+    server.register(
         MoveRpc.IMPORT,
         scheduler,
         request -> getLeader(request.groupId()).commitCommand(request.command()));
@@ -197,6 +199,7 @@ public final class MetadataService {
   private CompletableFuture<ReadResponse> evaluateQueries(ReadRequest request) {
     long arrivalMillis = node.scheduler().getMillis();
     GroupReplica replica = getReplica(request.groupId());
+    replica.recordReadKeys(request.sampledKeys());
     boolean isLeader = replica.leadsEpoch(request.epoch());
     return replica
         .readCacheOrSnapshot(

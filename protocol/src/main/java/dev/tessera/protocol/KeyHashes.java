@@ -18,12 +18,7 @@ public final class KeyHashes {
    * Hashes the longest prefix of {@code key} that ends in a slash, or its bucket if there is none.
    */
   public static int hashParent(ObjectKey key) {
-    byte[] bytes = key.bytes();
-    int length = bytes.length;
-    while (length > ObjectKey.BUCKET_ID_LENGTH && bytes[length - 1] != '/') {
-      length--;
-    }
-    return hashBytes(bytes, length);
+    return hashBytes(key.bytes(), key.getParentLength());
   }
 
   /** Hashes the open or closed state of a bucket, on which every read in that bucket depends. */

@@ -32,6 +32,10 @@ public record KeyRange(ObjectKey start, ObjectKey end) {
     return start.isBefore(other.end) && other.start.isBefore(end);
   }
 
+  public boolean adjoins(KeyRange other) {
+    return end.equals(other.start) || start.equals(other.end);
+  }
+
   /** Returns the common part of both ranges, which may be empty. */
   public KeyRange intersect(KeyRange other) {
     return new KeyRange(

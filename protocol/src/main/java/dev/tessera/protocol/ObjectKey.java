@@ -37,6 +37,19 @@ public record ObjectKey(byte[] bytes) implements Comparable<ObjectKey> {
     return Arrays.copyOfRange(bytes, BUCKET_ID_LENGTH, bytes.length);
   }
 
+  /** Returns the longest prefix that ends in a slash, or the bucket if there is none. */
+  public ObjectKey getParent() {
+    return new ObjectKey(Arrays.copyOf(bytes, getParentLength()));
+  }
+
+  int getParentLength() {
+    int length = bytes.length;
+    while (length > BUCKET_ID_LENGTH && bytes[length - 1] != '/') {
+      length--;
+    }
+    return length;
+  }
+
   /** Returns the first position after this one. */
   public ObjectKey getSuccessor() {
     return new ObjectKey(Arrays.copyOf(bytes, bytes.length + 1));

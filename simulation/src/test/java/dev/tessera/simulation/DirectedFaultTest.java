@@ -129,7 +129,7 @@ class DirectedFaultTest {
     startCluster(seed);
     StorageNode leader = group.getLeader().getNode();
     MetadataRpc.ReadRequest request =
-        new MetadataRpc.ReadRequest(group.getId(), Long.MAX_VALUE, List.of(), 1_000, 0);
+        new MetadataRpc.ReadRequest(group.getId(), Long.MAX_VALUE, List.of(), 1_000, 0, List.of());
     List<Throwable> failures = new ArrayList<>();
     Scheduler thread = leader.getProcess().getServerThread();
     thread.execute(() ->

@@ -77,6 +77,7 @@ final class EpochChannel {
   private final AdaptiveTimeout readTimeout =
       new AdaptiveTimeout(MIN_READ_TIMEOUT_MILLIS, MAX_READ_TIMEOUT_MILLIS);
 
+  private final ReadSampler sampler = new ReadSampler();
   private long committedVersion;
 
   private long replicaFallbackEndMillis = Long.MIN_VALUE;
@@ -104,6 +105,7 @@ final class EpochChannel {
   }
 
   void requestValidation(Reader reader) {
+    sampler.recordRead(reader.getQuery());
     validations.add(reader);
   }
 
@@ -188,7 +190,8 @@ final class EpochChannel {
                 minVersion,
                 List.copyOf(readersByQuery.keySet()),
                 timeoutMillis / 2,
-                record.epoch()),
+                record.epoch(),
+                sampler.takeKeys()),
             timeoutMillis);
     Futures.onComplete(
         call,

@@ -3,10 +3,13 @@ package dev.tessera.metadata.leader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.metadata.balance.LoadMeter;
+import dev.tessera.metadata.balance.PlannedMove;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.Mutation;
@@ -14,7 +17,6 @@ import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.rpc.Empty;
-import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import java.util.List;
@@ -37,6 +39,7 @@ public final class GroupLeader {
   private final RangeMover mover;
   private final ReplicaReconciler replicas;
   private final LoadMeter load;
+  private final RangeBalancer balancer;
   private @Nullable WritePipeline pipeline;
 
   public GroupLeader(LeaderTerm term) {
@@ -44,7 +47,8 @@ public final class GroupLeader {
     this.epochs = new EpochSupervisor(term, new Events());
     this.mover = new RangeMover(term, epochs);
     this.replicas = new ReplicaReconciler(term, epochs);
-    this.load = new LoadMeter(term.getNode().random(), term.getMillis());
+    this.load = new LoadMeter(term.getNode().random(), term.getNode().metrics(), term.getMillis());
+    this.balancer = new RangeBalancer(term, mover, load);
   }
 
   public void start() {
@@ -65,13 +69,12 @@ public final class GroupLeader {
         "The upload expiry",
         new UploadExpiry(term, this::writeMutations)::expireUploads);
     new VersionExpiry(term, this::writeMutations).start();
-    RangeBalancer balancer = new RangeBalancer(term, mover);
+    term.repeatTask(LOAD_WINDOW_MILLIS, "The move planning", balancer::planMoves);
     term.repeatTask(
         LOAD_WINDOW_MILLIS,
         "The load measurement",
         () -> {
           load.closeWindow(term.getMillis());
-          balancer.addWindow(load.getLastWindow());
           return completedFuture(Empty.INSTANCE);
         });
   }
@@ -92,19 +95,21 @@ public final class GroupLeader {
 
   /** Callable from any thread. */
   public int getWritesPerSecond() {
-    return load.getLastWindow().writesPerSecond();
+    return (int) load.getRates().writes();
   }
 
   /** Callable from any thread. */
   public int getReadsPerSecond() {
-    return load.getLastWindow().readsPerSecond();
+    return (int) load.getRates().reads();
+  }
+
+  /** Callable from any thread. */
+  public void recordReadKeys(List<ObjectKey> keys) {
+    load.recordReadKeys(keys, term.getMillis());
   }
 
   public CompletableFuture<WriteResult> enqueueWrite(WriteRequest request) {
-    long startMillis = term.getMillis();
     CompletableFuture<WriteResult> result = queue.addRequest(request);
-    Futures.onComplete(
-        result, _ -> load.recordWriteLatency(term.getMillis() - startMillis), _ -> {});
     if (pipeline != null) {
       pipeline.requestBatch();
     }
@@ -141,6 +146,10 @@ public final class GroupLeader {
 
   public CompletableFuture<Empty> moveRange(KeyRange range, int destinationGroupId) {
     return mover.moveRange(range, destinationGroupId);
+  }
+
+  public CompletableFuture<MoveRpc.BalanceResponse> runPlannedMove(PlannedMove move) {
+    return balancer.runMove(move);
   }
 
   public CompletableFuture<Empty> adoptRange(RangeChange.Adopt adoption) {
@@ -180,6 +189,7 @@ public final class GroupLeader {
   private final class Events implements EpochSupervisor.Listener, WritePipeline.Listener {
     @Override
     public void onEpochOpened(EpochRecord record) {
+      load.setRanges(record.ranges());
       WritePipeline opened = new WritePipeline(term, record, queue, this);
       pipeline = opened;
       opened.start();
@@ -203,7 +213,7 @@ public final class GroupLeader {
     @Override
     public void onBatchFinished(List<WriteRequest> requests, @Nullable ApplyResult result) {
       mover.trackWrites(requests, result);
-      load.recordWrites(requests);
+      load.recordWrites(requests, term.getMillis());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tessera.metadata.leader;
 
+import dev.tessera.metadata.balance.PlannedMove;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.KeyRange;
@@ -29,7 +30,14 @@ public final class MoveRpc {
   public static final RpcMethod<AdoptRequest, Empty> RELAYED_ADOPT =
       RpcMethod.of(63, "relayedAdopt", AdoptRequest.class, Empty.class);
 
+  /** To the source: selects a range for a planned move, and completes when it has moved. */
+  public static final RpcMethod<PlannedMove, BalanceResponse> BALANCE =
+      RpcMethod.of(66, "balance", PlannedMove.class, BalanceResponse.class);
+
   private MoveRpc() {}
+
+  /** {@code moved} is false if the source has no suitable range. */
+  public record BalanceResponse(boolean moved) {}
 
   /** A range of {@code groupId}, and where it should go. */
   public record MoveRequest(int groupId, KeyRange range, int destinationGroupId) {}

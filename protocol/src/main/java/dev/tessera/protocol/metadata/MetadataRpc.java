@@ -62,9 +62,15 @@ public final class MetadataRpc {
    *
    * @param maxWaitMillis a request that has waited longer fails with {@code OVERLOADED},
    *     unevaluated
+   * @param sampledKeys a sample of the sender's recent reads of this group, cache hits included
    */
   public record ReadRequest(
-      int groupId, long minVersion, List<Query> queries, long maxWaitMillis, int epoch) {}
+      int groupId,
+      long minVersion,
+      List<Query> queries,
+      long maxWaitMillis,
+      int epoch,
+      List<ObjectKey> sampledKeys) {}
 
   /**
    * The results in query order, and the version of the snapshot.

@@ -1,14 +1,13 @@
-package dev.tessera.metadata.leader;
+package dev.tessera.metadata.balance;
 
 import dev.tessera.disk.KeyValueStore;
 import dev.tessera.metadata.state.RangeRows;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
-import dev.tessera.protocol.metadata.EpochRecord;
-import dev.tessera.protocol.metadata.OwnedRange;
 import java.math.BigInteger;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Finds the part of a group that has a given size, from the store's estimates and without a scan.
@@ -17,37 +16,57 @@ final class SizeSplit {
   /** Keys that differ only after this many bytes are not told apart. */
   private static final int POSITION_LENGTH = 128;
 
+  /** A boundary moves to the start of its prefix if that holds at most this part of the target. */
+  private static final double MAX_ROUNDING_FRACTION = 0.25;
+
   private SizeSplit() {}
 
   /**
-   * Returns about the last {@code targetBytes} of the largest range, or all of it if it is smaller.
+   * Returns about the last and the first {@code targetBytes} of {@code range}, or all of it if it
+   * is smaller.
    */
-  static KeyRange findTail(KeyValueStore store, EpochRecord record, long targetBytes) {
-    KeyRange range =
-        record.ranges().stream()
-            .map(OwnedRange::range)
-            .max(Comparator.comparingLong(candidate -> RangeRows.estimateSize(store, candidate)))
-            .orElseThrow();
-    if (RangeRows.estimateSize(store, range) <= targetBytes) {
-      return range;
+  static List<KeyRange> findEnds(KeyValueStore store, KeyRange range, long targetBytes) {
+    long sizeBytes = RangeRows.estimateSize(store, range);
+    if (sizeBytes <= targetBytes) {
+      return List.of(range);
     }
+    long roundingBytes = (long) (MAX_ROUNDING_FRACTION * targetBytes);
+    return Stream.of(
+            new KeyRange(findBoundary(store, range, targetBytes, roundingBytes), range.end()),
+            new KeyRange(
+                range.start(), findBoundary(store, range, sizeBytes - targetBytes, roundingBytes)))
+        .map(range::intersect)
+        .filter(end -> !end.isEmpty())
+        .toList();
+  }
+
+  /** Returns a position that has about {@code tailBytes} of {@code range} after it. */
+  private static ObjectKey findBoundary(
+      KeyValueStore store, KeyRange range, long tailBytes, long roundingBytes) {
     BigInteger low = toNumber(range.start());
     BigInteger high = toNumber(range.end());
     while (high.subtract(low).bitLength() > 1) {
       BigInteger middle = low.add(high).shiftRight(1);
       if (RangeRows.estimateSize(store, new KeyRange(toPosition(middle), range.end()))
-          > targetBytes) {
+          > tailBytes) {
         low = middle;
       } else {
         high = middle;
       }
     }
+    ObjectKey firstKey;
     try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
-      ObjectKey firstKey =
+      firstKey =
           RangeRows.findFirstKey(
               snapshot, range.intersect(new KeyRange(toPosition(low), range.end())));
-      return new KeyRange(firstKey == null ? range.end() : firstKey, range.end());
     }
+    if (firstKey == null) {
+      return range.end();
+    }
+    ObjectKey prefix = firstKey.getParent();
+    return RangeRows.estimateSize(store, KeyRange.ofPrefix(prefix)) <= roundingBytes
+        ? prefix
+        : firstKey;
   }
 
   private static BigInteger toNumber(ObjectKey position) {

@@ -1,0 +1,93 @@
+package dev.tessera.metadata.balance;
+
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.OwnedRange;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's share of the cluster's requests since its ranges last changed. Unlike rates, shares
+ * from periods of different lengths are comparable while the total rises or falls.
+ */
+final class LoadHistory {
+  static final int MAX_SAMPLE_COUNT = 10;
+
+  /** This many reports after a change of ranges may include requests from before it. */
+  private static final int STALE_REPORT_COUNT = 2;
+
+  private record Sample(Load rates, Load clusterRates) {}
+
+  private final Deque<Sample> samples = new ArrayDeque<>();
+  private @Nullable List<OwnedRange> ranges;
+  private int staleReportCount;
+
+  /** Replaces the samples from the start of a move until the first sample after it. */
+  private @Nullable Load predictedShare;
+
+  private Load lastShare = Load.ZERO;
+  private boolean moving;
+
+  static Load getRates(GroupStatus status) {
+    return new Load(status.readsPerSecond(), status.writesPerSecond());
+  }
+
+  void addReport(GroupStatus status, Load clusterRates) {
+    if (ranges != null && !ranges.equals(status.record().ranges())) {
+      discardSamples();
+    }
+    ranges = status.record().ranges();
+    lastShare = getRates(status).divide(clusterRates);
+    if (staleReportCount > 0) {
+      staleReportCount--;
+    } else if (!moving) {
+      predictedShare = null;
+      if (samples.size() == MAX_SAMPLE_COUNT) {
+        samples.removeFirst();
+      }
+      samples.addLast(new Sample(getRates(status), clusterRates));
+    }
+  }
+
+  void startMove(Load addedShare) {
+    predictedShare = getShare().add(addedShare);
+    moving = true;
+  }
+
+  void finishMove(boolean moved) {
+    moving = false;
+    if (moved) {
+      discardSamples();
+    } else {
+      predictedShare = null;
+    }
+  }
+
+  /** Returns whether the share is measured, and no planned move is about to change it. */
+  boolean isCurrent() {
+    return !moving && !samples.isEmpty();
+  }
+
+  int getSampleCount() {
+    return samples.size();
+  }
+
+  Load getShare() {
+    if (predictedShare != null) {
+      return predictedShare;
+    }
+    Load rates = Load.ZERO;
+    Load clusterRates = Load.ZERO;
+    for (Sample sample : samples) {
+      rates = rates.add(sample.rates);
+      clusterRates = clusterRates.add(sample.clusterRates);
+    }
+    return samples.isEmpty() ? lastShare : rates.divide(clusterRates);
+  }
+
+  private void discardSamples() {
+    samples.clear();
+    staleReportCount = STALE_REPORT_COUNT;
+  }
+}

@@ -1,0 +1,256 @@
+package dev.tessera.metadata.balance;
+
+import dev.tessera.metadata.balance.PlannedMove.Reason;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.OwnedRange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Decides for the whole cluster which groups give a range to which. It runs in rounds of about a
+ * second. Each group is in one move at a time, and all such pairs move in parallel.
+ */
+public final class MovePlanner {
+  /** Balancing starts when a process exceeds the mean by this fraction. */
+  private static final double UNBALANCED_MARGIN = 0.2;
+
+  /** Added to the margin for a share from one report, and less for more reports. */
+  private static final double NOISE_MARGIN = 0.3;
+
+  /** Balancing continues toward the narrower margin for this many rounds after a move by load. */
+  private static final int BALANCING_ROUND_COUNT = 10;
+
+  /** A group that moved nothing is no source for the same reason for this many rounds. */
+  private static final int RETRY_ROUND_COUNT = 3;
+
+  private static final double RATE_SMOOTHING = 0.3;
+  private static final int CELL_NODE_COUNT = 3;
+
+  /**
+   * In a cluster of one cell, every node applies every write, and more active groups mean smaller
+   * batches. So a group splits only at about half of the leader cost that it sustains.
+   */
+  static final double MIN_SINGLE_CELL_COST = 450_000;
+
+  static final long MIN_SIZE_GAP_BYTES = 256L << 20;
+  static final long MIN_SINGLE_CELL_SIZE_GAP_BYTES = 1L << 30;
+  private static final long MAX_MOVED_BYTES = 1L << 30;
+
+  /** Every status and every applied entry encodes all ranges of its group. */
+  static final int MAX_RANGE_COUNT = 16;
+
+  /** Well below the gap that causes a move by size. */
+  private static final long MAX_MERGED_BYTES = MIN_SIZE_GAP_BYTES / 4;
+
+  private record Group(GroupPlacement placement, GroupStatus status, LoadHistory history) {
+    List<KeyRange> listRanges() {
+      return status.record().ranges().stream().map(OwnedRange::range).toList();
+    }
+  }
+
+  private record Attempt(int sourceGroupId, Reason reason) {}
+
+  private final Map<Integer, LoadHistory> histories = new HashMap<>();
+  private final Map<Attempt, Long> retryRounds = new HashMap<>();
+  private Load clusterRates = Load.ZERO;
+  private long roundIndex;
+  private long balancingEndRound;
+
+  /**
+   * Returns the moves to start. The caller must pass the outcome of each to {@link #finishMove}.
+   *
+   * @param statuses the reports of the leaders that responded, by group ID
+   */
+  public List<PlannedMove> planMoves(
+      List<GroupPlacement> placements, Map<Integer, GroupStatus> statuses) {
+    roundIndex++;
+    Load total = statuses.values().stream().map(LoadHistory::getRates).reduce(Load.ZERO, Load::add);
+    clusterRates = clusterRates.multiply(1 - RATE_SMOOTHING).add(total.multiply(RATE_SMOOTHING));
+    statuses.forEach((groupId, status) -> getHistory(groupId).addReport(status, total));
+    return new Round(placements, statuses).planMoves();
+  }
+
+  public void finishMove(PlannedMove move, boolean moved) {
+    getHistory(move.sourceGroupId()).finishMove(moved);
+    getHistory(move.destinationGroupId()).finishMove(moved);
+    Attempt attempt = new Attempt(move.sourceGroupId(), move.reason());
+    if (!moved) {
+      retryRounds.put(attempt, roundIndex + RETRY_ROUND_COUNT);
+      return;
+    }
+    retryRounds.remove(attempt);
+    if (move.reason() == Reason.LOAD) {
+      balancingEndRound = roundIndex + BALANCING_ROUND_COUNT;
+    }
+  }
+
+  private LoadHistory getHistory(int groupId) {
+    return histories.computeIfAbsent(groupId, _ -> new LoadHistory());
+  }
+
+  private Load getRates(GroupPlacement group) {
+    return getHistory(group.id()).getShare().multiply(clusterRates);
+  }
+
+  private final class Round {
+    private final ProcessLoads loads;
+    private final boolean singleCell;
+
+    /** The groups that may still get a move in this round. */
+    private final List<Group> available = new ArrayList<>();
+
+    private final List<PlannedMove> moves = new ArrayList<>();
+
+    Round(List<GroupPlacement> placements, Map<Integer, GroupStatus> statuses) {
+      loads = new ProcessLoads(placements, MovePlanner.this::getRates);
+      singleCell =
+          placements.stream().flatMap(group -> group.replicas().stream()).distinct().count()
+              <= CELL_NODE_COUNT;
+      for (GroupPlacement placement : placements) {
+        GroupStatus status = statuses.get(placement.id());
+        LoadHistory history = getHistory(placement.id());
+        if (status != null
+            && !status.moving()
+            && !status.record().sealed()
+            && history.isCurrent()) {
+          available.add(new Group(placement, status, history));
+        }
+      }
+    }
+
+    List<PlannedMove> planMoves() {
+      pairGroups(
+          Reason.LOAD,
+          group -> getRates(group.placement).getLeaderCost(),
+          this::findLoadDestination);
+      pairGroups(
+          Reason.SIZE, group -> (double) group.status.sizeBytes(), this::findSizeDestination);
+      pairGroups(
+          Reason.RANGE_COUNT,
+          group -> group.status.record().ranges().size(),
+          this::findMergeDestination);
+      return moves;
+    }
+
+    private void pairGroups(
+        Reason reason,
+        ToDoubleFunction<Group> getPriority,
+        Function<Group, Optional<Group>> findDestination) {
+      List<Group> sources = new ArrayList<>(available);
+      sources.sort(Comparator.comparingDouble(getPriority).reversed());
+      for (Group source : sources) {
+        Attempt attempt = new Attempt(source.placement.id(), reason);
+        if (source.history.isCurrent() && roundIndex >= retryRounds.getOrDefault(attempt, 0L)) {
+          findDestination
+              .apply(source)
+              .ifPresent(destination -> addMove(reason, source, destination));
+        }
+      }
+    }
+
+    private void addMove(Reason reason, Group source, Group destination) {
+      MoveEffect effect = predictEffect(source, destination);
+      long sizeGapBytes = source.status.sizeBytes() - destination.status.sizeBytes();
+      moves.add(
+          new PlannedMove(
+              source.placement.id(),
+              destination.placement.id(),
+              destination.listRanges(),
+              reason,
+              effect,
+              switch (reason) {
+                case LOAD -> 0;
+                case SIZE -> Math.min(MAX_MOVED_BYTES, sizeGapBytes / 2);
+                case RANGE_COUNT -> MAX_MERGED_BYTES;
+              }));
+      // A source with one hot key never moves anything, and must not cause moves of other groups.
+      Load movedShare =
+          reason == Reason.LOAD
+                  && !retryRounds.containsKey(new Attempt(source.placement.id(), reason))
+              ? source.history.getShare().multiply(effect.findBestShare())
+              : Load.ZERO;
+      loads.moveLoad(source.placement, destination.placement, movedShare.multiply(clusterRates));
+      source.history.startMove(movedShare.multiply(-1));
+      destination.history.startMove(movedShare);
+      available.removeIf(group -> !group.history.isCurrent());
+    }
+
+    /** An overloaded source may choose any group, and one above the mean an underloaded group. */
+    private Optional<Group> findLoadDestination(Group source) {
+      double sourceLoad = loads.getMaxLoad(source.placement);
+      if (sourceLoad <= 1
+          || (singleCell && getRates(source.placement).getLeaderCost() < MIN_SINGLE_CELL_COST)) {
+        return Optional.empty();
+      }
+      boolean overloaded = sourceLoad > 1 + getMargin(source);
+      Group best = null;
+      double bestGain = 0;
+      for (Group group : available) {
+        if (overloaded || loads.getLeaderLoad(group.placement) < 1 - 2 * getMargin(group)) {
+          MoveEffect effect = predictEffect(source, group);
+          double gain = effect.computeGain(effect.findBestShare());
+          double minGain =
+              MoveEffect.computeLevelingGain(Math.max(getMargin(source), getMargin(group)));
+          if (gain > Math.max(bestGain, minGain) && acceptsRange(group)) {
+            best = group;
+            bestGain = gain;
+          }
+        }
+      }
+      return Optional.ofNullable(best);
+    }
+
+    private Optional<Group> findSizeDestination(Group source) {
+      long sizeBytes = source.status.sizeBytes();
+      long minGapBytes =
+          Math.max(singleCell ? MIN_SINGLE_CELL_SIZE_GAP_BYTES : MIN_SIZE_GAP_BYTES, sizeBytes / 3);
+      return available.stream()
+          .filter(
+              group -> sizeBytes - group.status.sizeBytes() > minGapBytes && acceptsRange(group))
+          .min(Comparator.comparingLong(group -> group.status.sizeBytes()));
+    }
+
+    /** Takes the owners of adjacent ranges in turn; only the source knows which range is cold. */
+    private Optional<Group> findMergeDestination(Group source) {
+      List<KeyRange> ranges = source.listRanges();
+      if (ranges.size() <= MAX_RANGE_COUNT) {
+        return Optional.empty();
+      }
+      List<Group> neighbors =
+          available.stream()
+              .filter(group -> group.placement.id() != source.placement.id() && acceptsRange(group))
+              .filter(group ->
+                  group.listRanges().stream()
+                      .anyMatch(range -> ranges.stream().anyMatch(range::adjoins)))
+              .toList();
+      return neighbors.isEmpty()
+          ? Optional.empty()
+          : Optional.of(
+              neighbors.get(Math.floorMod(roundIndex / RETRY_ROUND_COUNT, neighbors.size())));
+    }
+
+    /** A group that its preferred leader does not lead has had a failure, or is being placed. */
+    private static boolean acceptsRange(Group group) {
+      return group.status.record().leader().equals(group.placement.replicas().getFirst());
+    }
+
+    private double getMargin(Group group) {
+      int sampleCount = group.history.getSampleCount();
+      return (roundIndex < balancingEndRound ? MoveEffect.BALANCED_MARGIN : UNBALANCED_MARGIN)
+          + NOISE_MARGIN / (sampleCount * sampleCount);
+    }
+
+    private MoveEffect predictEffect(Group source, Group destination) {
+      return loads.predictEffect(
+          source.placement, destination.placement, getRates(source.placement));
+    }
+  }
+}

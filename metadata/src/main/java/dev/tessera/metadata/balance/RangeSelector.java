@@ -1,0 +1,156 @@
+package dev.tessera.metadata.balance;
+
+import dev.tessera.disk.KeyValueStore;
+import dev.tessera.metadata.state.RangeRows;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Selects the range of a planned move, on its source. That is an owned range or one of its ends, so
+ * a move adds at most one range to the cluster. It may block on the store.
+ */
+public final class RangeSelector {
+  private static final int MIN_SAMPLE_SIZE = 150;
+  private static final double MIN_SCORE =
+      MoveEffect.computeLevelingGain(MoveEffect.BALANCED_MARGIN);
+
+  /** A smaller share of the source's reads and of its writes is not worth two epoch changes. */
+  private static final double MIN_MOVED_SHARE = 0.02;
+
+  /** A prefix with fewer distinct sampled keys is not split, so that its LIST has one group. */
+  private static final int MIN_SPLIT_PREFIX_KEY_COUNT = 256;
+
+  private static final double SPLIT_PREFIX_DISCOUNT = 0.7;
+
+  /** Joining two ranges gives both the later arrival version, which invalidates cache entries. */
+  private static final double ADJACENCY_DISCOUNT = 0.8;
+
+  /** Of the candidates with this fraction of the best score, the smallest moves. */
+  private static final double EQUIVALENT_SCORE_RATIO = 0.9;
+
+  /** A move by size takes at least this fraction of the planned size. */
+  private static final double MIN_SIZE_FRACTION = 0.1;
+
+  private record Boundary(ObjectKey position, double discount) {}
+
+  private record Candidate(KeyRange range, double score) {}
+
+  private final PlannedMove move;
+  private final KeyDistribution distribution;
+  private final KeyValueStore store;
+
+  public RangeSelector(PlannedMove move, KeyDistribution distribution, KeyValueStore store) {
+    this.move = move;
+    this.distribution = distribution;
+    this.store = store;
+  }
+
+  /** Returns the part of {@code ranges} to move, unless none serves the move's purpose. */
+  public Optional<KeyRange> selectRange(List<KeyRange> ranges) {
+    return switch (move.reason()) {
+      case LOAD -> selectByLoad(ranges);
+      case SIZE ->
+          ranges.stream()
+              .flatMap(range -> SizeSplit.findEnds(store, range, move.sizeBytes()).stream())
+              .filter(this::keepsBalance)
+              .max(Comparator.comparingLong(this::estimateSize))
+              .filter(range -> estimateSize(range) >= MIN_SIZE_FRACTION * move.sizeBytes());
+      case RANGE_COUNT ->
+          ranges.stream()
+              .filter(range -> move.adjoinsDestination(range) && keepsBalance(range))
+              .filter(range -> estimateSize(range) <= move.sizeBytes())
+              .findFirst();
+    };
+  }
+
+  private Optional<KeyRange> selectByLoad(List<KeyRange> ranges) {
+    if (distribution.getSampleSize() < MIN_SAMPLE_SIZE) {
+      return Optional.empty();
+    }
+    List<Candidate> candidates = new ArrayList<>();
+    for (KeyRange range : ranges) {
+      List<Boundary> boundaries = listBoundaries(range);
+      findBestCandidate(boundaries, end -> new KeyRange(range.start(), end))
+          .ifPresent(candidates::add);
+      findBestCandidate(boundaries.reversed(), start -> new KeyRange(start, range.end()))
+          .ifPresent(candidates::add);
+    }
+    double bestScore = candidates.stream().mapToDouble(Candidate::score).max().orElse(0);
+    return candidates.stream()
+        .filter(candidate -> candidate.score >= EQUIVALENT_SCORE_RATIO * bestScore)
+        .map(Candidate::range)
+        .min(Comparator.comparingLong(this::estimateSize));
+  }
+
+  private Optional<Candidate> findBestCandidate(
+      List<Boundary> boundaries, Function<ObjectKey, KeyRange> toRange) {
+    return boundaries.stream()
+        .map(boundary -> {
+          KeyRange range = toRange.apply(boundary.position);
+          double discount =
+              boundary.discount * (move.adjoinsDestination(range) ? ADJACENCY_DISCOUNT : 1);
+          return new Candidate(range, discount * computeLowestGain(range));
+        })
+        .filter(candidate -> candidate.score >= MIN_SCORE)
+        .max(Comparator.comparingDouble(Candidate::score));
+  }
+
+  /** The worst period counts, because the requests for ascending names would follow a range. */
+  private double computeLowestGain(KeyRange range) {
+    return distribution
+        .getShares(range)
+        .mapToDouble(share ->
+            Math.max(share.reads(), share.writes()) < MIN_MOVED_SHARE
+                ? 0
+                : move.effect().computeGain(share))
+        .min()
+        .orElse(0);
+  }
+
+  /** Returns the ends of {@code range}, and a position between each two sampled keys, in order. */
+  private List<Boundary> listBoundaries(KeyRange range) {
+    List<Boundary> boundaries = new ArrayList<>(List.of(new Boundary(range.start(), 1)));
+    List<ObjectKey> keys = distribution.listKeys(range);
+    for (int index = 1; index < keys.size(); index++) {
+      ObjectKey previous = keys.get(index - 1);
+      ObjectKey key = keys.get(index);
+      int commonLength = Arrays.mismatch(previous.bytes(), key.bytes());
+      Optional<ObjectKey> prefixBoundary =
+          findLongerPrefix(key, commonLength)
+              .or(() -> findLongerPrefix(previous, commonLength).map(ObjectKey::getPrefixEnd));
+      if (prefixBoundary.isPresent()) {
+        boundaries.add(new Boundary(prefixBoundary.get(), 1));
+      } else if (distribution.listKeys(KeyRange.ofPrefix(key.getParent())).size()
+          >= MIN_SPLIT_PREFIX_KEY_COUNT) {
+        boundaries.add(new Boundary(key, SPLIT_PREFIX_DISCOUNT));
+      }
+    }
+    boundaries.add(new Boundary(range.end(), 1));
+    return boundaries;
+  }
+
+  /** Returns the shortest prefix above {@code length} bytes that is a bucket or ends in a slash. */
+  private static Optional<ObjectKey> findLongerPrefix(ObjectKey key, int length) {
+    byte[] bytes = key.bytes();
+    for (int end = Math.max(length + 1, ObjectKey.BUCKET_ID_LENGTH); end <= bytes.length; end++) {
+      if (end == ObjectKey.BUCKET_ID_LENGTH || bytes[end - 1] == '/') {
+        return Optional.of(new ObjectKey(Arrays.copyOf(bytes, end)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean keepsBalance(KeyRange range) {
+    return distribution.getShares(range).allMatch(move.effect()::keepsBalance);
+  }
+
+  private long estimateSize(KeyRange range) {
+    return RangeRows.estimateSize(store, range);
+  }
+}

@@ -1,0 +1,168 @@
+package dev.tessera.metadata.balance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.metadata.balance.ModeledGroups.Outcome;
+import dev.tessera.metadata.balance.ModeledGroups.Workload;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MovePlannerTest {
+  private static final Load MAIN_MIX = new Load(90_000, 10_000);
+  private static final int USER_COUNT = 100_000;
+
+  private final Random random = new Random(1);
+  private final Supplier<ObjectKey> anyUser = createKeys(0, USER_COUNT);
+  private final Workload mainWorkload = new Workload(MAIN_MIX, anyUser, anyUser);
+
+  @ParameterizedTest
+  @CsvSource({"2, 90000, 10000", "4, 100000, 0", "4, 0, 20000", "16, 900000, 100000"})
+  void balancesOneBucketAtPrefixBoundaries(int cellCount, int reads, int writes) {
+    ModeledGroups cluster = new ModeledGroups(cellCount);
+
+    assertBalancedWithinOneMinute(cluster, new Workload(new Load(reads, writes), anyUser, anyUser));
+
+    assertThat(cluster.listBoundaries()).allMatch(boundary -> boundary.toString().endsWith("/"));
+    assertThat(cluster.listBoundaries()).hasSizeLessThan(4 * cluster.groups.size());
+  }
+
+  @Test
+  void balancesAgainAfterReadsAndWritesShiftToDifferentPrefixes() {
+    ModeledGroups cluster = new ModeledGroups(4);
+    cluster.runWorkload(mainWorkload, 60);
+
+    assertBalancedWithinOneMinute(
+        cluster, new Workload(MAIN_MIX, createKeys(0, 2_000), createKeys(70_000, 72_000)));
+  }
+
+  @Test
+  void keepsRangesWhileIdle() {
+    ModeledGroups cluster = new ModeledGroups(4);
+    cluster.runWorkload(mainWorkload, 60);
+
+    assertThat(cluster.runWorkload(new Workload(Load.ZERO, anyUser, anyUser), 600).moveCount())
+        .isZero();
+    assertBalanced(cluster.runWorkload(mainWorkload, 30));
+  }
+
+  @Test
+  void givesRangesToAnAddedCellAlthoughNoNodeIsOverloaded() {
+    ModeledGroups cluster = new ModeledGroups(8);
+    cluster.runWorkload(mainWorkload, 60);
+    cluster.addCell();
+
+    assertBalancedWithinOneMinute(cluster, mainWorkload);
+
+    assertThat(cluster.groups).allMatch(group -> group.rates.reads() > MAIN_MIX.reads() / 27 / 2);
+  }
+
+  @Test
+  void movesNothingForAscendingNamesASmallHotPrefixOrALightLoad() {
+    AtomicInteger counter = new AtomicInteger(1_000_000);
+    Supplier<ObjectKey> ascending = () -> ObjectKey.of(9, "log/" + counter.incrementAndGet());
+    Supplier<ObjectKey> oneUser = createKeys(7, 8);
+
+    for (Workload workload :
+        List.of(
+            new Workload(MAIN_MIX, ascending, ascending),
+            new Workload(MAIN_MIX, oneUser, oneUser),
+            new Workload(new Load(270, 30), anyUser, anyUser))) {
+      assertThat(new ModeledGroups(2).runWorkload(workload, 30).moveCount()).isZero();
+    }
+  }
+
+  @Test
+  void isolatesAHotKeyAndThenStops() {
+    ModeledGroups cluster = new ModeledGroups(4);
+    ObjectKey hotKey = drawUserKey(40_000, 40_001);
+    Workload workload =
+        new Workload(MAIN_MIX, () -> random.nextInt(5) == 0 ? hotKey : anyUser.get(), anyUser);
+    cluster.runWorkload(workload, 90);
+
+    Outcome outcome = cluster.runWorkload(workload, 60);
+
+    assertThat(outcome.moveCount()).isZero();
+    assertThat(outcome.maxWitnessLoad()).isLessThan(1.25);
+  }
+
+  @Test
+  void splitsASingleCellOnlyNearAGroupsCapacityAndAlsoWithinALargePrefix() {
+    ModeledGroups cluster = new ModeledGroups(1);
+    Supplier<ObjectKey> randomNames = () -> ObjectKey.of(9, "viral/" + random.nextInt());
+
+    assertThat(cluster.runWorkload(mainWorkload, 30).moveCount()).isZero();
+    cluster.runWorkload(new Workload(new Load(0, 60_000), randomNames, randomNames), 30);
+
+    assertThat(cluster.groups).allMatch(group -> group.rates.writes() < 40_000);
+  }
+
+  @Test
+  void givesNoRangeToAGroupThatHasFailedOver() {
+    ModeledGroups cluster = new ModeledGroups(2);
+    ModeledGroups.Group degraded = cluster.groups.getLast();
+    degraded.leader = degraded.placement.replicas().getLast();
+
+    assertThat(cluster.runWorkload(mainWorkload, 30).moveCount()).isPositive();
+    assertThat(degraded.ranges).isEmpty();
+  }
+
+  @Test
+  void balancesSizesInParallelAndOnlyAcrossALargeGap() {
+    ModeledGroups cluster = new ModeledGroups(2);
+    long gapBytes = MovePlanner.MIN_SIZE_GAP_BYTES;
+    cluster.groups.get(0).sizeBytes = gapBytes;
+    assertThat(cluster.planMoves()).isEmpty();
+
+    cluster.groups.get(0).sizeBytes = 4 * gapBytes;
+    cluster.groups.get(1).sizeBytes = 2 * gapBytes;
+
+    assertThat(cluster.planMoves())
+        .extracting(PlannedMove::sizeBytes)
+        .containsExactly(2 * gapBytes, gapBytes);
+  }
+
+  @Test
+  void mergesRangesOfAGroupThatHasTooMany() {
+    ModeledGroups cluster = new ModeledGroups(1);
+    List<KeyRange> fragments =
+        IntStream.range(10, 10 + MovePlanner.MAX_RANGE_COUNT)
+            .mapToObj(user -> KeyRange.ofPrefix(ObjectKey.of(9, user + "/")))
+            .toList();
+    cluster.groups.get(0).setRanges(KeyRange.subtractAll(List.of(KeyRange.ALL), fragments));
+    cluster.groups.get(2).setRanges(fragments);
+
+    assertThat(cluster.runWorkload(new Workload(Load.ZERO, anyUser, anyUser), 1).moveCount())
+        .isOne();
+    assertThat(cluster.groups.get(0).ranges).hasSize(MovePlanner.MAX_RANGE_COUNT);
+    assertThat(cluster.groups.get(1).ranges).isEmpty();
+  }
+
+  private static void assertBalancedWithinOneMinute(ModeledGroups cluster, Workload workload) {
+    cluster.runWorkload(workload, 60);
+    assertBalanced(cluster.runWorkload(workload, 60));
+  }
+
+  private static void assertBalanced(Outcome outcome) {
+    assertThat(outcome.maxNodeLoad()).isLessThan(1.25);
+    assertThat(outcome.maxWitnessLoad()).isLessThan(1.25);
+    assertThat(outcome.moveCount()).isZero();
+  }
+
+  private Supplier<ObjectKey> createKeys(int firstUser, int endUser) {
+    return () -> drawUserKey(firstUser, endUser);
+  }
+
+  /** Users with lower numbers are more active. */
+  private ObjectKey drawUserKey(int firstUser, int endUser) {
+    int user = firstUser + (int) (Math.pow(random.nextDouble(), 2) * (endUser - firstUser));
+    return ObjectKey.of(9, (USER_COUNT + user) + "/IMG_" + random.nextInt(30));
+  }
+}

@@ -1,0 +1,60 @@
+package dev.tessera.metadata.balance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.disk.InMemoryKeyValueStore;
+import dev.tessera.disk.WriteSet;
+import dev.tessera.metadata.state.RangeRows;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RangeSelectorTest {
+  /** The source and the destination each have the mean load, all of it from reads. */
+  private static final MoveEffect BALANCED =
+      new MoveEffect(
+          List.of(
+              MoveEffect.Change.of(1, new Load(-1, 0)), MoveEffect.Change.of(1, new Load(1, 0))));
+
+  private final InMemoryKeyValueStore store = new InMemoryKeyValueStore();
+
+  @BeforeEach
+  void storeTenObjectsForEachUser() {
+    WriteSet rows = new WriteSet();
+    for (int number = 0; number < 1_000; number++) {
+      byte[] key = createKey("%02d/%d.jpg".formatted(number / 10, number % 10)).bytes();
+      rows.put(ByteBuffer.allocate(1 + key.length).put((byte) 'O').put(key).array(), new byte[100]);
+    }
+    store.write(rows, 1);
+  }
+
+  @Test
+  void selectsATailOfTheRequestedSizeThatStartsWithAPrefix() {
+    assertThat(createSizeSelector(List.of()).selectRange(List.of(KeyRange.ALL)))
+        .contains(new KeyRange(createKey("66/"), ObjectKey.MAX));
+  }
+
+  @Test
+  void selectsTheHeadIfTheTailWouldOverloadTheDestination() {
+    RangeSelector selector = createSizeSelector(Collections.nCopies(300, createKey("99/1.jpg")));
+
+    assertThat(selector.selectRange(List.of(KeyRange.ALL)))
+        .contains(new KeyRange(ObjectKey.MIN, createKey("33/")));
+  }
+
+  private RangeSelector createSizeSelector(List<ObjectKey> readKeys) {
+    long sizeBytes = RangeRows.estimateSize(store, KeyRange.ALL) / 3;
+    return new RangeSelector(
+        new PlannedMove(1, 2, List.of(), PlannedMove.Reason.SIZE, BALANCED, sizeBytes),
+        new KeyDistribution(readKeys, List.of()),
+        store);
+  }
+
+  private static ObjectKey createKey(String name) {
+    return ObjectKey.of(9, name);
+  }
+}
