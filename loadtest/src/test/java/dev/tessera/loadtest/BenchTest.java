@@ -285,6 +285,24 @@ class BenchTest {
             });
   }
 
+  @Test
+  void cancelsThrottledTransfersAtTheEndAndVerifiesStreamedUploads() {
+    BenchReport report =
+        runScenario(
+            new ScenarioSettings(
+                Scenario.SLOW_CLIENTS, null, null, null, 100, NameOrder.ASCENDING, 0, false));
+
+    assertThat(report.error()).isNull();
+    assertThat(report.violations()).isZero();
+    assertThat(getLoad(report).traffic())
+        .filteredOn(traffic -> traffic.name().startsWith("slow-"))
+        .hasSize(2)
+        .allSatisfy(traffic -> assertThat(traffic.succeeded() + traffic.failed()).isZero());
+    assertThat(store.getObjects().keySet())
+        .filteredOn(key -> key.startsWith("run.slow-"))
+        .hasSize(3);
+  }
+
   private Session createSession() {
     return new Session(
         store.getTarget(), List.of(), 2, 1, null, new PrintWriter(Writer.nullWriter()));

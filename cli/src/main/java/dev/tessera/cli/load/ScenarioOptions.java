@@ -16,14 +16,15 @@ final class ScenarioOptions {
       paramLabel = "NAME",
       converter = ScenarioConverter.class,
       defaultValue = "main",
-      description = "main, viral, hot-object, photos, multipart, recursive-list or delete-objects.")
+      description =
+          "main, viral, hot-object, photos, bulk-upload, slow-clients, multipart, recursive-list or delete-objects.")
   Scenario scenario = Scenario.MAIN;
 
   @Option(
       names = "--write-rate",
       paramLabel = "N",
       description =
-          "Scenario writes per second; 0 runs a closed loop. Default: viral 60000, hot-object 0, photos none.")
+          "Scenario writes per second; 0 runs a closed loop. Default: viral 60000, hot-object 0, photos none, bulk-upload 0, slow-clients 10.")
   @Nullable Double writeRate;
 
   @Option(
@@ -37,7 +38,7 @@ final class ScenarioOptions {
       names = "--read-rate",
       paramLabel = "N",
       description =
-          "Scenario reads per second; 0 runs a closed loop. Default: viral 5000, hot-object 100000, photos 0 unless it writes.")
+          "Scenario reads per second; 0 runs a closed loop. Default: viral 5000, hot-object 100000, photos 0 unless it writes, slow-clients 10.")
   @Nullable Double readRate;
 
   @Option(
@@ -59,9 +60,7 @@ final class ScenarioOptions {
       description = "Size of the multipart object.")
   long multipartBytes;
 
-  @Option(
-      names = "--no-main",
-      description = "Run viral, hot-object or photos without the main traffic.")
+  @Option(names = "--no-main", description = "Run the scenario without the main traffic.")
   boolean skipsMainTraffic;
 
   static final class ScenarioConverter implements ITypeConverter<Scenario> {

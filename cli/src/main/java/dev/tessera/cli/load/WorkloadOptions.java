@@ -139,7 +139,7 @@ final class WorkloadOptions {
       converter = Units.DurationConverter.class,
       showDefaultValue = Visibility.NEVER,
       description =
-          "Time without a response byte after which a request is retried. Default: bench 5s, chaos 3s.")
+          "Time without a sent or received byte after which a request is retried. Default: bench 5s, chaos 3s.")
   Duration attemptTimeout = Duration.ofSeconds(5);
 
   @Option(

@@ -10,6 +10,10 @@ public enum Scenario {
   HOT_OBJECT,
   /** Uploads and downloads of objects with a mean size of 5 MB. */
   PHOTOS,
+  /** Uploads of photos and videos of up to 256 MB. */
+  BULK_UPLOAD,
+  /** Transfers of 3 MiB beside thousands of transfers of 64 MiB at 32 KiB/s. */
+  SLOW_CLIENTS,
   /** One multipart upload, and its download in ranges. */
   MULTIPART,
   /** Paginated listings of the whole data set. */
@@ -19,6 +23,6 @@ public enum Scenario {
 
   /** Returns whether the scenario runs for a given time, and not until its work is done. */
   public boolean isContinuous() {
-    return this == MAIN || this == VIRAL || this == HOT_OBJECT || this == PHOTOS;
+    return this != MULTIPART && this != RECURSIVE_LIST && this != DELETE_OBJECTS;
   }
 }

@@ -24,10 +24,14 @@ import org.jspecify.annotations.Nullable;
 /** Defines the data sets, traffic and phases of each {@link Scenario}. */
 public final class Scenarios {
   private static final SizeDistribution VIRAL_SIZES = new SizeDistribution(1024, 2048, 4096, 0.4);
-  private static final SizeDistribution HOT_OBJECT_SIZES =
-      new SizeDistribution(4096, 4096, 4096, 0);
+  private static final SizeDistribution HOT_OBJECT_SIZES = SizeDistribution.ofSize(4096);
   private static final SizeDistribution PHOTO_SIZES =
       new SizeDistribution(100_000, 4_412_000, 50_000_000, 0.5);
+  private static final SizeDistribution MEDIA_SIZES =
+      new SizeDistribution(100_000, 4_000_000, 256_000_000, 1.5);
+  private static final int SLOW_OBJECT_BYTES = 64 << 20;
+  private static final int SLOW_BYTES_PER_SECOND = 32 << 10;
+  private static final int FAST_OBJECT_BYTES = 3 << 20;
   private static final int VIRAL_INITIAL_COUNT = 1000;
   private static final int VIRAL_PAGE_SIZE = 100;
   private static final int PHOTO_INITIAL_COUNT = 120;
@@ -47,7 +51,7 @@ public final class Scenarios {
   /** Runs the scenario of the settings. */
   public void runScenario() {
     switch (scenario.kind()) {
-      case MAIN, VIRAL, HOT_OBJECT, PHOTOS -> runLoad();
+      case MAIN, VIRAL, HOT_OBJECT, PHOTOS, BULK_UPLOAD, SLOW_CLIENTS -> runLoad();
       case MULTIPART -> transferMultipartObject();
       case RECURSIVE_LIST -> {
         DataSet dataSet = openMainDataSet();
@@ -73,6 +77,8 @@ public final class Scenarios {
               case VIRAL -> createViralTraffic();
               case HOT_OBJECT -> createHotObjectTraffic();
               case PHOTOS -> createPhotoTraffic();
+              case BULK_UPLOAD -> createBulkUploadTraffic();
+              case SLOW_CLIENTS -> createSlowClientTraffic();
               case MAIN, MULTIPART, RECURSIVE_LIST, DELETE_OBJECTS -> List.of();
             });
     if (traffic.isEmpty() || scenario.includesMainTraffic()) {
@@ -141,16 +147,7 @@ public final class Scenarios {
    * Returns closed-loop downloads if no rate is set, and otherwise the traffic whose rate is set.
    */
   private List<TrafficSpec> createPhotoTraffic() {
-    int maxCount =
-        DataSetSpec.computeMaxCount(PHOTO_INITIAL_COUNT, settings.maxLiveBytes(), PHOTO_SIZES);
-    DataSet dataSet =
-        openDataSet(
-            "photos",
-            PHOTO_INITIAL_COUNT,
-            maxCount,
-            PHOTOS_PER_PREFIX,
-            NameOrder.ASCENDING,
-            PHOTO_SIZES);
+    DataSet dataSet = openMediaDataSet("photos", PHOTO_INITIAL_COUNT, PHOTO_SIZES);
     List<TrafficSpec> traffic = new ArrayList<>();
     if (scenario.writeRate() != null) {
       traffic.add(
@@ -169,6 +166,54 @@ public final class Scenarios {
               createUniformWorkload("get=1")));
     }
     return traffic;
+  }
+
+  private List<TrafficSpec> createBulkUploadTraffic() {
+    return List.of(
+        createTraffic(
+            "uploads",
+            createPace(128, scenario.writeRate(), 0),
+            openMediaDataSet("media", 1, MEDIA_SIZES),
+            createUniformWorkload("put=1")));
+  }
+
+  private List<TrafficSpec> createSlowClientTraffic() {
+    Pace slowPace =
+        new Pace(
+            Math.ceilDiv(session.getThreadCount(), 4),
+            getConnections(5_000),
+            0,
+            0,
+            SLOW_BYTES_PER_SECOND);
+    SizeDistribution slowSizes = SizeDistribution.ofSize(SLOW_OBJECT_BYTES);
+    // A key has one writer at a time, so this data set cannot follow the limit on live bytes.
+    DataSet uploads =
+        openDataSet(
+            "slow-uploads",
+            1,
+            2 * slowPace.connections(),
+            PHOTOS_PER_PREFIX,
+            NameOrder.ASCENDING,
+            slowSizes);
+    DataSet downloads = openMediaDataSet("slow-downloads", 2, slowSizes);
+    DataSet fast =
+        openMediaDataSet("fast", PHOTOS_PER_PREFIX, SizeDistribution.ofSize(FAST_OBJECT_BYTES));
+    Workload puts = createUniformWorkload("put=1");
+    Workload gets = createUniformWorkload("get=1");
+    return List.of(
+        createTraffic("fast-uploads", createFastPace(scenario.writeRate()), fast, puts),
+        createTraffic("fast-downloads", createFastPace(scenario.readRate()), fast, gets),
+        createTraffic("slow-uploads", slowPace, uploads, puts),
+        createTraffic("slow-downloads", slowPace, downloads, gets));
+  }
+
+  private Pace createFastPace(@Nullable Double rate) {
+    return new Pace(Math.ceilDiv(session.getThreadCount(), 2), 256, requireNonNullElse(rate, 10.0));
+  }
+
+  private DataSet openMediaDataSet(String name, int initialCount, SizeDistribution sizes) {
+    int maxCount = DataSetSpec.computeMaxCount(initialCount, settings.maxLiveBytes(), sizes);
+    return openDataSet(name, initialCount, maxCount, PHOTOS_PER_PREFIX, NameOrder.ASCENDING, sizes);
   }
 
   private void transferMultipartObject() {

@@ -9,6 +9,12 @@ public interface CallListener {
    */
   void onAttemptEnd(int endpointIndex, long startNanos, String result, boolean isSuccess);
 
+  /** Reports bytes that a throttled call has sent or received. */
+  default void onThrottledTransfer(int byteCount) {}
+
+  /** Reports the end of a call through {@link CallSender#cancelThrottledCalls}. */
+  default void onCancellation() {}
+
   /** Reports the end of the last attempt. */
   void onCallEnd(int endpointIndex, boolean isSuccess);
 }

@@ -13,4 +13,7 @@ public interface CallSender {
 
   /** Starts a call, on an endpoint other than {@code excludedEndpointIndex} if one is available. */
   void sendCall(Call call, int excludedEndpointIndex, CallListener listener);
+
+  /** Ends the calls with a bandwidth limit, which could take hours, and accepts no more of them. */
+  default void cancelThrottledCalls() {}
 }

@@ -8,6 +8,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A keep-alive connection with at most one request in flight. */
@@ -26,6 +27,7 @@ final class Connection extends ByteToMessageDecoder {
 
   private long lastActivityNanos;
   private boolean isResponsePartial;
+  private boolean isSendingBody;
 
   Connection(S3Client client, int endpointIndex, ArrayDeque<Connection> pool) {
     this.pool = pool;
@@ -74,8 +76,46 @@ final class Connection extends ByteToMessageDecoder {
   private void writeRequest(Channel output, Call call) {
     HttpRequest request = call.createRequest();
     parser = new ResponseParser(call, request.method().equals("HEAD"));
-    output.writeAndFlush(
-        client.encodeRequest(request, endpointIndex, output.alloc()), output.voidPromise());
+    ByteBuf buffer = client.encodeRequest(request, endpointIndex, output.alloc());
+    isSendingBody = request.payload().length() > client.getChunkBytes();
+    if (isSendingBody) {
+      writeChunk(output, buffer, request.payload(), client.getChunkBytes());
+    } else {
+      output.writeAndFlush(buffer, output.voidPromise());
+    }
+  }
+
+  /** Writes {@code chunk}, which ends at offset {@code end} of the body, and then the rest. */
+  private void writeChunk(Channel output, ByteBuf chunk, Payload payload, int end) {
+    int byteCount = chunk.readableBytes();
+    output
+        .writeAndFlush(chunk)
+        .addListener(written -> {
+          if (written.isSuccess()) {
+            lastActivityNanos = System.nanoTime();
+            reportTransfer(byteCount);
+            isSendingBody = end < payload.length();
+            if (isSendingBody) {
+              // A scheduled task runs after the loop's next poll, so responses are read in between.
+              output
+                  .eventLoop()
+                  .schedule(() -> writeNextChunk(output, payload, end), 0, TimeUnit.NANOSECONDS);
+            }
+          }
+        });
+  }
+
+  private void writeNextChunk(Channel output, Payload payload, int start) {
+    int end = Math.min(payload.length(), start + client.getChunkBytes());
+    ByteBuf chunk = output.alloc().ioBuffer(end - start);
+    payload.body().forEachBlock(start, end, (block, length) -> chunk.writeBytes(block, 0, length));
+    writeChunk(output, chunk, payload, end);
+  }
+
+  private void reportTransfer(int byteCount) {
+    if (exchange != null && client.isThrottled()) {
+      exchange.listener.onThrottledTransfer(byteCount);
+    }
   }
 
   @Override
@@ -86,6 +126,7 @@ final class Connection extends ByteToMessageDecoder {
       abort("unsolicited response");
       return;
     }
+    reportTransfer(input.readableBytes());
     HttpResponse response = parser.parse(input);
     isResponsePartial = response == null;
     if (response == null) {
@@ -94,7 +135,7 @@ final class Connection extends ByteToMessageDecoder {
     }
     exchange = null;
     parser = null;
-    if (response.closesConnection || input.isReadable()) {
+    if (response.closesConnection || isSendingBody || input.isReadable()) {
       abort("closed");
     } else {
       pool.addLast(this);

@@ -3,6 +3,7 @@ package dev.tessera.loadtest.client;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.function.ObjIntConsumer;
 
 /** One-shot digests on per-thread instances. */
 public final class Digests {
@@ -14,19 +15,24 @@ public final class Digests {
   private Digests() {}
 
   public static byte[] computeMd5(Body body) {
-    return computeDigest(MD5.get(), body);
+    return computeDigest(MD5.get(), body, (_, _) -> {});
   }
 
-  static String computeSha256Hex(Body body) {
-    return HexFormat.of().formatHex(computeDigest(SHA_256.get(), body));
+  /** Also passes each block to {@code observer}, so that the body is generated once. */
+  static String computeSha256Hex(Body body, ObjIntConsumer<byte[]> observer) {
+    return HexFormat.of().formatHex(computeDigest(SHA_256.get(), body, observer));
   }
 
-  private static byte[] computeDigest(MessageDigest digest, Body body) {
-    body.forEachBlock((block, length) -> digest.update(block, 0, length));
+  private static byte[] computeDigest(
+      MessageDigest digest, Body body, ObjIntConsumer<byte[]> observer) {
+    body.forEachBlock((block, length) -> {
+      digest.update(block, 0, length);
+      observer.accept(block, length);
+    });
     return digest.digest();
   }
 
-  static MessageDigest createDigest(String algorithm) {
+  public static MessageDigest createDigest(String algorithm) {
     try {
       return MessageDigest.getInstance(algorithm);
     } catch (NoSuchAlgorithmException e) {

@@ -6,7 +6,7 @@ import java.util.random.RandomGenerator;
 /**
  * How often and when a request is sent again.
  *
- * @param attemptTimeout the longest time that one attempt may receive no bytes
+ * @param attemptTimeout the longest time that one attempt may neither send nor receive bytes
  */
 public record RetryPolicy(int maxAttempts, Duration attemptTimeout) {
   private static final long BASE_BACKOFF_MILLIS = 20;

@@ -7,9 +7,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.traffic.ChannelTrafficShapingHandler;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -27,6 +29,14 @@ public final class S3Client implements CallSender {
   public static final int NO_ENDPOINT = -1;
   private static final long MIN_TIMEOUT_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Throttled calls start at random times within this, so that they are not synchronized. */
+  private static final long MAX_THROTTLED_START_DELAY_MILLIS = 4_000;
+
+  private static final int THROTTLED_CHUNK_BYTES = 16 << 10;
+
+  /** Without a limit, the kernel would receive megabytes at full speed. */
+  private static final int THROTTLED_SOCKET_BUFFER_BYTES = 64 << 10;
 
   private static final class Endpoint {
     final String host;
@@ -52,9 +62,22 @@ public final class S3Client implements CallSender {
   private final ReusingReadAllocator readAllocator = new ReusingReadAllocator();
   private final ReusableBuffer writeBuffer = new ReusableBuffer();
   private final Set<Connection> connections = new HashSet<>();
+  private final int bytesPerSecond;
+  private boolean isCancelled;
 
   public S3Client(
       EventLoop eventLoop, Target target, RetryPolicy retryPolicy, RandomGenerator random) {
+    this(eventLoop, target, retryPolicy, random, 0);
+  }
+
+  /** Limits each connection to {@code bytesPerSecond} in each direction, unless that is 0. */
+  public S3Client(
+      EventLoop eventLoop,
+      Target target,
+      RetryPolicy retryPolicy,
+      RandomGenerator random,
+      int bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
     this.eventLoop = eventLoop;
     this.target = target;
     this.retryPolicy = retryPolicy;
@@ -71,10 +94,39 @@ public final class S3Client implements CallSender {
 
   @Override
   public void sendCall(Call call, int excludedEndpointIndex, CallListener listener) {
-    startAttempt(new Exchange(call, listener, excludedEndpointIndex));
+    Exchange exchange = new Exchange(call, listener, excludedEndpointIndex);
+    if (isThrottled()) {
+      eventLoop.schedule(
+          () -> startAttempt(exchange),
+          random.nextLong(MAX_THROTTLED_START_DELAY_MILLIS),
+          TimeUnit.MILLISECONDS);
+    } else {
+      startAttempt(exchange);
+    }
+  }
+
+  @Override
+  public void cancelThrottledCalls() {
+    if (isThrottled()) {
+      isCancelled = true;
+      List.copyOf(connections).forEach(connection -> connection.abort("cancelled"));
+    }
+  }
+
+  boolean isThrottled() {
+    return bytesPerSecond > 0;
+  }
+
+  /** Returns the most bytes of a request body that one buffer holds. */
+  int getChunkBytes() {
+    return isThrottled() ? THROTTLED_CHUNK_BYTES : ReusableBuffer.CAPACITY_BYTES;
   }
 
   private void startAttempt(Exchange exchange) {
+    if (isCancelled) {
+      cancelCall(exchange);
+      return;
+    }
     exchange.attemptCount++;
     exchange.attemptStartNanos = System.nanoTime();
     exchange.endpointIndex = chooseEndpoint(exchange);
@@ -90,22 +142,34 @@ public final class S3Client implements CallSender {
     connections.add(connection);
     connection.start(exchange);
     InetSocketAddress address = target.endpoints().get(exchange.endpointIndex);
-    ChannelFuture connected =
-        new Bootstrap()
-            .group(eventLoop)
-            .channel(EpollSocketChannel.class)
-            .option(ChannelOption.RECVBUF_ALLOCATOR, readAllocator)
-            .handler(connection)
-            .connect(address);
+    ChannelFuture connected = createBootstrap().handler(connection).connect(address);
     connected.addListener(result -> {
       if (result.isSuccess()) {
         addTlsHandler(connected.channel(), address);
+        if (isThrottled()) {
+          connected
+              .channel()
+              .pipeline()
+              .addFirst(new ChannelTrafficShapingHandler(bytesPerSecond, bytesPerSecond));
+        }
         connection.onConnected(connected.channel());
       } else {
         // If no socket could be created, Netty calls this listener on a thread of its own.
         eventLoop.execute(() -> connection.abort("connection failed"));
       }
     });
+  }
+
+  private Bootstrap createBootstrap() {
+    Bootstrap bootstrap = new Bootstrap().group(eventLoop).channel(EpollSocketChannel.class);
+    return isThrottled()
+        ? bootstrap
+            .option(ChannelOption.SO_RCVBUF, THROTTLED_SOCKET_BUFFER_BYTES)
+            .option(ChannelOption.SO_SNDBUF, THROTTLED_SOCKET_BUFFER_BYTES)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new FixedRecvByteBufAllocator(THROTTLED_CHUNK_BYTES).maxMessagesPerRead(1))
+        : bootstrap.option(ChannelOption.RECVBUF_ALLOCATOR, readAllocator);
   }
 
   private void addTlsHandler(Channel channel, InetSocketAddress address) {
@@ -142,14 +206,18 @@ public final class S3Client implements CallSender {
     return chosenIndex;
   }
 
+  /** Returns the head of {@code request}, and the first chunk of its body. */
   ByteBuf encodeRequest(HttpRequest request, int endpointIndex, ByteBufAllocator allocator) {
     AsciiBuilder head =
         signer.formatHead(
             request, endpoints.get(endpointIndex).host, System.currentTimeMillis() / 1000);
-    ByteBuf buffer =
-        writeBuffer.acquireBuffer(allocator, head.getLength() + request.payload().length());
+    int bodyBytes = Math.min(request.payload().length(), getChunkBytes());
+    ByteBuf buffer = writeBuffer.acquireBuffer(allocator, head.getLength() + bodyBytes);
     buffer.writeBytes(head.getBytes(), 0, head.getLength());
-    request.payload().body().forEachBlock((block, length) -> buffer.writeBytes(block, 0, length));
+    request
+        .payload()
+        .body()
+        .forEachBlock(0, bodyBytes, (block, length) -> buffer.writeBytes(block, 0, length));
     return buffer;
   }
 
@@ -180,7 +248,16 @@ public final class S3Client implements CallSender {
     if (wasSent) {
       exchange.call.onUnknownOutcome();
     }
-    endAttempt(exchange, reason, false, true);
+    if (isCancelled) {
+      cancelCall(exchange);
+    } else {
+      endAttempt(exchange, reason, false, true);
+    }
+  }
+
+  private static void cancelCall(Exchange exchange) {
+    exchange.call.onFailure();
+    exchange.listener.onCancellation();
   }
 
   private void endAttempt(

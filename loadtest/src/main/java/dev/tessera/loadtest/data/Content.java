@@ -46,10 +46,10 @@ public record Content(long seed, long size) implements Body {
   }
 
   @Override
-  public void forEachBlock(ObjIntConsumer<byte[]> consumer) {
+  public void forEachBlock(long start, long end, ObjIntConsumer<byte[]> consumer) {
     byte[] block = BLOCK.get();
-    for (long offset = 0; offset < size; offset += BLOCK_BYTES) {
-      int length = (int) Math.min(BLOCK_BYTES, size - offset);
+    for (long offset = start; offset < end; offset += BLOCK_BYTES) {
+      int length = (int) Math.min(BLOCK_BYTES, end - offset);
       writeBlock(offset / Long.BYTES, Math.ceilDiv(length, Long.BYTES), block, 0);
       consumer.accept(block, length);
     }

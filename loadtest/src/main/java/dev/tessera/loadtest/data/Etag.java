@@ -15,7 +15,11 @@ public record Etag(long high, long low) {
   }
 
   public static Etag compute(Body body) {
-    ByteBuffer digest = ByteBuffer.wrap(Digests.computeMd5(body));
+    return ofDigest(Digests.computeMd5(body));
+  }
+
+  static Etag ofDigest(byte[] md5) {
+    ByteBuffer digest = ByteBuffer.wrap(md5);
     return new Etag(digest.getLong(), digest.getLong());
   }
 

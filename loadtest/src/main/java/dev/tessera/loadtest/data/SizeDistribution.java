@@ -29,6 +29,10 @@ public record SizeDistribution(int minBytes, int medianBytes, int maxBytes, doub
     }
   }
 
+  public static SizeDistribution ofSize(int bytes) {
+    return new SizeDistribution(bytes, bytes, bytes, 0);
+  }
+
   /**
    * Returns equally likely sizes. {@link Random} is specified, so every JVM gets the same table.
    */

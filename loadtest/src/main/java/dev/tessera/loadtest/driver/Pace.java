@@ -7,8 +7,14 @@ package dev.tessera.loadtest.driver;
  * @param rate Poisson arrivals per second (open loop), or 0 to keep all connections busy (closed
  *     loop)
  * @param warmUpRate the same for the warm-up
+ * @param bytesPerSecond the bandwidth limit of each connection, or 0 for none
  */
-public record Pace(int threads, int connections, double rate, double warmUpRate) {
+public record Pace(
+    int threads, int connections, double rate, double warmUpRate, int bytesPerSecond) {
+  public Pace(int threads, int connections, double rate, double warmUpRate) {
+    this(threads, connections, rate, warmUpRate, 0);
+  }
+
   public Pace(int threads, int connections, double rate) {
     this(threads, connections, rate, rate);
   }

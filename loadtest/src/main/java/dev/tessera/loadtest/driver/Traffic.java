@@ -1,6 +1,7 @@
 package dev.tessera.loadtest.driver;
 
 import dev.tessera.loadtest.client.CallSender;
+import dev.tessera.loadtest.client.S3Client;
 import dev.tessera.loadtest.client.Target;
 import dev.tessera.rpc.netty.EventLoops;
 import io.netty.channel.EventLoop;
@@ -38,7 +39,11 @@ final class Traffic implements AutoCloseable {
       workers.add(
           new Worker(
               eventLoop,
-              senderFactory.createSender(eventLoop, target, spec.retryPolicy(), random.split()),
+              pace.bytesPerSecond() > 0
+                  ? new S3Client(
+                      eventLoop, target, spec.retryPolicy(), random.split(), pace.bytesPerSecond())
+                  : senderFactory.createSender(
+                      eventLoop, target, spec.retryPolicy(), random.split()),
               spec.sourceFactory().apply(workloadRandom),
               random.split(),
               connectionLimit,

@@ -3,7 +3,9 @@ package dev.tessera.loadtest.driver;
 import dev.tessera.loadtest.client.CallListener;
 import dev.tessera.loadtest.client.CallSender;
 import dev.tessera.loadtest.client.S3Client;
+import dev.tessera.loadtest.driver.ArrivalQueues.InFlightCounts;
 import dev.tessera.loadtest.workload.Request;
+import dev.tessera.loadtest.workload.RequestClass;
 import dev.tessera.loadtest.workload.RequestSource;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
@@ -14,9 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Paces the requests of one event loop, on which every method runs. In an open loop, the time in
- * the backlog counts as latency. Reads and writes arrive as two independent Poisson processes,
- * whose sum is one, and writes cannot take every connection, so that slow writes do not delay
- * reads.
+ * the backlog counts as latency.
  */
 final class Worker {
   /** Arrivals closer together than this share a timer event. */
@@ -24,7 +24,6 @@ final class Worker {
 
   private static final long IDLE_RETRY_NANOS = 1_000_000;
   private static final int MAX_SKIPPED_REQUEST_COUNT = 64;
-  private static final double MAX_WRITE_SHARE_OF_CONNECTIONS = 0.75;
 
   final EventLoop eventLoop;
   final CompletableFuture<Void> finished = new CompletableFuture<>();
@@ -32,18 +31,13 @@ final class Worker {
   private final RequestSource source;
   private final RandomGenerator random;
   private final int connectionLimit;
-  private final int writeConnectionLimit;
 
   private final @Nullable History history;
   private Statistics statistics = new Statistics();
   private boolean isOpenLoop;
 
-  /** All arrivals, unless the source mixes reads and writes. */
-  private Arrivals readArrivals;
-
-  private Arrivals writeArrivals;
-  private int inFlightCount;
-  private int inFlightWriteCount;
+  private ArrivalQueues queues;
+  private final InFlightCounts inFlight = new InFlightCounts();
   private long scheduleStartNanos;
   private @Nullable Future<?> timer;
   private long timerNanos;
@@ -62,35 +56,27 @@ final class Worker {
     this.random = random;
     this.connectionLimit = connectionLimit;
 
-    this.writeConnectionLimit =
-        Math.max(1, (int) (connectionLimit * MAX_WRITE_SHARE_OF_CONNECTIONS));
     this.history = history;
-    this.readArrivals = new Arrivals(0, 0, random);
-    this.writeArrivals = readArrivals;
+    this.queues = new ArrivalQueues(source, 0, connectionLimit, 0, random);
   }
 
   /** Starts or restarts the arrival schedule, with no backlog and empty statistics. */
   void restartSchedule(double ratePerConnection) {
     double rate = ratePerConnection * connectionLimit;
-    double writeRate = rate * source.getMixedWriteShare();
     isOpenLoop = rate > 0;
     statistics = new Statistics();
     scheduleStartNanos = System.nanoTime();
-    readArrivals = new Arrivals(rate - writeRate, scheduleStartNanos, random);
-    writeArrivals = new Arrivals(writeRate, scheduleStartNanos, random);
+    queues = new ArrivalQueues(source, rate, connectionLimit, scheduleStartNanos, random);
     sendDueRequests();
   }
 
   /** Sends nothing new. {@link #finished} completes once the requests in flight have ended. */
   void stop() {
-    long nowNanos = System.nanoTime();
-    if (!isStopped && inFlightCount == connectionLimit) {
-      statistics.unsentCount += readArrivals.estimateBacklog(nowNanos);
-    }
-    if (!isStopped && (inFlightCount == connectionLimit || !canSendWrite())) {
-      statistics.unsentCount += writeArrivals.estimateBacklog(nowNanos);
+    if (!isStopped) {
+      statistics.unsentCount += queues.estimateBacklog(inFlight, System.nanoTime());
     }
     isStopped = true;
+    client.cancelThrottledCalls();
     sendDueRequests();
   }
 
@@ -100,19 +86,14 @@ final class Worker {
     return drained;
   }
 
-  private boolean canSendWrite() {
-    return inFlightWriteCount < writeConnectionLimit;
-  }
-
   private void sendDueRequests() {
     int skippedRequestCount = 0;
-    while (inFlightCount < connectionLimit && !isStopped && !source.isExhausted()) {
+    while (inFlight.totalCount < connectionLimit && !isStopped && !source.isExhausted()) {
       Request request;
       long intendedStartNanos;
       if (isOpenLoop) {
-        boolean isWrite =
-            canSendWrite() && writeArrivals.getNextNanos() - readArrivals.getNextNanos() < 0;
-        Arrivals arrivals = isWrite ? writeArrivals : readArrivals;
+        RequestClass requestClass = queues.selectClass(inFlight);
+        Arrivals arrivals = queues.getArrivals(requestClass);
         intendedStartNanos = arrivals.getNextNanos();
         long nowNanos = System.nanoTime();
         if (intendedStartNanos - nowNanos > 0) {
@@ -120,7 +101,7 @@ final class Worker {
           return;
         }
         arrivals.skipToNextArrival();
-        request = source.createRequest(isWrite);
+        request = source.createRequest(requestClass);
         if (request != null && request.isRead()) {
           statistics.readSendDelayMicros.recordValue((nowNanos - intendedStartNanos) / 1000);
         }
@@ -135,7 +116,7 @@ final class Worker {
         return;
       }
     }
-    if (inFlightCount == 0) {
+    if (inFlight.totalCount == 0) {
       finished.complete(null);
     }
   }
@@ -160,12 +141,25 @@ final class Worker {
   }
 
   private void sendRequest(Request request, long intendedStartNanos, int excludedEndpointIndex) {
-    inFlightCount++;
-    inFlightWriteCount += request.isRead() ? 0 : 1;
+    inFlight.addRequests(request.getOperation().getRequestClass(), 1);
     client.sendCall(
         request,
         excludedEndpointIndex,
         new CallListener() {
+          private boolean hasCountedBytes;
+
+          @Override
+          public void onThrottledTransfer(int byteCount) {
+            hasCountedBytes = true;
+            statistics.getOperation(request.getOperation()).byteCount += byteCount;
+          }
+
+          @Override
+          public void onCancellation() {
+            releaseConnection(request);
+            sendDueRequests();
+          }
+
           @Override
           public void onAttemptEnd(
               int endpointIndex, long startNanos, String result, boolean isSuccess) {
@@ -179,23 +173,28 @@ final class Worker {
 
           @Override
           public void onCallEnd(int endpointIndex, boolean isSuccess) {
+            if (isSuccess && !hasCountedBytes) {
+              statistics.getOperation(request.getOperation()).byteCount += request.getByteCount();
+            }
             endRequest(request, intendedStartNanos, endpointIndex, isSuccess);
           }
         });
   }
 
+  private void releaseConnection(Request request) {
+    inFlight.addRequests(request.getOperation().getRequestClass(), -1);
+  }
+
   private void endRequest(
       Request request, long intendedStartNanos, int endpointIndex, boolean isSuccess) {
     long nowNanos = System.nanoTime();
-    inFlightCount--;
-    inFlightWriteCount -= request.isRead() ? 0 : 1;
+    releaseConnection(request);
     // A request from the warm-up counts only with its time inside the measurement.
     long latencyNanos = Math.min(nowNanos - intendedStartNanos, nowNanos - scheduleStartNanos);
     statistics.longestRequestNanos = Math.max(statistics.longestRequestNanos, latencyNanos);
     Statistics.OperationStatistics operation = statistics.getOperation(request.getOperation());
     if (isSuccess) {
       operation.latencyMicros.recordValue(latencyNanos / 1000);
-      operation.byteCount += request.getByteCount();
       operation.objectCount += request.getObjectCount();
       Request followUp = isStopped ? null : source.createFollowUp(request);
       if (followUp != null) {

@@ -2,6 +2,7 @@ package dev.tessera.loadtest.workload;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,12 +20,19 @@ public final class Mix {
   private final List<Operation> operations;
 
   private final List<Operation> reads;
-  private final List<Operation> writes;
+  private final Map<RequestClass, List<Operation>> operationsByClass =
+      new EnumMap<>(RequestClass.class);
 
   private Mix(List<Operation> operations) {
     this.operations = List.copyOf(operations);
     this.reads = operations.stream().filter(Operation::isRead).toList();
-    this.writes = operations.stream().filter(operation -> !operation.isRead()).toList();
+    for (RequestClass requestClass : RequestClass.values()) {
+      operationsByClass.put(
+          requestClass,
+          operations.stream()
+              .filter(operation -> operation.getRequestClass() == requestClass)
+              .toList());
+    }
   }
 
   /** Parses a list such as {@link #MAIN}. */
@@ -56,17 +64,15 @@ public final class Mix {
     return operations.get(random.nextInt(operations.size()));
   }
 
-  /** Returns the share of writes if there are both reads and writes, and otherwise 0. */
-  double getMixedWriteShare() {
-    return reads.isEmpty() ? 0 : (double) writes.size() / operations.size();
+  double getShare(RequestClass requestClass) {
+    return (double) operationsByClass.getOrDefault(requestClass, List.of()).size()
+        / operations.size();
   }
 
-  /** Draws among the writes or among the reads, unless the mix has only one of the two. */
-  Operation drawOperation(boolean isWrite, RandomGenerator random) {
-    List<Operation> candidates = isWrite ? writes : reads;
-    return candidates.isEmpty()
-        ? drawOperation(random)
-        : candidates.get(random.nextInt(candidates.size()));
+  /** Draws within {@code requestClass}, whose share must be positive. */
+  Operation drawOperation(RequestClass requestClass, RandomGenerator random) {
+    List<Operation> candidates = operationsByClass.getOrDefault(requestClass, List.of());
+    return candidates.get(random.nextInt(candidates.size()));
   }
 
   @Nullable Operation drawRead(RandomGenerator random) {

@@ -33,13 +33,13 @@ public final class MixSource implements RequestSource {
   }
 
   @Override
-  public double getMixedWriteShare() {
-    return workload.mix().getMixedWriteShare();
+  public double getShare(RequestClass requestClass) {
+    return workload.mix().getShare(requestClass);
   }
 
   @Override
-  public @Nullable Request createRequest(boolean isWrite) {
-    return createRequest(workload.mix().drawOperation(isWrite, random));
+  public @Nullable Request createRequest(RequestClass requestClass) {
+    return createRequest(workload.mix().drawOperation(requestClass, random));
   }
 
   private @Nullable Request createRequest(Operation operation) {

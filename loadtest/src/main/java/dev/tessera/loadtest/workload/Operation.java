@@ -25,12 +25,16 @@ public enum Operation {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
+  public RequestClass getRequestClass() {
+    return switch (this) {
+      case GET, CONDITIONAL_GET, READ_VERSION -> RequestClass.CONTENT_READ;
+      case HEAD, LIST, LIST_VERSIONS -> RequestClass.METADATA_READ;
+      case PUT, OVERWRITE, DELETE, DELETE_VERSION, DELETE_OBJECTS, UPLOAD_PART, OTHER ->
+          RequestClass.WRITE;
+    };
+  }
+
   boolean isRead() {
-    return this == GET
-        || this == HEAD
-        || this == CONDITIONAL_GET
-        || this == LIST
-        || this == READ_VERSION
-        || this == LIST_VERSIONS;
+    return getRequestClass() != RequestClass.WRITE;
   }
 }

@@ -7,15 +7,13 @@ public interface RequestSource {
   /** Returns the next request, or null to skip this arrival. */
   @Nullable Request createRequest();
 
-  /** Returns the share of writes if the source mixes reads and writes, and otherwise 0. */
-  default double getMixedWriteShare() {
-    return 0;
+  /** Returns the share of arrivals. A source that cannot draw by class has only the last one. */
+  default double getShare(RequestClass requestClass) {
+    return requestClass == RequestClass.METADATA_READ ? 1 : 0;
   }
 
-  /**
-   * Like {@link #createRequest()}, but a source that mixes them draws only writes or only reads.
-   */
-  default @Nullable Request createRequest(boolean isWrite) {
+  /** Like {@link #createRequest()}, for an arrival of {@code requestClass}. */
+  default @Nullable Request createRequest(RequestClass requestClass) {
     return createRequest();
   }
 

@@ -8,16 +8,21 @@ import dev.tessera.loadtest.client.HttpResponse;
 import dev.tessera.loadtest.client.Payload;
 import dev.tessera.loadtest.data.Content;
 import dev.tessera.loadtest.data.Etag;
+import dev.tessera.loadtest.data.HashingBody;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A PUT or DELETE. It is the key's only pending write from its creation to its end. */
 final class WriteRequest implements Request {
+  /** A data set with objects of this size is not hashed in advance, which would block the loop. */
+  private static final int MIN_UNSIGNED_BYTES = 64 << 20;
+
   final int key;
   private final DataSet dataSet;
   private final Operation operation;
   private final int value;
   private final Payload payload;
-  private final @Nullable Etag etag;
+  private final @Nullable Supplier<Etag> etagSupplier;
 
   private WriteRequest(DataSet dataSet, Operation operation, int key) {
     this.dataSet = dataSet;
@@ -26,8 +31,18 @@ final class WriteRequest implements Request {
     boolean isDelete = operation == Operation.DELETE;
     value = isDelete ? Checker.ABSENT : KeyState.getNextPutVersion(dataSet.table.getState(key));
     Content content = dataSet.catalog.getContent(key, value);
-    payload = isDelete ? Payload.EMPTY : Payload.withChecksum(content, (int) content.size());
-    etag = isDelete ? null : dataSet.checker.getEtag(key, value);
+    if (isDelete) {
+      payload = Payload.EMPTY;
+      etagSupplier = null;
+    } else if (dataSet.getSpec().sizes().maxBytes() >= MIN_UNSIGNED_BYTES) {
+      HashingBody body = new HashingBody(content);
+      payload = Payload.ofUnsigned(body);
+      etagSupplier = body::computeEtag;
+    } else {
+      payload = Payload.withChecksum(content, (int) content.size());
+      Etag etag = dataSet.checker.getEtag(key, value);
+      etagSupplier = () -> etag;
+    }
   }
 
   /** Returns null if another write of the key is pending, or if a key to delete is absent. */
@@ -58,6 +73,7 @@ final class WriteRequest implements Request {
     if (response.getStatus() / 100 != 2) {
       return false;
     }
+    Etag etag = etagSupplier == null ? null : etagSupplier.get();
     if (dataSet.versions != null) {
       dataSet.versions.checker.acknowledgeWrite(
           key, etag, response.getVersionId(), response.isDeleteMarker());

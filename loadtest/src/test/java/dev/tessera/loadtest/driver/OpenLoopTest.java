@@ -33,6 +33,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OpenLoopTest {
   @Test
@@ -65,8 +67,10 @@ class OpenLoopTest {
         .allMatch(line -> line.endsWith("\"key\":\"key\",\"result\":\"timeout\"}"));
   }
 
-  @Test
-  void sendsReadsWhileEveryWriteIsStalled() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"'get=1,put=1', get", "'head=1,get=1,put=1', head"})
+  void sendsReadsWhileEveryOtherOperationIsStalled(String mix, String readLabel)
+      throws IOException {
     int connectionCount = 8;
     int expectedReadCount = 200;
     AtomicInteger readCount = new AtomicInteger();
@@ -83,7 +87,7 @@ class OpenLoopTest {
                 DataSetSpec.NameOrder.ASCENDING,
                 new SizeDistribution(8, 8, 8, 0)),
             new Findings());
-    Workload workload = new Workload(Mix.parse("get=1,put=1"), 0, 0, 0, 1);
+    Workload workload = new Workload(Mix.parse(mix), 0, 0, 0, 1);
     TrafficSpec traffic =
         new TrafficSpec(
             "main",
@@ -97,7 +101,7 @@ class OpenLoopTest {
       server.createContext(
           "/",
           exchange -> {
-            if (exchange.getRequestMethod().equals("PUT")) {
+            if (!exchange.getRequestMethod().equalsIgnoreCase(readLabel)) {
               readsArrived.join();
               // The connection stays in use until the generator has seen the end signal.
               PhaseRunner.completeAfter(Duration.ofMillis(200)).join();
@@ -116,7 +120,7 @@ class OpenLoopTest {
     }
 
     assertThat(readsArrived).isCompletedWithValue(true);
-    assertThat(report.operations().get("get").succeeded())
+    assertThat(report.operations().get(readLabel).succeeded())
         .isGreaterThanOrEqualTo(expectedReadCount);
     assertThat(report.unsent()).isPositive();
   }
