@@ -118,7 +118,8 @@ class ConnectionTest extends GatewayFixture {
         .during(Duration.ofMillis(300))
         .atMost(Duration.ofSeconds(30))
         .until(() -> blobs.writtenBytes.get() == 16 * MIB);
-    assertThat(getReservedBytes()).isEqualTo(16 * MIB);
+    // The first 64 KiB need no reservation.
+    assertThat(getReservedBytes()).isEqualTo(16 * MIB - (64 << 10));
     assertThat(metadata.deadlineCount).hasValue(0);
     permit.complete(true);
     upload.join();

@@ -106,7 +106,7 @@ record MultipartUploads(Store store) {
               head.key(),
               source,
               digests.apply(algorithm == null ? null : ChecksumAlgorithm.valueOf(algorithm)),
-              Limits.ofInlineThreshold(0),
+              Limits.ofPart(number),
               stored -> {
                 PartRecord part =
                     new PartRecord(

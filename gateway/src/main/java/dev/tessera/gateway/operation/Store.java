@@ -185,7 +185,7 @@ record Store(
         PayloadDigests.create(request.head, request.signing.sha256(), checksum, null);
     int bufferBytes = (body.getLength() < 0 ? maxBytes : (int) body.getLength()) + 1;
     return transfers
-        .reserveBuffer(bufferBytes, bufferBytes)
+        .reserveRequestDocument(bufferBytes)
         .thenCompose(reservation ->
             body.read(bufferBytes)
                 .thenCompose(buffer -> {

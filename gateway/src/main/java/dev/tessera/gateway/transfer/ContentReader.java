@@ -80,6 +80,16 @@ public final class ContentReader implements ByteSource {
     return slice;
   }
 
+  /** Moves back by {@code byteCount}, so that those bytes are read again. */
+  void rewindBytes(long byteCount) {
+    remainingBytes += byteCount;
+    offsetInBlob -= byteCount;
+    while (offsetInBlob < 0) {
+      blobIndex--;
+      offsetInBlob += getBlobLength();
+    }
+  }
+
   CompletableFuture<ByteBuf> readSlice(Slice slice) {
     return slice.blob == null
         ? completedFuture(Unpooled.wrappedBuffer(content.inlineBytes(), slice.offset, slice.length))

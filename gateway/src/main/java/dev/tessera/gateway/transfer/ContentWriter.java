@@ -3,7 +3,6 @@ package dev.tessera.gateway.transfer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tessera.gateway.transfer.MemoryBudget.Reservation;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.object.Content;
 import dev.tessera.protocol.object.ObjectChecksum;
@@ -19,23 +18,22 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts a source into blocks and stores each as a blob. Reading, hashing and writing overlap for
- * successive blocks. The last block is stored only after every digest has been verified.
+ * Stores each block of a source as a blob. Reading, hashing and writing overlap for successive
+ * blocks. The last block is stored only after every digest has been verified.
  */
 public final class ContentWriter {
   /** The limit of one PUT, copy or part. */
   public static final long MAX_LENGTH = 5L << 30;
 
-  private static final int MAX_BLOCKS_IN_FLIGHT = 4;
-  private static final int MIN_BLOCK_BYTES = TransferBudgets.MAX_MEDIUM_BYTES;
+  /** While memory is low, content may be split into this many blobs, or 45 KB of references. */
+  private static final int MAX_SHORT_BLOCK_COUNT = 2048;
 
-  /** While memory is low, blocks shrink to this fraction of the source, which bounds the blobs. */
-  private static final int LOW_MEMORY_BLOCK_COUNT = 16;
+  /** With 10,000 parts, this stays below the limit on the blobs of an object. */
+  private static final int MIN_SHORT_BLOCK_COUNT_PER_PART = 16;
 
   private static final byte[] NO_BYTES = new byte[0];
 
@@ -44,6 +42,7 @@ public final class ContentWriter {
   private final PayloadDigests digests;
   private final Supplier<Map<String, String>> trailers;
   private final Limits limits;
+  private final BlockReader reader;
   private final Runnable onQuickRemainder;
 
   private final NavigableMap<Long, BlobRef> blobsByOffset = new TreeMap<>();
@@ -53,17 +52,31 @@ public final class ContentWriter {
   private CompletableFuture<Optional<PayloadDigests.Result>> hashing =
       completedFuture(Optional.empty());
 
-  private final ReadDelay readDelay = new ReadDelay(getMillis());
   private byte[] inlineBytes = NO_BYTES;
   private long size;
   private int blocksInFlight;
-  private boolean reading;
-  private boolean lastBlockRead;
 
-  /** The accepted sizes, and the size up to which the content is kept inline. */
-  public record Limits(long minBytes, long maxBytes, int inlineBytes) {
+  /**
+   * The accepted sizes, and the size up to which the content is kept inline.
+   *
+   * @param maxShortBlockCount the number of blobs into which low memory may split the content
+   */
+  public record Limits(long minBytes, long maxBytes, int inlineBytes, int maxShortBlockCount) {
+    public Limits(long minBytes, long maxBytes, int inlineBytes) {
+      this(minBytes, maxBytes, inlineBytes, MAX_SHORT_BLOCK_COUNT);
+    }
+
     public static Limits ofInlineThreshold(int inlineBytes) {
       return new Limits(0, MAX_LENGTH, inlineBytes);
+    }
+
+    /** Most uploads have few parts, so the first ones may have more blobs. */
+    public static Limits ofPart(int partNumber) {
+      return new Limits(
+          0,
+          MAX_LENGTH,
+          0,
+          Math.max(MIN_SHORT_BLOCK_COUNT_PER_PART, MAX_SHORT_BLOCK_COUNT / partNumber));
     }
   }
 
@@ -80,6 +93,8 @@ public final class ContentWriter {
     this.trailers = trailers;
     this.limits = limits;
     this.onQuickRemainder = onQuickRemainder;
+    reader =
+        new BlockReader(resources, source, limits.maxShortBlockCount, result, this::writeBlock);
   }
 
   /**
@@ -99,98 +114,42 @@ public final class ContentWriter {
     ContentWriter writer =
         new ContentWriter(resources, source, digests, trailers, limits, onQuickRemainder);
     writer.checkMaxSize(source.getLength());
-    writer.readNextBlockOrFinish();
+    writer.reader.continueReading();
     return writer.result;
   }
 
   /** Like every callback of this class, it throws nothing: an exception fails {@link #result}. */
-  private void readNextBlockOrFinish() {
-    if (result.isDone() || reading) {
-      return;
-    }
-    try {
-      if (lastBlockRead) {
-        if (blocksInFlight == 0) {
-          onQuickRemainder.run();
-          result.complete(createResult());
-        }
-      } else if (blocksInFlight
-          < (resources.budgets().isUnderPressure(source.getLength()) ? 1 : MAX_BLOCKS_IN_FLIGHT)) {
-        reading = true;
-        resources
-            .reserveBuffer(source.getLength(), getBlockBytes())
-            .whenComplete((reservation, failure) -> {
-              if (failure == null) {
-                readBlock(reservation);
-              } else {
-                result.completeExceptionally(failure);
-              }
-            });
-      }
-    } catch (RuntimeException | Error defect) {
-      result.completeExceptionally(defect);
-    }
-  }
-
-  private int getBlockBytes() {
-    long length = source.getLength();
-    boolean known = length != ByteSource.UNKNOWN_LENGTH;
-    int blockBytes =
-        resources.budgets().isUnderPressure(length)
-            ? Math.clamp(
-                (known ? length : size) / LOW_MEMORY_BLOCK_COUNT,
-                MIN_BLOCK_BYTES,
-                BlobRef.MAX_LENGTH)
-            : BlobRef.MAX_LENGTH;
-    return known ? Math.clamp(length - size, 1, blockBytes) : blockBytes;
-  }
-
-  private void readBlock(Reservation reservation) {
-    blocksInFlight++;
-    readDelay.endPause(size, getMillis());
-    Futures.startOperation(() -> source.read(reservation.byteCount()))
-        .whenComplete((block, failure) -> {
-          if (failure == null) {
-            writeBlock(block, reservation);
-          } else {
-            finishBlock(reservation, failure);
-          }
-        });
-  }
-
-  private void writeBlock(ByteBuf block, Reservation reservation) {
+  private void writeBlock(BlockReader.Block block) {
     long offset = size;
-    Futures.startOperation(() -> hashBlock(block))
+    blocksInFlight++;
+    Futures.startOperation(() -> hashBlock(block.data()))
         .whenComplete((verified, failure) -> {
           if (failure != null) {
             result.completeExceptionally(failure);
           }
           Futures.startOperation(
-                  () -> storeBlock(block, offset, failure == null && verified.isPresent()))
-              .whenComplete((_, storeFailure) -> finishBlock(reservation, storeFailure));
+                  () -> storeBlock(block.data(), offset, failure == null && verified.isPresent()))
+              .whenComplete((_, storeFailure) -> finishBlock(block, storeFailure));
         });
-    readNextBlockOrFinish();
   }
 
   private CompletableFuture<Optional<PayloadDigests.Result>> hashBlock(ByteBuf block) {
     size += block.readableBytes();
     checkMaxSize(size);
-    reading = false;
-    lastBlockRead = source.isFinished();
+    boolean lastBlockRead = reader.isFinished();
     if (lastBlockRead && size < limits.minBytes) {
       result.completeExceptionally(
           S3Error.ENTITY_TOO_SMALL.withMessage(
               "size=" + size + " is below the minimum of " + limits.minBytes + " bytes."));
     }
-    readDelay.startPause(getMillis());
-    if (lastBlockRead && readDelay.isExcessive()) {
+    if (lastBlockRead && reader.getReadDelay().isExcessive()) {
       result.completeExceptionally(
           S3Error.SLOW_DOWN.withMessage(
               "The end of the body waited over "
                   + ReadDelay.MAX_DELAY_MILLIS
                   + " ms for the gateway."));
     }
-    if (lastBlockRead && size <= MIN_BLOCK_BYTES && !result.isDone()) {
+    if (lastBlockRead && size <= BlobRef.MAX_SMALL_LENGTH && !result.isDone()) {
       onQuickRemainder.run();
     }
     Optional<Map<String, String>> finalTrailers =
@@ -210,23 +169,38 @@ public final class ContentWriter {
     if (last && offset == 0 && size <= limits.inlineBytes) {
       inlineBytes = ByteBufUtil.getBytes(block);
     } else if (block.isReadable() && !result.isDone()) {
-      return resources.blobs().writeBlob(block).thenAccept(blob -> blobsByOffset.put(offset, blob));
+      return writeBlob(block, offset).thenAccept(blob -> blobsByOffset.put(offset, blob));
     }
     block.release();
     return completedFuture(true);
   }
 
-  private void finishBlock(Reservation reservation, @Nullable Throwable failure) {
-    reservation.release();
-    blocksInFlight--;
+  private CompletableFuture<BlobRef> writeBlob(ByteBuf block, long offset) {
+    if (reader.isFinished() && size <= BlobRef.MAX_SMALL_LENGTH) {
+      return resources.blobs().writeBlob(block);
+    }
+    // Only a wait near the end counts toward the ReadDelay and the write's deadline.
+    boolean urgent =
+        source.getLength() - offset <= ReadDelay.MAX_BUFFERED_BYTES + 2L * BlobRef.MAX_LENGTH;
+    return resources
+        .budgets()
+        .writeWindow()
+        .submitWrite(block, urgent, resources.loop(), resources.blobs()::writeBlob);
+  }
+
+  private void finishBlock(BlockReader.Block block, @Nullable Throwable failure) {
     if (failure != null) {
       result.completeExceptionally(failure);
     }
-    readNextBlockOrFinish();
-  }
-
-  private static long getMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    reader.releaseBlock(block);
+    if (--blocksInFlight == 0 && reader.isFinished() && !result.isDone()) {
+      try {
+        onQuickRemainder.run();
+        result.complete(createResult());
+      } catch (RuntimeException | Error defect) {
+        result.completeExceptionally(defect);
+      }
+    }
   }
 
   private void checkMaxSize(long byteCount) {

@@ -1,5 +1,7 @@
 package dev.tessera.gateway.transfer;
 
+import static dev.tessera.gateway.transfer.TransferBudgets.MAX_UNRESERVED_BYTES;
+
 import dev.tessera.gateway.transfer.ContentReader.Slice;
 import dev.tessera.gateway.transfer.MemoryBudget.Reservation;
 import dev.tessera.protocol.object.Content;
@@ -8,12 +10,19 @@ import dev.tessera.s3.ByteRange;
 import dev.tessera.s3.server.ResponseStream;
 import dev.tessera.s3.server.S3Response;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Streams a range of an object to a connection, reading a few slices ahead. */
+/**
+ * Streams a range of an object to a connection. It never waits for memory: a fast client gets large
+ * slices that are read ahead, and any other gets one unreserved slice at a time
+ * (journal/slow-clients.md).
+ */
 public final class Download implements ResponseStream {
   /**
    * Netty pools buffers of up to 1 MiB, and maps and zeroes any larger one for each use. A slice's
@@ -21,24 +30,48 @@ public final class Download implements ResponseStream {
    */
   private static final int SLICE_BYTES = 896 << 10;
 
-  private static final int LOW_MEMORY_SLICE_BYTES = 128 << 10;
-  private static final int MAX_PREFETCHED_SLICES = 3;
+  private static final int MAX_PREFETCHED_BYTES = 3 * SLICE_BYTES;
+
+  /** Limits the reads of an object that was stored in short blobs. */
+  private static final int MAX_PREFETCHED_SLICES = 16;
+
+  /** A client is slow if it receives less than one slice in this time. */
+  static final long RATE_PERIOD_MILLIS = 250;
+
+  /**
+   * A buffer cannot be taken back from a connection. Above this utilization of the budget, a
+   * connection therefore gets only unreserved copies, so slow clients cannot hold the rest.
+   */
+  private static final double MAX_ZERO_COPY_UTILIZATION = 0.5;
 
   private final TransferResources resources;
+  private final MemoryBudget budget;
   private final ContentReader reader;
-
   private final Runnable releaseBlobs;
-  private final Queue<CompletableFuture<Buffer>> prefetched =
-      new ArrayDeque<>(MAX_PREFETCHED_SLICES);
+  private final Queue<Prefetch> prefetches = new ArrayDeque<>(4);
+
+  /** The bytes of {@link #prefetches} that the connection has not taken. */
+  private int prefetchedBytes;
+
   private @Nullable Reservation sendingReservation;
+  private @Nullable Future<?> rateCheck;
 
-  private record Buffer(ByteBuf data, Reservation reservation) {}
+  /** The bytes of the current rate sample, and the time in which the client received them. */
+  private long sampleBytes;
 
-  private Download(TransferResources resources, ContentReader reader) {
+  private long sampleMillis;
+  private long sendStartMillis;
+  private boolean waitingForStorage;
+  private boolean slow;
+
+  private record Prefetch(CompletableFuture<ByteBuf> data, Reservation reservation) {}
+
+  Download(TransferResources resources, ContentReader reader) {
     this.resources = resources;
+    this.budget = resources.budgets().downloads();
     this.reader = reader;
-
-    this.releaseBlobs = reader.isFinished() ? () -> {} : reader.retainBlobs();
+    this.sendStartMillis = resources.getMillis();
+    this.releaseBlobs = reader.retainBlobs();
   }
 
   /**
@@ -48,12 +81,12 @@ public final class Download implements ResponseStream {
   public static CompletableFuture<S3Response> attachBody(
       TransferResources resources, Content content, ByteRange range, S3Response response) {
     ContentReader reader = new ContentReader(resources.blobs(), content, range);
-    Slice first = reader.takeNextSlice(getSliceBytes(resources, reader));
-    if (reader.isFinished() && first.length() <= TransferBudgets.MAX_UNRESERVED_BYTES) {
+    Slice first = reader.takeNextSlice(MAX_UNRESERVED_BYTES);
+    if (reader.isFinished()) {
       return reader.readSlice(first).thenApply(response::setContent);
     }
+    reader.rewindBytes(first.length());
     Download download = new Download(resources, reader);
-    download.prefetchSlice(first);
     return download
         .readNext()
         .whenComplete((data, failure) -> {
@@ -67,54 +100,113 @@ public final class Download implements ResponseStream {
   @Override
   public CompletableFuture<ByteBuf> readNext() {
     releaseSentBuffer();
-    while (!reader.isFinished()
-        && prefetched.size()
-            < (resources.budgets().isUnderPressure(reader.getLength())
-                ? 1
-                : MAX_PREFETCHED_SLICES)) {
-      prefetchSlice(reader.takeNextSlice(getSliceBytes(resources, reader)));
-    }
-    return prefetched
-        .remove()
-        .thenApply(buffer -> {
-          sendingReservation = buffer.reservation;
-          return buffer.data;
-        });
+    updateRate();
+    prefetchSlices();
+    waitingForStorage = true;
+    return prefetches.element().data.thenApply(this::takeBuffer);
   }
 
   @Override
   public void close() {
-    releaseSentBuffer();
-    for (CompletableFuture<Buffer> pending : prefetched) {
-      pending.thenAccept(buffer -> {
-        buffer.data.release();
-        buffer.reservation.release();
-      });
+    if (rateCheck != null) {
+      rateCheck.cancel(false);
     }
+    releaseSentBuffer();
+    discardPrefetches();
     releaseBlobs.run();
   }
 
-  private static int getSliceBytes(TransferResources resources, ContentReader reader) {
-    return resources.budgets().isUnderPressure(reader.getLength())
-        ? LOW_MEMORY_SLICE_BYTES
-        : SLICE_BYTES;
+  private boolean isMemoryLow() {
+    return budget.getUtilization() > MAX_ZERO_COPY_UTILIZATION;
   }
 
-  private void prefetchSlice(Slice slice) {
-    prefetched.add(
-        resources
-            .reserveBuffer(reader.getLength(), slice.length())
-            .thenCompose(reservation -> readSlice(slice, reservation)));
+  private void prefetchSlices() {
+    while (!slow
+        && !reader.isFinished()
+        && prefetches.size() < MAX_PREFETCHED_SLICES
+        && prefetchedBytes
+            <= (isMemoryLow() ? SLICE_BYTES / 2 : MAX_PREFETCHED_BYTES - SLICE_BYTES)) {
+      Slice slice = reader.takeNextSlice(SLICE_BYTES);
+      if (!budget.tryReserveBytes(slice.length())) {
+        reader.rewindBytes(slice.length());
+        break;
+      }
+      prefetchSlice(slice, budget);
+    }
+    if (prefetches.isEmpty()) {
+      prefetchSlice(reader.takeNextSlice(MAX_UNRESERVED_BYTES), null);
+    }
   }
 
-  private CompletableFuture<Buffer> readSlice(Slice slice, Reservation reservation) {
-    return Futures.startOperation(() -> reader.readSlice(slice))
-        .whenComplete((data, failure) -> {
-          if (failure != null) {
-            reservation.release();
-          }
-        })
-        .thenApply(data -> new Buffer(data, reservation));
+  private void prefetchSlice(Slice slice, @Nullable MemoryBudget source) {
+    prefetchedBytes += slice.length();
+    prefetches.add(
+        new Prefetch(
+            Futures.startOperation(() -> reader.readSlice(slice)),
+            new Reservation(source, slice.length())));
+  }
+
+  /** Returns the connection's next buffer from {@code data}, the rest of the first prefetch. */
+  private ByteBuf takeBuffer(ByteBuf data) {
+    waitingForStorage = false;
+    ByteBuf buffer = data;
+    if (prefetches.element().reservation.budget() != null && !isMemoryLow()) {
+      sendingReservation = prefetches.remove().reservation;
+    } else {
+      // An unreserved slice is copied too, because it would retain the frame of its whole batch.
+      int length = Math.min(data.readableBytes(), MAX_UNRESERVED_BYTES);
+      buffer = ByteBufAllocator.DEFAULT.directBuffer(length).writeBytes(data, length);
+      if (!data.isReadable()) {
+        data.release();
+        prefetches.remove().reservation.release();
+      }
+    }
+    prefetchedBytes -= buffer.readableBytes();
+    sampleBytes += buffer.readableBytes();
+    sendStartMillis = resources.getMillis();
+    if (rateCheck == null && !prefetches.isEmpty()) {
+      scheduleRateCheck();
+    }
+    return buffer;
+  }
+
+  private void scheduleRateCheck() {
+    rateCheck =
+        resources.loop().schedule(this::checkRate, RATE_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Ends the time of the buffer that has just been sent. Waits for storage are not counted. */
+  private void updateRate() {
+    sampleMillis += resources.getMillis() - sendStartMillis;
+    if (sampleMillis >= RATE_PERIOD_MILLIS || sampleBytes >= SLICE_BYTES) {
+      slow = sampleMillis >= RATE_PERIOD_MILLIS;
+      sampleMillis = 0;
+      sampleBytes = 0;
+    }
+  }
+
+  private void checkRate() {
+    rateCheck = null;
+    boolean overdue = sampleMillis + resources.getMillis() - sendStartMillis >= RATE_PERIOD_MILLIS;
+    if (!waitingForStorage && (slow || overdue) && isMemoryLow()) {
+      discardPrefetches();
+    } else if (!prefetches.isEmpty()) {
+      scheduleRateCheck();
+    }
+  }
+
+  private void discardPrefetches() {
+    for (Prefetch prefetch : prefetches) {
+      prefetch.data.whenComplete((data, failure) -> {
+        if (failure == null) {
+          data.release();
+        }
+        prefetch.reservation.release();
+      });
+    }
+    prefetches.clear();
+    reader.rewindBytes(prefetchedBytes);
+    prefetchedBytes = 0;
   }
 
   private void releaseSentBuffer() {

@@ -4,20 +4,23 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.s3.S3Error;
 import io.netty.util.concurrent.EventExecutor;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A process-wide limit on buffered bytes. Waiters are served in arrival order. Thread-safe. */
+/** A process-wide limit on buffered bytes. Thread-safe. */
 public final class MemoryBudget {
   private static final long MAX_WAIT_MILLIS = 20_000;
 
-  private final long capacityBytes;
-  private final Set<Waiter> waiters = new LinkedHashSet<>();
+  /** Other waiters wait this many times as long as urgent ones, so they cannot starve. */
+  private static final int URGENT_WEIGHT = 8;
+
+  private final SequencedSet<Waiter> urgentWaiters = new LinkedHashSet<>();
+  private final SequencedSet<Waiter> otherWaiters = new LinkedHashSet<>();
+  private volatile long capacityBytes;
   private volatile long reservedBytes;
 
   /** Reserved bytes, of no budget if it is null. The holder calls {@link #release} exactly once. */
@@ -29,7 +32,8 @@ public final class MemoryBudget {
     }
   }
 
-  private record Waiter(int byteCount, EventExecutor loop, CompletableFuture<Reservation> result) {}
+  private record Waiter(
+      int byteCount, long startNanos, EventExecutor loop, CompletableFuture<Reservation> result) {}
 
   public MemoryBudget(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -39,20 +43,36 @@ public final class MemoryBudget {
     return reservedBytes;
   }
 
-  /** Returns whether transfers should use smaller and fewer buffers, so that more of them fit. */
-  boolean isUnderPressure() {
-    return reservedBytes > capacityBytes / 2;
+  long getCapacityBytes() {
+    return capacityBytes;
   }
 
-  /** Reserves {@code byteCount} bytes. The future completes on {@code loop}, the calling thread. */
-  public CompletableFuture<Reservation> reserveBytes(int byteCount, EventExecutor loop) {
+  synchronized void setCapacityBytes(long byteCount) {
+    capacityBytes = byteCount;
+    releaseBytes(0);
+  }
+
+  /** Returns the reserved fraction of the capacity. */
+  double getUtilization() {
+    return (double) reservedBytes / capacityBytes;
+  }
+
+  synchronized boolean hasWaiters() {
+    return !urgentWaiters.isEmpty() || !otherWaiters.isEmpty();
+  }
+
+  /**
+   * Reserves {@code byteCount} bytes. Waiters of equal urgency are served in arrival order. The
+   * future completes on {@code loop}, the calling thread.
+   */
+  CompletableFuture<Reservation> reserveBytes(int byteCount, boolean urgent, EventExecutor loop) {
     Waiter waiter;
     synchronized (this) {
-      if (waiters.isEmpty() && tryReserveBytes(byteCount)) {
+      if (!hasWaiters() && tryReserveBytes(byteCount)) {
         return completedFuture(new Reservation(this, byteCount));
       }
-      waiter = new Waiter(byteCount, loop, new CompletableFuture<>());
-      waiters.add(waiter);
+      waiter = new Waiter(byteCount, loop.ticker().nanoTime(), loop, new CompletableFuture<>());
+      (urgent ? urgentWaiters : otherWaiters).add(waiter);
     }
     Future<?> timeout =
         loop.schedule(() -> expireWaiter(waiter), MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS);
@@ -73,19 +93,31 @@ public final class MemoryBudget {
   private synchronized void releaseBytes(int byteCount) {
     long total = reservedBytes - byteCount;
     reservedBytes = total;
-    for (Iterator<Waiter> iterator = waiters.iterator(); iterator.hasNext(); ) {
-      Waiter waiter = iterator.next();
-      if (!tryReserveBytes(waiter.byteCount)) {
+    while (hasWaiters()) {
+      SequencedSet<Waiter> queue = selectQueue();
+      if (!tryReserveBytes(queue.getFirst().byteCount)) {
         return;
       }
-      iterator.remove();
+      Waiter waiter = queue.removeFirst();
       waiter.loop.execute(() -> waiter.result.complete(new Reservation(this, waiter.byteCount)));
     }
   }
 
+  private SequencedSet<Waiter> selectQueue() {
+    if (urgentWaiters.isEmpty() || otherWaiters.isEmpty()) {
+      return urgentWaiters.isEmpty() ? otherWaiters : urgentWaiters;
+    }
+    Waiter urgent = urgentWaiters.getFirst();
+    long nowNanos = urgent.loop.ticker().nanoTime();
+    return URGENT_WEIGHT * (nowNanos - urgent.startNanos)
+            >= nowNanos - otherWaiters.getFirst().startNanos
+        ? urgentWaiters
+        : otherWaiters;
+  }
+
   private void expireWaiter(Waiter waiter) {
     synchronized (this) {
-      if (!waiters.remove(waiter)) {
+      if (!urgentWaiters.remove(waiter) && !otherWaiters.remove(waiter)) {
         return;
       }
       releaseBytes(0);

@@ -1,43 +1,41 @@
 package dev.tessera.gateway.transfer;
 
-import dev.tessera.s3.payload.ByteSource;
-
 /**
- * The process-wide limits on buffers. Each class of transfer has its own, so that it never waits
- * behind another class.
+ * The process-wide limits on buffers. Each use has its own, so that it never waits behind another.
  *
- * @param medium for bodies of at most {@link #MAX_MEDIUM_BYTES}
- * @param large for larger bodies, and those of unknown length
- * @param documents for XML responses that their clients have not received yet
+ * @param uploads for received bytes that are not stored yet
+ * @param minimumBlocks for uploads that get nothing from {@code uploads}, but whose block is too
+ *     short to be stored
+ * @param downloads for bytes that are not sent yet
+ * @param requestDocuments for request bodies that are parsed as a whole
+ * @param responseDocuments for XML responses that their clients have not received yet
  */
-public record TransferBudgets(MemoryBudget medium, MemoryBudget large, MemoryBudget documents) {
+public record TransferBudgets(
+    MemoryBudget uploads,
+    MemoryBudget minimumBlocks,
+    MemoryBudget downloads,
+    MemoryBudget requestDocuments,
+    MemoryBudget responseDocuments,
+    WriteWindow writeWindow) {
   /** A connection buffers this much without a reservation; the connection limit bounds the sum. */
   static final int MAX_UNRESERVED_BYTES = 64 << 10;
-
-  static final int MAX_MEDIUM_BYTES = 256 << 10;
 
   /** Divides 3/8 of {@code memoryBytes} among the budgets. */
   public static TransferBudgets create(long memoryBytes) {
     return new TransferBudgets(
+        new MemoryBudget(memoryBytes / 8),
+        new MemoryBudget(memoryBytes / 32),
+        new MemoryBudget(memoryBytes / 8),
+        new MemoryBudget(memoryBytes / 32),
         new MemoryBudget(memoryBytes / 16),
-        new MemoryBudget(memoryBytes / 4),
-        new MemoryBudget(memoryBytes / 16));
+        new WriteWindow(memoryBytes / 32));
   }
 
   public long getReservedBytes() {
-    return medium.getReservedBytes() + large.getReservedBytes() + documents.getReservedBytes();
-  }
-
-  /** Returns whether a transfer of {@code length} bytes should use smaller and fewer buffers. */
-  boolean isUnderPressure(long length) {
-    return !isAtMost(length, MAX_MEDIUM_BYTES) && large.isUnderPressure();
-  }
-
-  MemoryBudget selectBudget(long length) {
-    return isAtMost(length, MAX_MEDIUM_BYTES) ? medium : large;
-  }
-
-  static boolean isAtMost(long length, int limit) {
-    return length != ByteSource.UNKNOWN_LENGTH && length <= limit;
+    return uploads.getReservedBytes()
+        + minimumBlocks.getReservedBytes()
+        + downloads.getReservedBytes()
+        + requestDocuments.getReservedBytes()
+        + responseDocuments.getReservedBytes();
   }
 }

@@ -8,6 +8,7 @@ import dev.tessera.s3.server.S3Response;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -20,13 +21,16 @@ public record TransferResources(
   /** Hashing this much takes about 0.15 ms. Less is not worth two thread handoffs. */
   private static final int MAX_LOOP_WORK_BYTES = 64 << 10;
 
-  /**
-   * Reserves a buffer of {@code byteCount} for a transfer of {@code length}, which may be unknown.
-   */
-  public CompletableFuture<Reservation> reserveBuffer(long length, int byteCount) {
-    return TransferBudgets.isAtMost(length, TransferBudgets.MAX_UNRESERVED_BYTES)
+  /** Returns the time on the loop's monotonic clock. */
+  long getMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(loop.ticker().nanoTime());
+  }
+
+  /** Reserves {@code byteCount} bytes for a request body that is parsed as a whole. */
+  public CompletableFuture<Reservation> reserveRequestDocument(int byteCount) {
+    return byteCount <= TransferBudgets.MAX_UNRESERVED_BYTES
         ? completedFuture(new Reservation(null, byteCount))
-        : budgets.selectBudget(length).reserveBytes(byteCount, loop);
+        : budgets.requestDocuments().reserveBytes(byteCount, false, loop);
   }
 
   /** Accounts for the XML body of {@code response} until it is sent. Returns whether it fits. */
@@ -34,10 +38,10 @@ public record TransferResources(
     int length = response.getDocumentLength();
     if (length <= TransferBudgets.MAX_UNRESERVED_BYTES) {
       return true;
-    } else if (!budgets.documents().tryReserveBytes(length)) {
+    } else if (!budgets.responseDocuments().tryReserveBytes(length)) {
       return false;
     }
-    response.onSent(new Reservation(budgets.documents(), length)::release);
+    response.onSent(new Reservation(budgets.responseDocuments(), length)::release);
     return true;
   }
 

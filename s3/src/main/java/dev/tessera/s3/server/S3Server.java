@@ -11,6 +11,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.EventExecutor;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class S3Server implements AutoCloseable {
   /** One socket read per connection and loop iteration, so that an upload delays others little. */
   static final int MAX_READ_BYTES = 64 << 10;
+
+  /** Without this limit, the kernel buffers up to 4 MiB for each slow client. */
+  private static final long MAX_UNSENT_SOCKET_BYTES = 128 << 10;
 
   private static final int ACCEPT_BACKLOG = 4096;
 
@@ -215,6 +219,7 @@ public final class S3Server implements AutoCloseable {
       channel.close();
       return;
     }
+    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
     if (certificates != null) {
       channel.pipeline().addLast(certificates.getContext().newHandler(channel.alloc()));
     }
