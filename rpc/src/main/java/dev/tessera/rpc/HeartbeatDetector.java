@@ -58,6 +58,9 @@ public final class HeartbeatDetector implements FailureDetector {
   private long lastTickMillis;
   private double localDelayMillis;
 
+  /** The suspected peers share one heartbeat per tick, however large a lost zone is. */
+  private long lastReservedTickMillis;
+
   /** {@code heartbeatClient} belongs to {@code scheduler}, which should have little other work. */
   public HeartbeatDetector(Scheduler scheduler, RpcClient heartbeatClient) {
     this.scheduler = scheduler;
@@ -244,6 +247,10 @@ public final class HeartbeatDetector implements FailureDetector {
           tickClockMillis
               + Math.min(
                   silenceMillis / SILENCE_TO_HEARTBEAT_PERIOD_RATIO, MAX_HEARTBEAT_PERIOD_MILLIS);
+      if (isSuspected) {
+        lastReservedTickMillis = Math.max(lastReservedTickMillis, tickClockMillis) + TICK_MILLIS;
+        nextHeartbeatMillis = Math.max(nextHeartbeatMillis, lastReservedTickMillis);
+      }
       Futures.onComplete(
           heartbeatClient.call(address, HEARTBEAT, Empty.INSTANCE, MAX_TIMEOUT_MILLIS),
           _ -> {
