@@ -101,9 +101,23 @@ public final class GroupReplica {
 
   /** A restart ends the term, so this replica then has every version that it has ever applied. */
   boolean leadsEpoch(int epoch) {
-    GroupLeader current = leader;
     EpochRecord record = getRecord();
-    return current != null && record.epoch() == epoch && record.term() == current.getTerm();
+    return record.epoch() == epoch && leadsTermOf(record);
+  }
+
+  boolean leadsTermOf(EpochRecord record) {
+    GroupLeader current = leader;
+    return current != null && record.term() == current.getTerm();
+  }
+
+  /** See {@link ReplicatedLog#awaitReadIndex}. */
+  CompletableFuture<?> awaitReadIndex() {
+    ReplicatedLog<ApplyResult> currentLog = log;
+    if (currentLog == null) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE, "The replica of groupId=" + groupId + " is starting");
+    }
+    return currentLog.awaitReadIndex();
   }
 
   void recordReadKeys(List<ObjectKey> keys) {
@@ -140,11 +154,10 @@ public final class GroupReplica {
    * Like {@link #readSnapshot}, but runs {@code reader} on the calling thread if the cache has all
    * that it reads. So {@code reader} may be aborted once, at a read.
    */
-  <T> CompletableFuture<T> readCacheOrSnapshot(
-      long minVersion, long maxWaitMillis, BiFunction<KeyValueView, GroupState, T> reader) {
-    T result = stateMachine.readCache(minVersion, reader);
+  <T> CompletableFuture<T> readCacheOrSnapshot(BiFunction<KeyValueView, GroupState, T> reader) {
+    T result = stateMachine.readCache(reader);
     return result == null
-        ? readSnapshot(minVersion, maxWaitMillis, reader)
+        ? readSnapshot(/* minVersion= */ 0, /* maxWaitMillis= */ 0, reader)
         : completedFuture(result);
   }
 

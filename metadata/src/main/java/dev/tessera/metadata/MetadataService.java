@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * Routes a storage node's metadata requests to its replicas. Confirmations and fences are answered
@@ -71,7 +72,10 @@ public final class MetadataService {
     server.register(
         ReplicaRpc.READ_WALL_CLOCK,
         _ -> completedFuture(new ReplicaRpc.ClockReading(node.wallClock().millis())));
-    server.register(MetadataRpc.READ, this::evaluateQueries);
+    server.register(
+        MetadataRpc.READ,
+        request -> evaluateQueries(request, node.scheduler().getMillis(), _ -> {}));
+    server.register(MetadataRpc.READ_LINEARIZABLE, this::readLinearizably);
     server.register(MetadataRpc.SCAN_RANGE, this::scanRange);
     server.register(
         MetadataRpc.READ_CHANGE_LOG,
@@ -196,22 +200,47 @@ public final class MetadataService {
     }
   }
 
-  private CompletableFuture<ReadResponse> evaluateQueries(ReadRequest request) {
+  /**
+   * Only the leader that opened the snapshot's epoch responds. Any other replica could show a write
+   * that this leader has not applied, and so still omits from its refills.
+   */
+  private CompletableFuture<ReadResponse> readLinearizably(ReadRequest request) {
     long arrivalMillis = node.scheduler().getMillis();
+    GroupReplica replica = getReplica(request.groupId());
+    return replica
+        .awaitReadIndex()
+        .thenComposeAsync(
+            _ ->
+                evaluateQueries(
+                    request,
+                    arrivalMillis,
+                    record -> {
+                      if (!replica.leadsTermOf(record)) {
+                        throw new RpcException(
+                            RpcException.Code.UNAVAILABLE,
+                            "This node does not lead groupId="
+                                + request.groupId()
+                                + " in epoch="
+                                + record.epoch());
+                      }
+                    }),
+            node.readExecutor());
+  }
+
+  private CompletableFuture<ReadResponse> evaluateQueries(
+      ReadRequest request, long arrivalMillis, Consumer<EpochRecord> checkRecord) {
     GroupReplica replica = getReplica(request.groupId());
     replica.recordReadKeys(request.sampledKeys());
     boolean isLeader = replica.leadsEpoch(request.epoch());
     return replica
-        .readCacheOrSnapshot(
-            isLeader ? 0 : request.minVersion(),
-            request.maxWaitMillis(),
-            (view, state) -> {
-              checkWaitTime(request, arrivalMillis);
-              List<QueryResult> results =
-                  new QueryEvaluator(view, state.record()).evaluateAll(request.queries());
-              metadataReads.increment(results.size());
-              return new ReadResponse(state.version(), results, isLeader);
-            })
+        .readCacheOrSnapshot((view, state) -> {
+          checkWaitTime(request, arrivalMillis);
+          checkRecord.accept(state.record());
+          List<QueryResult> results =
+              new QueryEvaluator(view, state.record()).evaluateAll(request.queries());
+          metadataReads.increment(results.size());
+          return new ReadResponse(state.version(), results, isLeader);
+        })
         // A snapshot has a batch just before the cache does, whose readers must not go back.
         .thenCompose(response -> replica.awaitApplied(response.asOf()).thenApply(_ -> response));
   }

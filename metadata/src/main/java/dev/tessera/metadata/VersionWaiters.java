@@ -33,7 +33,6 @@ final class VersionWaiters {
         .forEach(waiter -> waiter.future().complete(Empty.INSTANCE));
   }
 
-  /** Fails with {@code OVERLOADED}, after which a gateway allows its next read more time. */
   void expireWaiters(long nowMillis) {
     for (Waiter waiter : removeWaiters(candidate -> candidate.deadlineMillis() < nowMillis)) {
       waiter

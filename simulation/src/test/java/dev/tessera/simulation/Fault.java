@@ -30,6 +30,8 @@ enum Fault {
   REFILL_FROM_LAGGING_FOLLOWER,
   /** One gateway reads from followers that are ahead of the leader, which the others read. */
   REFILL_AHEAD_OF_LEADER,
+  /** A gateway reaches only the deposed leader, and possibly the witness of its epoch. */
+  ISOLATE_GATEWAY_WITH_LEADER,
   FAIL_REPLICA,
   CHANGE_REPLICAS,
   MOVE_RANGE,

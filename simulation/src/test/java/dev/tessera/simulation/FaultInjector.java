@@ -5,6 +5,7 @@ import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.rpc.Futures;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -103,6 +104,7 @@ final class FaultInjector {
         workload.raiseRate(2_500);
         nodes.scheduleEnd(simulator.drawInt(500, 1_200), () -> leader.stallApplication(1_000));
       }
+      case ISOLATE_GATEWAY_WITH_LEADER -> isolateWithLeader(group, gateway, witness);
       case DELETE_BUCKET -> bucketDeleter.startAttempt();
     }
   }
@@ -117,6 +119,20 @@ final class FaultInjector {
           cluster.getStorageNodes().forEach(node -> nodes.crashNode(node, 1, () -> {}));
           administrator.requestValidation(group.getId(), record);
         });
+  }
+
+  private void isolateWithLeader(SimulatedGroup group, GatewayNode gateway, WitnessNode witness) {
+    List<Node> isolated =
+        List.<Node>of(gateway, group.getLeader().getNode(), witness)
+            .subList(0, simulator.drawInt(2, 3));
+    List<Node> others = new ArrayList<>(cluster.getNodes());
+    others.removeAll(isolated);
+    isolated.forEach(node -> nodes.partitionNode(node, others, 1_000));
+    workload.raiseRate(1_000);
+    group.getVotingReplicas().stream()
+        .filter(replica -> others.contains(replica.getNode()))
+        .findFirst()
+        .ifPresent(group::electLeader);
   }
 
   private void bufferWrite() {

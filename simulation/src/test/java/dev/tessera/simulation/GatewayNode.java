@@ -41,7 +41,8 @@ final class GatewayNode extends Node {
     MetadataCache cache = new MetadataCache(CACHE_BYTES, Arena.ofAuto(), cluster.getMetrics());
     loops.clear();
     for (int index = 0; index < LOOP_COUNT; index++) {
-      Scheduler loop = getProcess().createThread();
+      // The first loop confirms epochs itself, and the paced one leaves that to the witness.
+      Scheduler loop = getProcess().createThread(/* pacingLevel= */ index);
       loops.add(
           new EventLoop(
               loop,

@@ -25,7 +25,9 @@ final class MessageChecker implements SimulatedNetwork.Observer {
       simulator.countPath(RarePath.BLOB_DELETED, deletion.blobs().size());
       writes.checkBlobDeletion(deletion.blobs());
     }
+    // Markers alone validate nothing. ReadChecker covers the gateway that confirms their epoch.
     if (request instanceof WitnessRpc.ValidateRequest validation
+        && method.id() != WitnessRpc.READ_MARKERS.id()
         && validation.epoch() < cluster.getGroup(validation.groupId()).getRecord().epoch()) {
       return response -> checkOldEpochValidation(server, validation, response);
     }

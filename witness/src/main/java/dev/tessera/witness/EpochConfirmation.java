@@ -98,6 +98,12 @@ final class EpochConfirmation {
     return expired;
   }
 
+  void checkNotEnded() {
+    if (ended) {
+      throw createEndedException();
+    }
+  }
+
   /** Fails all present and future answers, because the epoch is sealed or the shard is gone. */
   void endEpoch() {
     ended = true;

@@ -15,6 +15,7 @@ import dev.tessera.protocol.witness.WitnessRpc.StandbyState;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
@@ -114,6 +115,7 @@ public final class WitnessService {
     server.register(
         WitnessRpc.ADVANCE, scheduler, request -> completedFuture(advanceShard(request)));
     server.register(WitnessRpc.VALIDATE, scheduler, this::validateReads);
+    server.register(WitnessRpc.READ_MARKERS, scheduler, this::readMarkers);
     scheduler.scheduleRepeating(EXPIRY_PERIOD_MILLIS, this::expireState);
   }
 
@@ -224,9 +226,15 @@ public final class WitnessService {
 
   private CompletableFuture<ValidateResponse> validateReads(ValidateRequest request) {
     WitnessShard shard = getShard(request.groupId(), request.epoch());
+    return Futures.compose(
+        readMarkers(request), response -> shard.confirmEpoch(rounds).thenApply(_ -> response));
+  }
+
+  private CompletableFuture<ValidateResponse> readMarkers(ValidateRequest request) {
+    WitnessShard shard = getShard(request.groupId(), request.epoch());
     int readCount = request.hashes().length / ValidateRequest.HASHES_PER_READ;
     validations.increment(readCount);
-    return shard.validateReads(request.hashes(), rounds);
+    return shard.readMarkers(request.hashes());
   }
 
   private WitnessShard getShard(int groupId, int epoch) {

@@ -79,10 +79,12 @@ final class WitnessShard {
     return response;
   }
 
-  CompletableFuture<ValidateResponse> validateReads(int[] hashes, ConfirmationRounds rounds) {
+  CompletableFuture<ValidateResponse> readMarkers(int[] hashes) {
     if (!warm.isDone()) {
-      return warm.thenCompose(_ -> validateReads(hashes, rounds));
+      return warm.thenCompose(_ -> readMarkers(hashes));
     }
+    // While the request was held, the table may have passed to the next epoch and its writes.
+    confirmation.checkNotEnded();
     long[] markers = new long[hashes.length / ValidateRequest.HASHES_PER_READ];
     for (int index = 0; index < markers.length; index++) {
       int offset = index * ValidateRequest.HASHES_PER_READ;
@@ -97,7 +99,11 @@ final class WitnessShard {
         new ValidateResponse(
             getHighWatermark(), markers, table.getFloor(), appliedVersion.getVersion(0));
     checkIntegrity();
-    return rounds.confirmEpoch(confirmation).thenApply(_ -> response);
+    return CompletableFuture.completedFuture(response);
+  }
+
+  CompletableFuture<Empty> confirmEpoch(ConfirmationRounds rounds) {
+    return rounds.confirmEpoch(confirmation);
   }
 
   void expireValidations(long nowMillis) {

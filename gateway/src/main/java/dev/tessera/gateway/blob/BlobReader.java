@@ -2,6 +2,8 @@ package dev.tessera.gateway.blob;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.gateway.hedge.HedgePolicy;
+import dev.tessera.gateway.hedge.PeerState;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
@@ -21,18 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads ranges of one size class from whichever replica has them. Confined to one scheduler. */
 final class BlobReader {
-  private static final long MIN_SMALL_HEDGE_MILLIS = 25;
-  private static final long MIN_LARGE_HEDGE_MILLIS = 150;
-  private static final long READ_TIMEOUT_MILLIS = 10_000;
-  private static final long RETRY_DELAY_MILLIS = 100;
   private static final int MAX_PENDING_READS = 32_768;
 
   private final Scheduler scheduler;
   private final RpcClient client;
   private final VolumeDirectory directory;
-  private final NodeHealth health;
+  private final WriteTargets health;
   private final boolean small;
-  private final ReadQueue.Latency latency;
+  private final HedgePolicy policy;
   private final Counter hedgeCounter;
   private final Map<NodeRef, ReadQueue> queues = new HashMap<>();
   private int pendingCount;
@@ -41,7 +39,7 @@ final class BlobReader {
       Scheduler scheduler,
       RpcClient client,
       VolumeDirectory directory,
-      NodeHealth health,
+      WriteTargets health,
       boolean small,
       MeterRegistry metrics) {
     this.scheduler = scheduler;
@@ -49,7 +47,11 @@ final class BlobReader {
     this.directory = directory;
     this.health = health;
     this.small = small;
-    latency = new ReadQueue.Latency(small ? MIN_SMALL_HEDGE_MILLIS : MIN_LARGE_HEDGE_MILLIS);
+    policy =
+        new HedgePolicy(
+            scheduler,
+            client.getFailureDetector(),
+            small ? HedgePolicy.READ_HEDGE_MILLIS : HedgePolicy.BULK_READ_HEDGE_MILLIS);
     hedgeCounter = metrics.counter("tessera.blob.hedged.reads");
   }
 
@@ -70,7 +72,7 @@ final class BlobReader {
     ReadQueue queue = queues.get(node);
     if (queue == null) {
       var method = small ? BlobRpc.READ_SMALL_BLOBS : BlobRpc.READ_LARGE_BLOBS;
-      queue = new ReadQueue(scheduler, client, node, method, latency);
+      queue = new ReadQueue(scheduler, client, node, method, policy);
       queues.put(node, queue);
     }
     return queue;
@@ -80,9 +82,10 @@ final class BlobReader {
   private final class PendingRead implements ReadQueue.Read {
     private final BlobRange range;
     private final CompletableFuture<ByteBuf> future = new CompletableFuture<>();
-    private final long deadlineMillis = scheduler.getMillis() + READ_TIMEOUT_MILLIS;
+    private final long deadlineMillis = scheduler.getMillis() + HedgePolicy.READ_TIMEOUT_MILLIS;
     private final List<NodeRef> askedNodes = new ArrayList<>(2);
     private int outstandingCount;
+    private int roundCount;
     private boolean unanswered;
     private boolean deleted;
     private boolean mapRefreshed;
@@ -115,18 +118,21 @@ final class BlobReader {
     }
 
     @Override
-    public void sendHedge() {
+    public boolean sendHedge() {
       if (future.isDone()) {
-        return;
+        return true;
       }
       NodeRef node = selectReplica();
-      if (node != null && !getQueue(node).isSuspect(scheduler.getMillis())) {
+      if (node != null && policy.getState(node).acceptsHedges()) {
         hedgeCounter.increment();
         askReplica(node);
-      } else if (node == null && deleted && outstandingCount == 1) {
+        return true;
+      }
+      if (node == null && deleted && outstandingCount == 1) {
         // The other replicas have answered, and a deletion is final.
         failRead(new BlobMissingException(range.blob()));
       }
+      return false;
     }
 
     @Override
@@ -166,8 +172,10 @@ final class BlobReader {
         NodeRef node =
             replicas.get(
                 VolumeDirectory.getPreferredIndex(range.blob().getBatchId() + step, replicas));
+        PeerState state = policy.getState(node);
         int cost =
-            (getQueue(node).isSuspect(scheduler.getMillis()) ? 2 : 0)
+            (state.acceptsHedges() ? 0 : 2)
+                + (state == PeerState.HEALTHY ? 0 : 1)
                 + (health.isLagging(node) || directory.isReportedDead(node) ? 1 : 0);
         if (cost < lowestCost && !askedNodes.contains(node)) {
           best = node;
@@ -191,11 +199,11 @@ final class BlobReader {
             new RpcException(
                 RpcException.Code.UNAVAILABLE,
                 "No replica returned blob=%s within timeoutMillis=%d"
-                    .formatted(range.blob(), READ_TIMEOUT_MILLIS)));
+                    .formatted(range.blob(), HedgePolicy.READ_TIMEOUT_MILLIS)));
       } else {
         askedNodes.clear();
         unanswered = false;
-        scheduler.schedule(RETRY_DELAY_MILLIS, this::tryNextReplica);
+        scheduler.schedule(HedgePolicy.getRetryDelayMillis(++roundCount), this::tryNextReplica);
       }
     }
 

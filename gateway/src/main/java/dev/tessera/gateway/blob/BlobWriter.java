@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.cache.BlobCache;
 import dev.tessera.gateway.blob.VolumeSelector.Target;
+import dev.tessera.gateway.hedge.HedgePolicy;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.rpc.BatchPacer;
 import dev.tessera.rpc.BatchQueue;
@@ -34,8 +35,6 @@ final class BlobWriter {
           new BatchPacer.Pacing(6, 4, BatchPacer.Pacing.WRITE_TICK_MILLIS));
   private static final long MAX_PENDING_BYTES = 256 << 20;
   private static final long WRITE_TIMEOUT_MILLIS = 15_000;
-  private static final long RETRY_DELAY_MILLIS = 50;
-  private static final int MAX_IMMEDIATE_ATTEMPTS = 4;
 
   private final WriteContext context;
   private final BlobCache cache;
@@ -123,7 +122,7 @@ final class BlobWriter {
                 RpcException.Code.UNAVAILABLE,
                 "No volume stored two copies within timeoutMillis=" + WRITE_TIMEOUT_MILLIS));
       } else if (target == null) {
-        context.scheduler().schedule(RETRY_DELAY_MILLIS, this::startAttempt);
+        scheduleAttempt();
       } else {
         WriteAttempt attempt = new WriteAttempt(context, target, nextBatchId++, contents);
         Futures.onComplete(
@@ -147,8 +146,13 @@ final class BlobWriter {
 
     private void retryBatch() {
       retryCounter.increment();
-      long delayMillis = ++attemptCount < MAX_IMMEDIATE_ATTEMPTS ? 0 : RETRY_DELAY_MILLIS;
-      context.scheduler().schedule(delayMillis, this::startAttempt);
+      scheduleAttempt();
+    }
+
+    private void scheduleAttempt() {
+      context
+          .scheduler()
+          .schedule(HedgePolicy.getRetryDelayMillis(attemptCount++), this::startAttempt);
     }
 
     private void completeBatch(Target target, List<BlobRef> blobs) {

@@ -2,6 +2,7 @@ package dev.tessera.gateway.blob;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.gateway.hedge.HedgePolicy;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.ReadBlobs;
@@ -36,34 +37,13 @@ final class ReadQueue {
     /** Receives the reason for which there are no bytes; null if the node did not answer. */
     void handleMiss(@Nullable ReadStatus status);
 
-    /** Called repeatedly while the request is overdue. */
-    void sendHedge();
+    /** Called at each tick while the request is overdue, until it returns true. */
+    boolean sendHedge();
 
     /** Called when the read leaves the queue of an overdue {@code node} without being sent. */
     void rerouteFromNode(NodeRef node);
   }
 
-  /** The usual latency of one size class over all nodes. */
-  static final class Latency {
-    private final long minHedgeMillis;
-    private double averageMillis;
-
-    Latency(long minHedgeMillis) {
-      this.minHedgeMillis = minHedgeMillis;
-    }
-
-    private long getHedgeMillis() {
-      return Math.clamp(Math.round(4 * averageMillis), minHedgeMillis, MAX_HEDGE_MILLIS);
-    }
-
-    private void addSample(long millis) {
-      averageMillis += (Math.min(millis, MAX_HEDGE_MILLIS) - averageMillis) / 16;
-    }
-  }
-
-  private static final long MAX_HEDGE_MILLIS = 400;
-  private static final long RPC_TIMEOUT_MILLIS = 5_000;
-  private static final long AVOID_AFTER_FAILURE_MILLIS = 1_000;
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
   /** This limits a batch to 128 reads. */
@@ -72,26 +52,22 @@ final class ReadQueue {
   private static final BatchQueue.Policy POLICY =
       new BatchQueue.Policy(1, 4, MAX_BATCH_BYTES, BatchPacer.Pacing.NONE);
 
-  private final Scheduler scheduler;
   private final RpcClient client;
   private final NodeRef node;
   private final RpcMethod<ReadBlobs, ReadResult> method;
-  private final Latency latency;
+  private final HedgePolicy policy;
   private final BatchQueue<Read> queue;
-  private int overdueCount;
-  private long avoidUntilMillis = Long.MIN_VALUE;
 
   ReadQueue(
       Scheduler scheduler,
       RpcClient client,
       NodeRef node,
       RpcMethod<ReadBlobs, ReadResult> method,
-      Latency latency) {
-    this.scheduler = scheduler;
+      HedgePolicy policy) {
     this.client = client;
     this.node = node;
     this.method = method;
-    this.latency = latency;
+    this.policy = policy;
     queue =
         new BatchQueue<>(
             scheduler,
@@ -100,34 +76,43 @@ final class ReadQueue {
             reads -> new Batch(reads).sendRequest());
   }
 
-  /** Returns whether a request is overdue, or one failed recently. */
-  boolean isSuspect(long nowMillis) {
-    return overdueCount > 0 || nowMillis < avoidUntilMillis;
-  }
-
   void addRead(Read read) {
     queue.add(read);
   }
 
   private final class Batch {
     private final List<Read> reads;
-    private final long startMillis = scheduler.getMillis();
-    private Scheduler.Timer hedgeTimer;
-    private boolean overdue;
 
     Batch(List<Read> reads) {
       this.reads = reads;
-      hedgeTimer = scheduler.schedule(latency.getHedgeMillis(), this::hedgeReads);
     }
 
     CompletableFuture<?> sendRequest() {
+      CompletableFuture<?> call = readRanges();
+      List<Read> unhedgedReads = new ArrayList<>(reads);
+      policy.watchCall(
+          node,
+          call,
+          () -> {
+            boolean hedged = unhedgedReads.removeIf(Read::sendHedge);
+            queue.drain().forEach(read -> read.rerouteFromNode(node));
+            return hedged;
+          });
+      return call;
+    }
+
+    private CompletableFuture<?> readRanges() {
       BlobRange first = reads.getFirst().getRange();
       if (reads.size() > 1 || first.blob().isSmall()) {
         return readVerifiedRanges();
       }
       CompletableFuture<Void> finished = new CompletableFuture<>();
       Futures.onComplete(
-          client.call(node.address(), BlobRpc.READ_UNVERIFIED_RANGE, first, RPC_TIMEOUT_MILLIS),
+          client.call(
+              node.address(),
+              BlobRpc.READ_UNVERIFIED_RANGE,
+              first,
+              HedgePolicy.CALL_TIMEOUT_MILLIS),
           payload -> handleUnverifiedRange(payload).whenComplete((_, _) -> finished.complete(null)),
           _ -> {
             failReads();
@@ -145,8 +130,6 @@ final class ReadQueue {
         encoded.release();
         return readVerifiedRanges();
       }
-      latency.addSample(scheduler.getMillis() - startMillis);
-      finishBatch();
       read.handleData(encoded.slice(range.getChecksumsLength(), range.getDataLength()));
       return completedFuture(null);
     }
@@ -155,30 +138,17 @@ final class ReadQueue {
       List<BlobRange> ranges = new ArrayList<>(reads.size());
       reads.forEach(read -> ranges.add(read.getRange()));
       CompletableFuture<ReadResult> call =
-          client.call(node.address(), method, new ReadBlobs(ranges), RPC_TIMEOUT_MILLIS);
+          client.call(
+              node.address(), method, new ReadBlobs(ranges), HedgePolicy.CALL_TIMEOUT_MILLIS);
       Futures.onComplete(call, this::handleResult, _ -> failReads());
       return call;
     }
 
     private void failReads() {
-      avoidUntilMillis = scheduler.getMillis() + AVOID_AFTER_FAILURE_MILLIS;
-      finishBatch();
       reads.forEach(read -> read.handleMiss(null));
     }
 
-    private void hedgeReads() {
-      if (!overdue) {
-        overdue = true;
-        overdueCount++;
-      }
-      hedgeTimer = scheduler.schedule(latency.getHedgeMillis(), this::hedgeReads);
-      reads.forEach(Read::sendHedge);
-      queue.drain().forEach(read -> read.rerouteFromNode(node));
-    }
-
     private void handleResult(ReadResult result) {
-      latency.addSample(scheduler.getMillis() - startMillis);
-      finishBatch();
       ByteBuf payload = result.payload();
       for (int index = 0; index < reads.size(); index++) {
         Read read = reads.get(index);
@@ -194,14 +164,6 @@ final class ReadQueue {
         }
       }
       payload.release();
-    }
-
-    private void finishBatch() {
-      hedgeTimer.cancel();
-
-      if (overdue) {
-        overdueCount--;
-      }
     }
   }
 }

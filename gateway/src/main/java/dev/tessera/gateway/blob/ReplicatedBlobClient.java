@@ -59,7 +59,7 @@ public final class ReplicatedBlobClient implements BlobClient {
       MeterRegistry metrics) {
     this.cache = cache;
     VolumeDirectory directory = new VolumeDirectory(mapSupplier, mapRefresher);
-    NodeHealth health = new NodeHealth(scheduler, client, directory, random);
+    WriteTargets health = new WriteTargets(scheduler, client, directory);
     VolumeSelector selector = new VolumeSelector(scheduler, directory, health, random);
     WriteContext context = new WriteContext(scheduler, client, health, selector, generations);
     smallWriter = new BlobWriter(context, cache, BlobRef.SLOTS_PER_BATCH, random, metrics);

@@ -1,6 +1,6 @@
 package dev.tessera.gateway.blob;
 
-import dev.tessera.gateway.blob.NodeHealth.State;
+import dev.tessera.gateway.hedge.PeerState;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.Scheduler;
@@ -30,20 +30,27 @@ final class VolumeSelector {
   /** After this time other volumes are chosen, so that all of them fill evenly. */
   private static final long ROTATION_MILLIS = 60_000;
 
+  /** For the nodes outside a chosen volume. Those inside it are checked at every write. */
+  private static final long STATE_CHECK_PERIOD_MILLIS = 100;
+
   private final Scheduler scheduler;
   private final VolumeDirectory directory;
-  private final NodeHealth health;
+  private final WriteTargets health;
   private final RandomGenerator random;
   private final long seed;
   private final Map<Integer, Integer> rejectedMembershipVersions = new HashMap<>();
+
+  /** The nodes that were not healthy when {@link #targets} was computed. */
+  private Map<NodeRef, PeerState> unhealthyNodes = Map.of();
+
   private List<Target> targets = List.of();
   private boolean full;
   private long mapVersion = -1;
-  private long healthChangeCount;
+  private long nextStateCheckMillis = Long.MIN_VALUE;
   private long rotation;
 
   VolumeSelector(
-      Scheduler scheduler, VolumeDirectory directory, NodeHealth health, RandomGenerator random) {
+      Scheduler scheduler, VolumeDirectory directory, WriteTargets health, RandomGenerator random) {
     this.scheduler = scheduler;
     this.directory = directory;
     this.health = health;
@@ -54,7 +61,15 @@ final class VolumeSelector {
   /** Returns one of the best targets, or null if no volume can store two copies. */
   @Nullable Target selectTarget() {
     refreshTargets();
-    return targets.isEmpty() ? null : targets.get(random.nextInt(targets.size()));
+    Target target = drawTarget();
+    if (target != null
+        && target.skippedNodeId() == 0
+        && target.volume().replicas().stream().noneMatch(this::hasChangedState)) {
+      return target;
+    }
+    nextStateCheckMillis = Long.MIN_VALUE;
+    refreshTargets();
+    return drawTarget();
   }
 
   /** Returns whether every writable volume has a replica with a full disk. */
@@ -68,7 +83,7 @@ final class VolumeSelector {
     return listWritableVolumes().stream()
         .anyMatch(volume ->
             volume.replicas().stream()
-                    .filter(node -> health.getState(node) == State.HEALTHY)
+                    .filter(node -> health.getState(node) == PeerState.HEALTHY)
                     .filter(node -> !nodes.contains(node))
                     .count()
                 >= REPLICA_COUNT - 1);
@@ -78,6 +93,36 @@ final class VolumeSelector {
   void rejectMembership(Volume volume) {
     rejectedMembershipVersions.merge(volume.id(), volume.membershipVersion(), Math::max);
     mapVersion = -1;
+  }
+
+  private @Nullable Target drawTarget() {
+    return targets.isEmpty() ? null : targets.get(random.nextInt(targets.size()));
+  }
+
+  private boolean hasChangedState(NodeRef node) {
+    return health.getState(node) != getRecordedState(node);
+  }
+
+  /** Another thread may change a suspicion, so volumes are compared by these states. */
+  private PeerState getRecordedState(NodeRef node) {
+    return unhealthyNodes.getOrDefault(node, PeerState.HEALTHY);
+  }
+
+  /** Records the state of every node if that is due, and returns whether any has changed. */
+  private boolean recordStates() {
+    if (scheduler.getMillis() < nextStateCheckMillis) {
+      return false;
+    }
+    nextStateCheckMillis = scheduler.getMillis() + STATE_CHECK_PERIOD_MILLIS;
+    Map<NodeRef, PeerState> previous = unhealthyNodes;
+    unhealthyNodes = new HashMap<>();
+    for (NodeRef node : directory.listReplicas()) {
+      PeerState state = health.getState(node);
+      if (state != PeerState.HEALTHY) {
+        unhealthyNodes.put(node, state);
+      }
+    }
+    return !unhealthyNodes.equals(previous);
   }
 
   private List<Volume> listWritableVolumes() {
@@ -91,13 +136,10 @@ final class VolumeSelector {
   private void refreshTargets() {
     long currentMapVersion = directory.getMap().version();
     long currentRotation = scheduler.getMillis() / ROTATION_MILLIS;
-    if (currentMapVersion == mapVersion
-        && health.getChangeCount() == healthChangeCount
-        && currentRotation == rotation) {
+    if (!recordStates() && currentMapVersion == mapVersion && currentRotation == rotation) {
       return;
     }
     mapVersion = currentMapVersion;
-    healthChangeCount = health.getChangeCount();
     rotation = currentRotation;
 
     List<Volume> volumes = listWritableVolumes();
@@ -106,11 +148,11 @@ final class VolumeSelector {
     int lowestCost = Integer.MAX_VALUE;
     for (Volume volume : volumes) {
       List<NodeRef> nodes = new ArrayList<>(volume.replicas());
-      nodes.sort(Comparator.comparing(health::getState));
-      State second = health.getState(nodes.get(1));
-      State worst = health.getState(nodes.get(2));
-      full &= worst == State.FULL;
-      if (worst == State.FULL || second == State.DOWN) {
+      nodes.sort(Comparator.comparing(this::getRecordedState));
+      PeerState second = getRecordedState(nodes.get(1));
+      PeerState worst = getRecordedState(nodes.get(2));
+      full &= worst == PeerState.FULL;
+      if (worst == PeerState.FULL || second == PeerState.FAILING) {
         continue;
       }
       int cost = computeCost(volume, second, worst);
@@ -129,13 +171,13 @@ final class VolumeSelector {
   }
 
   /** Orders volumes by their second-best replica, then their worst, then the coordinator's hint. */
-  private int computeCost(Volume volume, State second, State worst) {
+  private int computeCost(Volume volume, PeerState second, PeerState worst) {
     int deadHint = volume.replicas().stream().anyMatch(directory::isReportedDead) ? 1 : 0;
     int secondRank =
         switch (second) {
           case HEALTHY -> 0;
-          case RECOVERING -> 1;
-          case SLOW, DOWN, FULL -> 2;
+          case BACKOFF -> 1;
+          case OVERDUE, SUSPECTED, FAILING, FULL -> 2;
         };
     return secondRank * 4 + (worst == second ? 0 : 2) + deadHint;
   }

@@ -1,7 +1,8 @@
 package dev.tessera.gateway.blob;
 
-import dev.tessera.gateway.blob.NodeHealth.State;
 import dev.tessera.gateway.blob.VolumeSelector.Target;
+import dev.tessera.gateway.hedge.HedgePolicy;
+import dev.tessera.gateway.hedge.PeerState;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc;
@@ -16,7 +17,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +28,7 @@ import org.jspecify.annotations.Nullable;
  * comparison with one that has answered, so overload, which delays all of them, is no failure.
  */
 final class WriteAttempt {
-  private static final long RPC_TIMEOUT_MILLIS = 5_000;
-  private static final long MIN_SLOW_MILLIS = 400;
   private static final int SLOW_LATENCY_FACTOR = 3;
-  private static final long RECHECK_MILLIS = 50;
 
   private final WriteContext context;
   private final Target target;
@@ -38,11 +38,18 @@ final class WriteAttempt {
   private final ByteBuf payload;
   private final List<BlobRef> blobs = new ArrayList<>();
   private final List<NodeRef> waitingNodes;
+
+  /** The latest call to each node, until it is reported as overdue. */
+  private final Map<NodeRef, CompletableFuture<?>> calls = new HashMap<>();
+
+  private final long minSlowMillis;
   private final long startMillis;
   private final CompletableFuture<Boolean> stored = new CompletableFuture<>();
   private Scheduler.@Nullable Timer slowTimer;
-  private long slowAfterMillis;
-  private long lastRejectionMillis;
+
+  /** Counted down in ticks, so that a pause of this event loop makes no node slow. */
+  private long remainingMillis;
+
   private int rejectionCount;
 
   WriteAttempt(WriteContext context, Target target, long batchId, List<ByteBuf> contents) {
@@ -59,6 +66,10 @@ final class WriteAttempt {
       payloadLength += BlobRange.computeEncodedLength(lengths[slot]);
       blobs.add(BlobRef.of(target.volume().id(), generation, batchId, slot, lengths[slot]));
     }
+    minSlowMillis =
+        blobs.getFirst().isSmall()
+            ? HedgePolicy.WRITE_HEDGE_MILLIS
+            : HedgePolicy.BULK_WRITE_HEDGE_MILLIS;
     payload = ByteBufAllocator.DEFAULT.directBuffer(payloadLength);
     for (int slot = 0; slot < lengths.length; slot++) {
       BlobRange.ofBlob(blobs.get(slot)).encode(contents.get(slot), payload);
@@ -101,8 +112,11 @@ final class WriteAttempt {
             payload,
             small && context.scheduler().getPacingLevel() > 0);
     var method = small ? BlobRpc.WRITE_SMALL_BLOBS : BlobRpc.WRITE_LARGE_BLOBS;
+    CompletableFuture<WriteResult> call =
+        context.client().call(node.address(), method, request, HedgePolicy.CALL_TIMEOUT_MILLIS);
+    calls.put(node, call);
     Futures.onComplete(
-        context.client().call(node.address(), method, request, RPC_TIMEOUT_MILLIS),
+        call,
         result -> handleResult(node, result),
         failure -> handleFailure(node, failure, firstRequest));
   }
@@ -114,7 +128,7 @@ final class WriteAttempt {
     }
     switch (result.status()) {
       case STORED -> handleAcknowledgement(node);
-      case DISK_FULL -> abandonNode(node, State.FULL);
+      case DISK_FULL -> abandonNode(node, PeerState.FULL);
       case STALE_GENERATION -> finishAttempt(false);
       case STALE_MEMBERSHIP -> {
         context.selector().rejectMembership(target.volume());
@@ -128,7 +142,8 @@ final class WriteAttempt {
     if (waitingNodes.isEmpty()) {
       finishAttempt(true);
     } else {
-      slowAfterMillis = Math.max(MIN_SLOW_MILLIS, SLOW_LATENCY_FACTOR * getElapsedMillis());
+      long elapsedMillis = getElapsedMillis();
+      extendWait(Math.max(minSlowMillis, SLOW_LATENCY_FACTOR * elapsedMillis) - elapsedMillis);
       if (slowTimer == null) {
         scheduleSlowCheck();
       }
@@ -141,9 +156,9 @@ final class WriteAttempt {
     }
     if (RpcException.hasCode(failure, RpcException.Code.OVERLOADED)) {
       // Time outside a node's queue says nothing about its disk, so it does not make the node slow.
-      long delayMillis = Math.min(++rejectionCount * RECHECK_MILLIS, MIN_SLOW_MILLIS / 2);
-      lastRejectionMillis = getElapsedMillis();
-      if (getElapsedMillis() < RPC_TIMEOUT_MILLIS) {
+      long delayMillis = HedgePolicy.getRetryDelayMillis(++rejectionCount);
+      extendWait(delayMillis + 2 * minSlowMillis);
+      if (getElapsedMillis() < HedgePolicy.CALL_TIMEOUT_MILLIS) {
         context.scheduler().schedule(delayMillis, () -> sendRequest(node, false));
       } else {
         finishAttempt(false);
@@ -154,28 +169,32 @@ final class WriteAttempt {
     } else if (waitingNodes.size() == target.nodes().size()
         && RpcException.hasCode(failure, RpcException.Code.TIMEOUT)) {
       // No replica has answered, so the first timeout is no reason to skip that one alone.
-      reportWaitingNodesSlow();
       finishAttempt(false);
     } else {
-      abandonNode(node, State.DOWN);
+      abandonNode(node, PeerState.FAILING);
     }
   }
 
+  private void extendWait(long minRemainingMillis) {
+    remainingMillis = Math.max(remainingMillis, minRemainingMillis);
+  }
+
   private void scheduleSlowCheck() {
-    slowTimer = context.scheduler().schedule(RECHECK_MILLIS, this::checkSlowNodes);
+    slowTimer = context.scheduler().schedule(HedgePolicy.TICK_MILLIS, this::checkSlowNodes);
   }
 
   /** Gives up on the nodes that have not answered, if the batch can be stored without them. */
   private void checkSlowNodes() {
-    if (getElapsedMillis()
-            >= slowAfterMillis + (wasRejected() ? lastRejectionMillis + MIN_SLOW_MILLIS : 0)
+    remainingMillis -= HedgePolicy.TICK_MILLIS;
+    if (remainingMillis <= 0
         && (waitingNodes.size() == 1 || context.selector().canAvoid(waitingNodes))) {
       reportWaitingNodesSlow();
     }
-    // Another attempt may have reached its limit first.
+    // The failure detector or another attempt may have given up first.
     if (waitingNodes.stream().allMatch(context.health()::isLagging)) {
       Target next = context.selector().selectTarget();
       if (next != null && Collections.disjoint(next.nodes(), waitingNodes)) {
+        waitingNodes.forEach(context.health()::probeZone);
         finishAttempt(false);
         return;
       }
@@ -184,13 +203,17 @@ final class WriteAttempt {
   }
 
   private void reportWaitingNodesSlow() {
-    waitingNodes.stream()
-        .filter(node -> context.health().getState(node).compareTo(State.SLOW) < 0)
-        .forEach(node -> context.health().reportFailure(node, State.SLOW));
+    for (NodeRef node : waitingNodes) {
+      CompletableFuture<?> call = calls.remove(node);
+      if (call != null) {
+        context.health().reportOverdue(node, call);
+      }
+    }
   }
 
-  private void abandonNode(NodeRef node, State state) {
-    context.health().reportFailure(node, state);
+  private void abandonNode(NodeRef node, PeerState state) {
+    context.health().reportRejection(node, state);
+    context.health().probeZone(node);
     finishAttempt(false);
   }
 

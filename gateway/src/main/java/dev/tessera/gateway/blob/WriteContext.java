@@ -7,6 +7,6 @@ import dev.tessera.rpc.Scheduler;
 record WriteContext(
     Scheduler scheduler,
     RpcClient client,
-    NodeHealth health,
+    WriteTargets health,
     VolumeSelector selector,
     UploadGenerations generations) {}

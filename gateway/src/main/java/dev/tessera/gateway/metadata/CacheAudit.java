@@ -26,7 +26,6 @@ final class CacheAudit {
   private static final Codec<QueryResult> RESULT_CODEC = Codec.of(QueryResult.class);
   private static final int MEAN_HITS_PER_AUDIT = 100;
   private static final long MIN_PERIOD_MILLIS = 50;
-  private static final long REPORT_TIMEOUT_MILLIS = 1_000;
   private static final int MAX_REPORT_ATTEMPT_COUNT = 1_000;
 
   private final GroupCalls calls;
@@ -83,13 +82,8 @@ final class CacheAudit {
   private void sendReport(MetadataRpc.GroupEpoch report, int attemptCount) {
     EpochRecord record = calls.getDirectory().getTable().getRecord(report.groupId());
     Futures.onComplete(
-        calls.call(
-            report.groupId(),
-            record.epoch(),
-            record.leader(),
-            MetadataRpc.REPORT_CORRUPT_WITNESS,
-            report,
-            REPORT_TIMEOUT_MILLIS),
+        calls.callInTerm(
+            report.groupId(), record, record.leader(), MetadataRpc.REPORT_CORRUPT_WITNESS, report),
         _ -> pendingReports.remove(report),
         _ -> {
           if (attemptCount < MAX_REPORT_ATTEMPT_COUNT) {
@@ -116,11 +110,6 @@ final class CacheAudit {
     @Override
     public Query getQuery() {
       return query;
-    }
-
-    @Override
-    public long getMinVersion() {
-      return cachedAsOf;
     }
 
     @Override

@@ -1,8 +1,8 @@
 package dev.tessera.gateway.metadata;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.gateway.hedge.HedgePolicy;
 import dev.tessera.protocol.KeyHashes;
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.EpochRecord;
@@ -10,7 +10,6 @@ import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
 import dev.tessera.protocol.metadata.Query;
-import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
@@ -19,36 +18,26 @@ import dev.tessera.rpc.BatchQueue;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.Quorums;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** One event loop's batches of validations and refills, for one epoch of one group. */
 final class EpochChannel {
+  /** A witness responds or rejects a validation within this time, because it has no disk. */
   private static final long VALIDATE_TIMEOUT_MILLIS = 700;
-  private static final long MIN_READ_TIMEOUT_MILLIS = 400;
-  private static final long MAX_READ_TIMEOUT_MILLIS = 6_400;
-
-  /** How long a replica that failed a refill is avoided. */
-  private static final long FALLBACK_MILLIS = 2_000;
 
   private static final BatchQueue.Policy VALIDATION_POLICY =
       new BatchQueue.Policy(1, 1, 4_096, BatchPacer.Pacing.NONE);
-  private static final BatchQueue.Policy REFILL_POLICY =
-      new BatchQueue.Policy(2, 2, 256, BatchPacer.Pacing.NONE);
-  private static final int SCAN_WEIGHT = 8;
 
   /** A read that waits for the witness or for a replica. */
   interface Reader {
     Query getQuery();
-
-    /** Returns the version that a follower's refill must reach. */
-    long getMinVersion();
 
     void onValidated(long marker, ValidateResponse response);
 
@@ -57,7 +46,10 @@ final class EpochChannel {
 
     void onFailure();
 
-    /** Returns true if the reader needs no refill any more. It then gets none. */
+    /** Called, possibly repeatedly, when the validation is overdue or has failed. */
+    default void onValidationDelayed() {}
+
+    /** Returns true if the reader needs no response any more. It may then get none. */
     default boolean dropIfObsolete() {
       return false;
     }
@@ -67,21 +59,18 @@ final class EpochChannel {
   private final EpochRecord record;
   private final GroupCalls calls;
   private final MetadataCache cache;
+
+  /** The leader, then the followers. */
   private final List<NodeRef> replicas;
+
   private final BatchQueue<Reader> validations;
-  private final BatchQueue<Reader> immediateRefills;
+  private final BatchQueue<Reader> refills;
 
-  /** Refills for which a follower may wait. They would delay the others by a commit. */
-  private final BatchQueue<Reader> waitingRefills;
-
-  private final AdaptiveTimeout readTimeout =
-      new AdaptiveTimeout(MIN_READ_TIMEOUT_MILLIS, MAX_READ_TIMEOUT_MILLIS);
+  /** Refills that a follower could not serve. They go to the leader even during its backoff. */
+  private final BatchQueue<Reader> repeatedRefills;
 
   private final ReadSampler sampler = new ReadSampler();
   private long committedVersion;
-
-  private long replicaFallbackEndMillis = Long.MIN_VALUE;
-  private int fallbackReplicaIndex;
 
   EpochChannel(int groupId, EpochRecord record, GroupCalls calls, MetadataCache cache) {
     this.groupId = groupId;
@@ -89,11 +78,13 @@ final class EpochChannel {
     this.calls = calls;
     this.cache = cache;
     this.committedVersion = Versions.getOpenVersion(record.epoch());
-    this.replicas = record.getReplicasLeaderFirst();
+    this.replicas = new ArrayList<>(record.getReplicasLeaderFirst());
     this.validations =
         new BatchQueue<>(calls.getScheduler(), VALIDATION_POLICY, _ -> 1, this::sendValidations);
-    this.immediateRefills = createRefillQueue();
-    this.waitingRefills = createRefillQueue();
+    this.refills = createRefillQueue(Comparator.comparing(calls.getRefillPolicy()::getState));
+    this.repeatedRefills =
+        createRefillQueue(
+            Comparator.comparing(node -> !calls.getRefillPolicy().getState(node).acceptsHedges()));
   }
 
   int getGroupId() {
@@ -110,8 +101,11 @@ final class EpochChannel {
   }
 
   void requestRefill(Reader reader) {
-    boolean mayWait = reader.getMinVersion() > committedVersion && selectReplicaIndex() != 0;
-    (mayWait ? waitingRefills : immediateRefills).add(reader);
+    refills.add(reader);
+  }
+
+  void repeatRefill(Reader reader) {
+    repeatedRefills.add(reader);
   }
 
   /** Returns the highest version that the leader is known to have applied. */
@@ -123,14 +117,6 @@ final class EpochChannel {
     committedVersion = Math.max(committedVersion, version);
   }
 
-  private BatchQueue<Reader> createRefillQueue() {
-    return new BatchQueue<>(
-        calls.getScheduler(),
-        REFILL_POLICY,
-        reader -> reader.getQuery() instanceof Query.GetObject ? 1 : SCAN_WEIGHT,
-        this::sendRefills);
-  }
-
   private CompletableFuture<?> sendValidations(List<Reader> readers) {
     int[] hashes = new int[readers.size() * ValidateRequest.HASHES_PER_READ];
     int offset = 0;
@@ -140,18 +126,17 @@ final class EpochChannel {
       hashes[offset++] = query.getSecondaryHash();
       hashes[offset++] = KeyHashes.hashBucketState(query.getStart().getBucketId());
     }
-    Reachability reachability = calls.getReachability();
-    boolean relayed = !reachability.isReachable(record.witness().node());
-    ValidateRequest request = new ValidateRequest(groupId, record.epoch(), hashes);
+    boolean confirmsHere =
+        calls.getDirectory().countValidations(readers.size())
+            && calls.getScheduler().getPacingLevel() == 0
+            && replicas.stream().noneMatch(calls.getValidationPolicy()::isSuspected);
     CompletableFuture<ValidateResponse> call =
-        relayed
-            ? callNode(
-                replicas.get(reachability.findReachable(replicas, 0)),
-                WitnessRpc.RELAY_VALIDATE,
-                request,
-                VALIDATE_TIMEOUT_MILLIS)
-            : callNode(
-                record.witness().node(), WitnessRpc.VALIDATE, request, VALIDATE_TIMEOUT_MILLIS);
+        calls
+            .getValidationPolicy()
+            .callAnyNode(
+                calls.selectPaths(record.witness().node(), replicas),
+                node -> validateAt(node, hashes, confirmsHere),
+                () -> reportDelay(readers));
     Futures.onComplete(
         call,
         response -> {
@@ -159,82 +144,107 @@ final class EpochChannel {
             readers.get(index).onValidated(response.markers()[index], response);
           }
         },
-        _ -> readers.forEach(Reader::onFailure));
-    return call;
-  }
-
-  /**
-   * Readers of one query share a refill. It is sent after all of them arrived, with the highest
-   * bound.
-   */
-  private CompletableFuture<?> sendRefills(List<Reader> readers) {
-    readers.removeIf(Reader::dropIfObsolete);
-    if (readers.isEmpty()) {
-      return completedFuture(Empty.INSTANCE);
-    }
-    Map<Query, List<Reader>> readersByQuery = new LinkedHashMap<>();
-    long minVersion = 0;
-    for (Reader reader : readers) {
-      readersByQuery.computeIfAbsent(reader.getQuery(), _ -> new ArrayList<>(1)).add(reader);
-      minVersion = Math.max(minVersion, reader.getMinVersion());
-    }
-    int replicaIndex = selectReplicaIndex();
-    long startMillis = getMillis();
-    long timeoutMillis = readTimeout.getMillis();
-    CompletableFuture<ReadResponse> call =
-        callNode(
-            replicas.get(replicaIndex),
-            MetadataRpc.READ,
-            new ReadRequest(
-                groupId,
-                minVersion,
-                List.copyOf(readersByQuery.keySet()),
-                timeoutMillis / 2,
-                record.epoch(),
-                sampler.takeKeys()),
-            timeoutMillis);
-    Futures.onComplete(
-        call,
-        response -> {
-          readTimeout.recordSuccess(getMillis() - startMillis);
-          if (response.fromLeader()) {
-            observeCommit(response.asOf());
-          }
-          Iterator<QueryResult> results = response.results().iterator();
-          readersByQuery.forEach((query, sharers) -> {
-            CacheEntry entry = new CacheEntry(response.asOf(), results.next());
-            if (response.fromLeader()) {
-              cache.putEntry(query, groupId, entry);
-            }
-            sharers.forEach(reader -> reader.onRefilled(entry, response.fromLeader()));
-          });
-        },
-        failure -> {
-          readTimeout.recordFailure(failure, timeoutMillis);
-          fallbackReplicaIndex = (replicaIndex + 1) % replicas.size();
-          replicaFallbackEndMillis = getMillis() + FALLBACK_MILLIS;
+        _ -> {
+          readers.forEach(Reader::onValidationDelayed);
           readers.forEach(Reader::onFailure);
         });
     return call;
   }
 
-  private int selectReplicaIndex() {
-    return calls
-        .getReachability()
-        .findReachable(replicas, getMillis() < replicaFallbackEndMillis ? fallbackReplicaIndex : 0);
-  }
-
-  private <Q, R> CompletableFuture<R> callNode(
-      NodeRef node, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
-    if (calls.getDirectory().getTable().getRecord(groupId).epoch() != record.epoch()) {
-      return failedFuture(
-          new RpcException(
-              RpcException.Code.UNAVAILABLE, "epoch=" + record.epoch() + " has ended"));
+  /** Notifies {@code sentReaders}, and the readers that are queued behind them. */
+  private void reportDelay(List<Reader> sentReaders) {
+    sentReaders.forEach(Reader::onValidationDelayed);
+    for (Reader reader : validations.drain()) {
+      if (!reader.dropIfObsolete()) {
+        reader.onValidationDelayed();
+        validations.add(reader);
+      }
     }
-    return calls.call(groupId, record.epoch(), node, method, request, timeoutMillis);
   }
 
-  private long getMillis() {
-    return calls.getScheduler().getMillis();
+  /**
+   * With {@code confirmsHere}, the fence set is asked beside the witness and not by it, which saves
+   * a round trip and costs messages. Both start after the reads arrived, so their order is
+   * irrelevant.
+   */
+  private CompletableFuture<ValidateResponse> validateAt(
+      NodeRef node, int[] hashes, boolean confirmsHere) {
+    ValidateRequest request = new ValidateRequest(groupId, record.epoch(), hashes);
+    if (!node.equals(record.witness().node())) {
+      return callForValidation(node, WitnessRpc.RELAY_VALIDATE, request);
+    }
+    if (!confirmsHere) {
+      return callForValidation(node, WitnessRpc.VALIDATE, request);
+    }
+    CompletableFuture<ValidateResponse> markers =
+        callForValidation(node, WitnessRpc.READ_MARKERS, request);
+    return Quorums.callNodes(record.fenceSet(), record.getMajority(), this::confirmEpoch)
+        .thenCompose(_ -> markers);
+  }
+
+  private CompletableFuture<Empty> confirmEpoch(NodeRef node) {
+    MetadataRpc.GroupEpoch epoch = new MetadataRpc.GroupEpoch(groupId, record.epoch());
+    return callForValidation(
+            node, MetadataRpc.CONFIRM, new MetadataRpc.ConfirmRequest(node.id(), List.of(epoch)))
+        .thenApply(response -> {
+          if (response.results().getFirst() != MetadataRpc.EpochStatus.OPEN) {
+            throw new RpcException(
+                RpcException.Code.UNAVAILABLE, "nodeId=" + node.id() + " did not confirm " + epoch);
+          }
+          return Empty.INSTANCE;
+        });
+  }
+
+  private <Q, R> CompletableFuture<R> callForValidation(
+      NodeRef node, RpcMethod<Q, R> method, Q request) {
+    return calls.callInEpoch(
+        groupId, record.epoch(), node, method, request, VALIDATE_TIMEOUT_MILLIS);
+  }
+
+  private BatchQueue<Reader> createRefillQueue(Comparator<NodeRef> replicaOrder) {
+    return QueryBatch.createQueue(
+        calls.getScheduler(), Reader::getQuery, readers -> sendRefills(readers, replicaOrder));
+  }
+
+  private CompletableFuture<?> sendRefills(List<Reader> readers, Comparator<NodeRef> replicaOrder) {
+    readers.removeIf(Reader::dropIfObsolete);
+    if (readers.isEmpty()) {
+      return completedFuture(Empty.INSTANCE);
+    }
+    QueryBatch<Reader> batch = new QueryBatch<>(readers, Reader::getQuery);
+    ReadRequest request = batch.createRequest(groupId, record.epoch(), sampler.takeKeys());
+    CompletableFuture<ReadResponse> call =
+        calls
+            .getRefillPolicy()
+            .callAnyNode(
+                replicas.stream().sorted(replicaOrder).toList(),
+                node ->
+                    calls.callInEpoch(
+                        groupId,
+                        record.epoch(),
+                        node,
+                        MetadataRpc.READ,
+                        request,
+                        HedgePolicy.CALL_TIMEOUT_MILLIS),
+                () -> {});
+    Futures.onComplete(
+        call,
+        response -> {
+          if (response.fromLeader()) {
+            observeCommit(response.asOf());
+          }
+          batch.distributeResults(
+              response,
+              (query, entry) -> {
+                if (response.fromLeader()) {
+                  cache.putEntry(query, groupId, entry);
+                }
+              },
+              (reader, entry) -> reader.onRefilled(entry, response.fromLeader()));
+        },
+        _ -> readers.forEach(Reader::onFailure));
+    // The followers take turns, so that a retry does not return to one that lags.
+    Collections.rotate(replicas.subList(1, replicas.size()), 1);
+    return call;
   }
 }

@@ -1,15 +1,20 @@
 package dev.tessera.gateway.metadata;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.gateway.hedge.HedgePolicy;
 import dev.tessera.protocol.ObjectKey;
-import dev.tessera.rpc.Futures;
+import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.Scheduler;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * One event loop's calls to groups and witnesses. A slow call makes the directory look for a new
@@ -17,64 +22,76 @@ import java.util.concurrent.CompletableFuture;
  * replacement takes.
  */
 final class GroupCalls {
-  /** The longest time for which a read is retried before it fails. */
-  static final long REQUEST_TIMEOUT_MILLIS = 10_000;
-
-  private static final long RETRY_DELAY_MILLIS = 10;
-  private static final long WATCH_PERIOD_MILLIS = 25;
-  private static final long SLOW_CALL_MILLIS = 100;
-
-  private record Call(int groupId, int epoch, long startMillis, CompletableFuture<?> result) {}
+  /** Below the time that a failover takes, and above the latency of a write under load. */
+  private static final long ROUTE_CHECK_MILLIS = HedgePolicy.WRITE_HEDGE_MILLIS / 2;
 
   private final Scheduler scheduler;
   private final RpcClient rpc;
   private final GroupDirectory directory;
-  private final Reachability reachability;
-  private final List<Call> calls = new ArrayList<>();
+  private final HedgePolicy routeChecks;
+  private final HedgePolicy validationPolicy;
+  private final HedgePolicy refillPolicy;
   private List<Runnable> retries = new ArrayList<>();
-  private boolean watching;
 
   GroupCalls(Scheduler scheduler, RpcClient rpc, GroupDirectory directory) {
     this.scheduler = scheduler;
     this.rpc = rpc;
     this.directory = directory;
-    this.reachability = new Reachability(scheduler, rpc);
+    this.routeChecks = createPolicy(ROUTE_CHECK_MILLIS);
+    this.validationPolicy = createPolicy(HedgePolicy.READ_HEDGE_MILLIS);
+    this.refillPolicy = createPolicy(HedgePolicy.READ_HEDGE_MILLIS);
   }
 
   Scheduler getScheduler() {
     return scheduler;
   }
 
-  Reachability getReachability() {
-    return reachability;
-  }
-
   GroupDirectory getDirectory() {
     return directory;
   }
 
-  /** Calls {@code node}, which the record of {@code epoch} names. */
-  <Q, R> CompletableFuture<R> call(
+  EpochRecord getRecord(int groupId) {
+    return directory.getTable().getRecord(groupId);
+  }
+
+  HedgePolicy getValidationPolicy() {
+    return validationPolicy;
+  }
+
+  HedgePolicy getRefillPolicy() {
+    return refillPolicy;
+  }
+
+  HedgePolicy createPolicy(long minHedgeMillis) {
+    return new HedgePolicy(scheduler, rpc.getFailureDetector(), minHedgeMillis);
+  }
+
+  /** Returns two nodes to try: {@code target} unless it is suspected, then relays to it. */
+  List<NodeRef> selectPaths(NodeRef target, List<NodeRef> relays) {
+    List<NodeRef> nodes = new ArrayList<>(relays);
+    nodes.remove(target);
+    nodes.addFirst(target);
+    nodes.sort(Comparator.comparing(routeChecks::isSuspected));
+    return nodes.subList(0, Math.min(2, nodes.size()));
+  }
+
+  /** Calls {@code node} with a request that is obsolete once {@code epoch} has a successor. */
+  <Q, R> CompletableFuture<R> callInEpoch(
       int groupId, int epoch, NodeRef node, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
-    CompletableFuture<R> result = new CompletableFuture<>();
-    Call call = new Call(groupId, epoch, scheduler.getMillis(), result);
-    calls.add(call);
-    Futures.onComplete(
-        rpc.call(node.address(), method, request, timeoutMillis),
-        response -> {
-          calls.remove(call);
-          result.complete(response);
-        },
-        failure -> {
-          calls.remove(call);
-          reachability.recordFailure(node, failure);
-          result.completeExceptionally(failure);
-        });
-    if (!watching) {
-      watching = true;
-      scheduler.schedule(WATCH_PERIOD_MILLIS, this::watchCalls);
-    }
-    return result;
+    return callWhile(
+        groupId, latest -> latest.epoch() == epoch, node, method, request, timeoutMillis);
+  }
+
+  /** Calls {@code node} with a request that is obsolete once another term has opened an epoch. */
+  <Q, R> CompletableFuture<R> callInTerm(
+      int groupId, EpochRecord record, NodeRef node, RpcMethod<Q, R> method, Q request) {
+    return callWhile(
+        groupId,
+        latest -> latest.term() == record.term(),
+        node,
+        method,
+        request,
+        HedgePolicy.CALL_TIMEOUT_MILLIS);
   }
 
   /**
@@ -84,7 +101,7 @@ final class GroupCalls {
     directory.requestRefresh(groupId);
     if (retries.isEmpty()) {
       scheduler.schedule(
-          RETRY_DELAY_MILLIS,
+          HedgePolicy.TICK_MILLIS,
           () -> {
             List<Runnable> due = retries;
             retries = new ArrayList<>();
@@ -100,25 +117,34 @@ final class GroupCalls {
         "The metadata group of key=" + key + " did not answer in time");
   }
 
-  private void watchCalls() {
-    long nowMillis = scheduler.getMillis();
-    for (Call call : List.copyOf(calls)) {
-      if (nowMillis - call.startMillis() < SLOW_CALL_MILLIS) {
-        break;
-      }
-      if (directory.getTable().getRecord(call.groupId()).epoch() == call.epoch()) {
-        directory.requestRefresh(call.groupId());
-      } else {
-        calls.remove(call);
-        call.result()
-            .completeExceptionally(
-                new RpcException(
-                    RpcException.Code.UNAVAILABLE, "epoch=" + call.epoch() + " has ended"));
-      }
+  private <Q, R> CompletableFuture<R> callWhile(
+      int groupId,
+      Predicate<EpochRecord> isCurrent,
+      NodeRef node,
+      RpcMethod<Q, R> method,
+      Q request,
+      long timeoutMillis) {
+    if (!isCurrent.test(getRecord(groupId))) {
+      return failedFuture(createObsoleteException(groupId));
     }
-    watching = !calls.isEmpty();
-    if (watching) {
-      scheduler.schedule(WATCH_PERIOD_MILLIS, this::watchCalls);
-    }
+    // A copy, so that an obsolete call's outcome still reaches the failure detector.
+    CompletableFuture<R> result = rpc.call(node.address(), method, request, timeoutMillis).copy();
+    routeChecks.watchCall(
+        node,
+        result,
+        () -> {
+          if (isCurrent.test(getRecord(groupId))) {
+            directory.requestRefresh(groupId);
+          } else {
+            result.completeExceptionally(createObsoleteException(groupId));
+          }
+          return true;
+        });
+    return result;
+  }
+
+  private static RpcException createObsoleteException(int groupId) {
+    return new RpcException(
+        RpcException.Code.UNAVAILABLE, "groupId=" + groupId + " has a later epoch");
   }
 }

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
@@ -36,6 +37,9 @@ public final class GroupDirectory {
   /** Keeps each clock's step below the limit of {@link GroupClocks} if only one replica answers. */
   private static final int MAX_PERIODS_PER_CYCLE = 6;
 
+  /** 1,000 reads/s. Above that, the witness's shared confirmation rounds save too many messages. */
+  private static final int MAX_IDLE_VALIDATIONS_PER_PERIOD = 250;
+
   private final Scheduler scheduler;
   private final RpcClient rpc;
   private final Supplier<ClusterMap> clusterMap;
@@ -45,6 +49,8 @@ public final class GroupDirectory {
   private final Set<String> polledAddresses = new HashSet<>();
   private final Set<Integer> groupsToRefresh = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean refreshScheduled = new AtomicBoolean();
+  private final AtomicInteger validationCount = new AtomicInteger();
+  private volatile boolean wasIdle = true;
   private volatile RoutingTable table = RoutingTable.EMPTY;
   private Map<String, String> zonesByAddress = Map.of();
   private long zonesMapVersion = -1;
@@ -71,6 +77,7 @@ public final class GroupDirectory {
     scheduler.scheduleRepeating(
         POLL_PERIOD_MILLIS,
         () -> {
+          wasIdle = validationCount.getAndSet(0) < MAX_IDLE_VALIDATIONS_PER_PERIOD;
           clocks.observeClocks(List.of());
           pollNextNodes();
         });
@@ -103,6 +110,14 @@ public final class GroupDirectory {
   /** Callable from any thread. */
   void observeCommit(int groupId, long version) {
     committedVersions.merge(groupId, version, Math::max);
+  }
+
+  /** Counts validated reads, and returns whether the gateway has few. Callable from any thread. */
+  boolean countValidations(int readCount) {
+    // The first comparison spares the loops of a busy gateway a contended write.
+    return validationCount.get() < MAX_IDLE_VALIDATIONS_PER_PERIOD
+        && validationCount.addAndGet(readCount) < MAX_IDLE_VALIDATIONS_PER_PERIOD
+        && wasIdle;
   }
 
   /** Polls a group's replicas soon. Callable from any thread. */

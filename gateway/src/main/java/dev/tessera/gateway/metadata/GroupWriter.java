@@ -2,6 +2,7 @@ package dev.tessera.gateway.metadata;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.gateway.hedge.HedgePolicy;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.Mutation;
@@ -13,7 +14,6 @@ import dev.tessera.rpc.BatchPacer;
 import dev.tessera.rpc.BatchQueue;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
-import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,8 +30,6 @@ final class GroupWriter {
   private static final BatchQueue.Policy REQUEST_POLICY =
       new BatchQueue.Policy(
           4, 4, 256 << 10, new BatchPacer.Pacing(3, 3, BatchPacer.Pacing.WRITE_TICK_MILLIS));
-  private static final long MIN_WRITE_TIMEOUT_MILLIS = 1_000;
-  private static final long MAX_WRITE_TIMEOUT_MILLIS = 4_000;
 
   /** A write this close to its deadline fails alone, so that it cannot expire its whole batch. */
   private static final long MIN_REMAINING_MILLIS = 1_000;
@@ -68,8 +66,7 @@ final class GroupWriter {
   private final CommitListener listener;
   private final long clientId;
   private final BatchQueue<PendingWrite> queue;
-  private final AdaptiveTimeout writeTimeout =
-      new AdaptiveTimeout(MIN_WRITE_TIMEOUT_MILLIS, MAX_WRITE_TIMEOUT_MILLIS);
+  private final HedgePolicy policy;
   private long nextSequence;
 
   GroupWriter(int groupId, GroupCalls calls, long clientId, CommitListener listener) {
@@ -77,6 +74,7 @@ final class GroupWriter {
     this.calls = calls;
     this.clientId = clientId;
     this.listener = listener;
+    this.policy = calls.createPolicy(HedgePolicy.WRITE_HEDGE_MILLIS);
     this.queue =
         new BatchQueue<>(
             calls.getScheduler(),
@@ -144,20 +142,19 @@ final class GroupWriter {
       failWrites(writes);
       return;
     }
-    EpochRecord record = calls.getDirectory().getTable().getRecord(groupId);
-    List<NodeRef> replicas = record.getReplicasLeaderFirst();
-    int replicaIndex = calls.getReachability().findReachable(replicas, 0);
-    long timeoutMillis = writeTimeout.getMillis();
+    EpochRecord record = calls.getRecord(groupId);
     Futures.onComplete(
-        calls.call(
-            groupId,
-            record.epoch(),
-            replicas.get(replicaIndex),
-            replicaIndex == 0 ? MetadataRpc.WRITE : MetadataRpc.RELAY_WRITE,
-            request,
-            timeoutMillis),
+        policy.callAnyNode(
+            calls.selectPaths(record.leader(), record.fenceSet()),
+            node ->
+                calls.callInTerm(
+                    groupId,
+                    record,
+                    node,
+                    node.equals(record.leader()) ? MetadataRpc.WRITE : MetadataRpc.RELAY_WRITE,
+                    request),
+            () -> {}),
         result -> {
-          writeTimeout.recordSuccess(calls.getScheduler().getMillis() - nowMillis);
           finished.complete(Empty.INSTANCE);
           if (result instanceof WriteResult.Applied applied) {
             completeWrites(writes, applied);
@@ -165,9 +162,12 @@ final class GroupWriter {
             failWrites(writes);
           }
         },
-        failure -> {
-          writeTimeout.recordFailure(failure, timeoutMillis);
-          calls.retryLater(groupId, () -> sendRequest(request, writes, finished));
+        _ -> {
+          if (calls.getRecord(groupId).epoch() == record.epoch()) {
+            calls.retryLater(groupId, () -> sendRequest(request, writes, finished));
+          } else {
+            sendRequest(request, writes, finished);
+          }
         });
   }
 

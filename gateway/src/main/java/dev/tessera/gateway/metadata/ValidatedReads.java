@@ -3,6 +3,7 @@ package dev.tessera.gateway.metadata;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.gateway.hedge.HedgePolicy;
 import dev.tessera.gateway.metadata.RoutingTable.Route;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
@@ -30,6 +31,7 @@ final class ValidatedReads {
   private final MetadataCache cache;
   private final CacheAudit audit;
   private final Map<Integer, EpochChannel> channels = new HashMap<>();
+  private final ReadIndexHedges hedges;
   private int pendingCount;
 
   ValidatedReads(
@@ -37,6 +39,7 @@ final class ValidatedReads {
     this.calls = calls;
     this.cache = cache;
     this.audit = new CacheAudit(calls, random, metrics);
+    this.hedges = new ReadIndexHedges(calls, cache, metrics);
   }
 
   CompletableFuture<QueryResult> readQuery(Query query, Requester requester) {
@@ -46,14 +49,15 @@ final class ValidatedReads {
               RpcException.Code.OVERLOADED, "pendingCount=" + pendingCount + " reads are waiting"));
     }
     pendingCount++;
+    hedges.countRead();
     PendingRead read =
         new PendingRead(
             query,
             requester,
-            calls.getScheduler().getMillis() + GroupCalls.REQUEST_TIMEOUT_MILLIS,
-            new CompletableFuture<>());
+            calls.getScheduler().getMillis() + HedgePolicy.READ_TIMEOUT_MILLIS,
+            () -> pendingCount--);
     startAttempt(read);
-    return read.result();
+    return read.getResult();
   }
 
   /** Notes a version that a write of this loop has shown to be committed. */
@@ -64,23 +68,8 @@ final class ValidatedReads {
     }
   }
 
-  private record PendingRead(
-      Query query,
-      Requester requester,
-      long deadlineMillis,
-      CompletableFuture<QueryResult> result) {}
-
-  /** Fails {@code read} if its requester has stopped waiting, and returns whether it did. */
-  private boolean failIfAbandoned(PendingRead read) {
-    if (read.requester().isWaiting()) {
-      return false;
-    }
-    failRead(read, new ReadAbandonedException());
-    return true;
-  }
-
   private void startAttempt(PendingRead read) {
-    Route route = calls.getDirectory().getTable().findRoute(read.query().getStart());
+    Route route = calls.getDirectory().getTable().findRoute(read.getQuery().getStart());
     if (route == null) {
       retryRead(read, GroupDirectory.ALL_GROUPS);
       return;
@@ -94,22 +83,17 @@ final class ValidatedReads {
   }
 
   private void retryRead(PendingRead read, int groupId) {
-    if (calls.getScheduler().getMillis() < read.deadlineMillis()) {
+    if (calls.getScheduler().getMillis() >= read.getDeadlineMillis()) {
+      read.failRead(GroupCalls.createTimeoutException(read.getQuery().getStart()));
+    } else if (!read.finishIfAbandoned()) {
       calls.retryLater(
           groupId,
           () -> {
-            if (!failIfAbandoned(read)) {
+            if (!read.finishIfAbandoned()) {
               startAttempt(read);
             }
           });
-    } else {
-      failRead(read, GroupCalls.createTimeoutException(read.query().getStart()));
     }
-  }
-
-  private void failRead(PendingRead read, RuntimeException failure) {
-    pendingCount--;
-    read.result().completeExceptionally(failure);
   }
 
   /**
@@ -132,11 +116,12 @@ final class ValidatedReads {
     private boolean refilling;
     private boolean fromLeader;
     private boolean missed;
+    private boolean repeated;
     private boolean failed;
 
     Attempt(PendingRead read, Route route, EpochChannel channel) {
       this.read = read;
-      this.query = read.query().clipTo(route.getEnd());
+      this.query = read.getQuery().clipTo(route.getEnd());
       this.cacheKey = MetadataCache.createKey(query);
       this.arrivalVersion = route.owned().arrivalVersion();
       this.channel = channel;
@@ -156,8 +141,8 @@ final class ValidatedReads {
     }
 
     @Override
-    public long getMinVersion() {
-      return Math.max(minVersion, floor);
+    public void onValidationDelayed() {
+      hedges.hedgeRead(channel.getGroupId(), read, query);
     }
 
     @Override
@@ -196,7 +181,7 @@ final class ValidatedReads {
 
     @Override
     public boolean dropIfObsolete() {
-      failed = failed || failIfAbandoned(read);
+      failed = failed || read.finishIfAbandoned();
       return failed;
     }
 
@@ -206,6 +191,25 @@ final class ValidatedReads {
       channel.requestRefill(this);
     }
 
+    /** The follower lacks a write. The first repetition is immediate, for a leader that is back. */
+    private void repeatRefill() {
+      refilling = true;
+      if (!repeated) {
+        repeated = true;
+        channel.repeatRefill(this);
+      } else {
+        retryStep(() -> channel.repeatRefill(this));
+      }
+    }
+
+    private void retryStep(Runnable step) {
+      if (calls.getScheduler().getMillis() < read.getDeadlineMillis()) {
+        calls.retryLater(channel.getGroupId(), step);
+      } else {
+        onFailure();
+      }
+    }
+
     private void checkEntry() {
       if (!validated || refilling || dropIfObsolete()) {
         return;
@@ -213,7 +217,7 @@ final class ValidatedReads {
       CacheEntry refilled = entry;
       if (refilled != null && fromLeader) {
         finishRead(refilled);
-      } else if (refilled != null && refilled.asOf() >= getMinVersion()) {
+      } else if (refilled != null && refilled.asOf() >= Math.max(minVersion, floor)) {
         if (refilled.asOf() <= channel.getCommittedVersion()) {
           acceptFollowerEntry(refilled);
         } else {
@@ -223,10 +227,12 @@ final class ValidatedReads {
         CacheEntry cached =
             cache.findValidEntry(
                 query, cacheKey, channel.getGroupId(), minVersion, floor, renewalVersion);
-        if (cached == null) {
+        if (cached != null) {
+          finishRead(cached);
+        } else if (refilled == null) {
           startRefill();
         } else {
-          finishRead(cached);
+          repeatRefill();
         }
       }
     }
@@ -239,10 +245,8 @@ final class ValidatedReads {
       }
       if (Math.min(marker, refilled.asOf()) <= appliedVersion) {
         acceptFollowerEntry(refilled);
-      } else if (calls.getScheduler().getMillis() < read.deadlineMillis()) {
-        calls.retryLater(channel.getGroupId(), () -> channel.requestValidation(this));
       } else {
-        onFailure();
+        retryStep(() -> channel.requestValidation(this));
       }
     }
 
@@ -252,19 +256,15 @@ final class ValidatedReads {
     }
 
     private void finishRead(CacheEntry valid) {
-      switch (valid.result()) {
-        case QueryResult.WrongRange _ -> onFailure();
-        case QueryResult.BucketClosed _ ->
-            failRead(read, new BucketClosedException(query.getStart().getBucketId()));
-        default -> {
-          cache.countRead(!missed);
-          if (!missed) {
-            audit.sampleHit(channel, query, valid);
-          }
-          pendingCount--;
-          read.result().complete(valid.result());
-        }
+      if (valid.result() instanceof QueryResult.WrongRange) {
+        onFailure();
+        return;
       }
+      cache.countRead(!missed);
+      if (!missed) {
+        audit.sampleHit(channel, query, valid);
+      }
+      read.completeRead(valid.result());
     }
   }
 }

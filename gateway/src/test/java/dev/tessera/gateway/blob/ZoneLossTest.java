@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.cache.BlobCache;
 import dev.tessera.gateway.VirtualScheduler;
-import dev.tessera.protocol.blob.BlobRpc.ReadBlobs;
-import dev.tessera.protocol.blob.BlobRpc.ReadResult;
 import dev.tessera.protocol.blob.BlobRpc.WriteResult;
 import dev.tessera.protocol.blob.BlobRpc.WriteStatus;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.HeartbeatDetector;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
@@ -28,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,10 +41,11 @@ class ZoneLossTest implements RpcClient {
   private final VirtualScheduler scheduler = new VirtualScheduler();
   private final MeterRegistry metrics = new SimpleMeterRegistry();
   private ClusterMap map = createMap(ZONE_SIZE);
+  private final HeartbeatDetector detector = new HeartbeatDetector(scheduler, this);
   private final BlobClient client =
       new ReplicatedBlobClient(
           scheduler,
-          this,
+          detector.monitorClient(this),
           new SplittableRandom(1),
           () -> map,
           () -> completedFuture(Empty.INSTANCE),
@@ -59,6 +60,11 @@ class ZoneLossTest implements RpcClient {
 
   /** The latency of a call to a node that is up. */
   private LongSupplier latencyMillis = () -> 2;
+
+  @BeforeEach
+  void startDetector() {
+    detector.start();
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -173,10 +179,7 @@ class ZoneLossTest implements RpcClient {
     } else {
       @SuppressWarnings("unchecked")
       R response =
-          (R)
-              (request instanceof ReadBlobs
-                  ? new ReadResult(List.of(), Unpooled.EMPTY_BUFFER)
-                  : new WriteResult(WriteStatus.STORED, 0));
+          (R) (request instanceof Empty ? request : new WriteResult(WriteStatus.STORED, 0));
       scheduler.schedule(latencyMillis.getAsLong(), () -> result.complete(response));
       scheduler.schedule(
           timeoutMillis,

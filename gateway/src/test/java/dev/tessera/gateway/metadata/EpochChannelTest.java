@@ -24,15 +24,11 @@ class EpochChannelTest extends MockGroup {
 
   @ParameterizedTest
   @ValueSource(ints = {500, 3_000})
-  void getsResultsFromASlowReplicaAndThenReturnsToTheShortTimeout(int latencyMillis) {
+  void getsResultsFromASlowReplica(int latencyMillis) {
     replicaLatencyMillis = latencyMillis;
     channel.requestRefill(new RepeatingReader());
     scheduler.advanceClock(30_000);
     assertThat(refillCount).isGreaterThanOrEqualTo(27_000 / latencyMillis);
-
-    replicaLatencyMillis = 10;
-    scheduler.advanceClock(5_000);
-    assertThat(lastTimeoutMillis).isEqualTo(400);
   }
 
   @Override
@@ -50,11 +46,6 @@ class EpochChannelTest extends MockGroup {
     @Override
     public Query getQuery() {
       return new Query.GetObject(ObjectKey.of(1, "key"));
-    }
-
-    @Override
-    public long getMinVersion() {
-      return 0;
     }
 
     @Override

@@ -12,7 +12,6 @@ import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.metadata.WitnessIdentity;
-import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
@@ -49,6 +48,9 @@ abstract class MockGroup implements RpcClient {
   /** The timeout of the last call that was passed to {@link #handleRequest}. */
   long lastTimeoutMillis;
 
+  RpcMethod<?, ?> lastMethod;
+  int confirmationCount;
+
   @BeforeEach
   void startDirectory() {
     directory.start();
@@ -68,8 +70,13 @@ abstract class MockGroup implements RpcClient {
         () ->
             response.completeExceptionally(
                 new RpcException(RpcException.Code.TIMEOUT, "No response")));
-    if (method.equals(WitnessRpc.IDENTIFY)) {
-      scheduler.schedule(1, () -> response.complete(RECORD.witness()));
+    if (method.equals(MetadataRpc.CONFIRM)) {
+      confirmationCount++;
+      scheduler.schedule(
+          1,
+          () ->
+              response.complete(
+                  new MetadataRpc.ConfirmResponse(List.of(MetadataRpc.EpochStatus.OPEN))));
     } else if (request instanceof Empty) {
       GroupStatus status =
           new GroupStatus(
@@ -78,6 +85,7 @@ abstract class MockGroup implements RpcClient {
           1, () -> response.complete(new MetadataRpc.GroupStatuses(List.of(status), 0)));
     } else {
       lastTimeoutMillis = timeoutMillis;
+      lastMethod = method;
       handleRequest(request, response);
     }
     return (CompletableFuture<R>) response;

@@ -89,7 +89,9 @@ class ValidatedReadsTest extends MockGroup {
 
   @Override
   void handleRequest(Object request, CompletableFuture<Object> response) {
-    if (request instanceof MetadataRpc.ReadRequest read) {
+    if (lastMethod.equals(MetadataRpc.READ_LINEARIZABLE)) {
+      rejectRequest(response);
+    } else if (request instanceof MetadataRpc.ReadRequest read) {
       refilledQueryCount += read.queries().size();
       List<QueryResult> results =
           Collections.nCopies(read.queries().size(), new QueryResult.Absent());
@@ -100,11 +102,15 @@ class ValidatedReadsTest extends MockGroup {
           new long[((ValidateRequest) request).hashes().length / ValidateRequest.HASHES_PER_READ];
       scheduler.schedule(1, () -> response.complete(new ValidateResponse(1, markers, 0, 1)));
     } else {
-      scheduler.schedule(
-          1,
-          () ->
-              response.completeExceptionally(
-                  new RpcException(RpcException.Code.UNAVAILABLE, "Injected failure")));
+      rejectRequest(response);
     }
+  }
+
+  private void rejectRequest(CompletableFuture<Object> response) {
+    scheduler.schedule(
+        1,
+        () ->
+            response.completeExceptionally(
+                new RpcException(RpcException.Code.UNAVAILABLE, "Injected failure")));
   }
 }

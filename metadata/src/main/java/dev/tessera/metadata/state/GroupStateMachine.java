@@ -61,14 +61,13 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   }
 
   /**
-   * Runs {@code reader} on the cache alone, at the last applied state. Returns null if that is
-   * below {@code minVersion}, or at the first miss.
+   * Runs {@code reader} on the cache alone, at the last applied state. Returns null at the first
+   * miss.
    */
-  public <T> @Nullable T readCache(
-      long minVersion, BiFunction<KeyValueView, GroupState, T> reader) {
+  public <T> @Nullable T readCache(BiFunction<KeyValueView, GroupState, T> reader) {
     CacheGeneration generation = cachedRows;
     GroupState current = state;
-    if (store == null || current.version() < minVersion) {
+    if (store == null) {
       return null;
     }
     return MissingView.runOrNull(view ->

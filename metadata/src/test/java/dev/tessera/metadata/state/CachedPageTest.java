@@ -87,17 +87,15 @@ class CachedPageTest {
   void answersWithoutTheStoreAfterOneScanAndFollowsWrites() {
     Query listing = createListing("a/", "/", 1000);
     group.write(createPut("a/1", "first"));
-    assertThat(group.evaluateFromCache(listing, 0)).isNull();
+    assertThat(group.evaluateFromCache(listing)).isNull();
     group.evaluate(listing);
 
     group.write(createPut("a/1", "second"), createPut("a/b/1", "third"));
     group.changeEpoch(new RangeChange.Keep());
-    long version = group.getState().version();
 
-    assertThat(group.evaluateFromCache(listing, version))
+    assertThat(group.evaluateFromCache(listing))
         .usingRecursiveComparison()
         .isEqualTo(group.evaluate(listing));
-    assertThat(group.evaluateFromCache(listing, version + 1)).isNull();
   }
 
   @Test
@@ -106,12 +104,12 @@ class CachedPageTest {
     group.evaluate(listing);
     for (int count = 0; count < 200; count++) {
       group.write(createPut("a/1", "read"));
-      assertThat(group.evaluateFromCache(listing, 0)).isNotNull();
+      assertThat(group.evaluateFromCache(listing)).isNotNull();
     }
     for (int count = 0; count < 200; count++) {
       group.write(createPut("a/1", "unread"));
     }
-    assertThat(group.evaluateFromCache(listing, 0)).isNull();
+    assertThat(group.evaluateFromCache(listing)).isNull();
   }
 
   private static Query createListing(String prefix, String delimiter, int maxEntries) {

@@ -184,9 +184,9 @@ public final class TestGroup implements GroupStateMachine.Listener {
     return expected;
   }
 
-  /** Returns null unless the cache alone answers {@code query} at {@code minVersion} or later. */
-  QueryResult evaluateFromCache(Query query, long minVersion) {
-    return machine.readCache(minVersion, createReader(query));
+  /** Returns null unless the cache alone answers {@code query}. */
+  QueryResult evaluateFromCache(Query query) {
+    return machine.readCache(createReader(query));
   }
 
   private static BiFunction<KeyValueView, GroupState, QueryResult> createReader(Query query) {

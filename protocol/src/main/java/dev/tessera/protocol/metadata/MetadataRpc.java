@@ -51,14 +51,17 @@ public final class MetadataRpc {
   public static final RpcMethod<WriteRequest, WriteResult> RELAY_WRITE =
       RpcMethod.of(50, "relayWrite", WriteRequest.class, WriteResult.class);
 
+  /** To the leader: a read behind ReadIndex, which needs no validation and ignores the epoch. */
+  public static final RpcMethod<ReadRequest, ReadResponse> READ_LINEARIZABLE =
+      RpcMethod.of(57, "readLinearizable", ReadRequest.class, ReadResponse.class);
+
   private MetadataRpc() {}
 
   /** The groups of one node, and its wall clock. */
   public record GroupStatuses(List<GroupStatus> groups, long wallClockMillis) {}
 
   /**
-   * Queries to answer from one snapshot, once the replica has applied {@code minVersion}. The
-   * leader of {@code epoch} does not wait.
+   * Queries to answer from one snapshot of the replica's applied state.
    *
    * @param maxWaitMillis a request that has waited longer fails with {@code OVERLOADED},
    *     unevaluated
@@ -66,7 +69,6 @@ public final class MetadataRpc {
    */
   public record ReadRequest(
       int groupId,
-      long minVersion,
       List<Query> queries,
       long maxWaitMillis,
       int epoch,

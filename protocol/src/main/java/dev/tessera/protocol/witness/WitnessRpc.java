@@ -24,6 +24,10 @@ public final class WitnessRpc {
   public static final RpcMethod<ValidateRequest, ValidateResponse> RELAY_VALIDATE =
       RpcMethod.of(46, "relayValidate", ValidateRequest.class, ValidateResponse.class);
 
+  /** Like {@link #VALIDATE}, but the caller must have the fence set confirm the epoch. */
+  public static final RpcMethod<ValidateRequest, ValidateResponse> READ_MARKERS =
+      RpcMethod.of(29, "readMarkers", ValidateRequest.class, ValidateResponse.class);
+
   private WitnessRpc() {}
 
   /**

@@ -71,7 +71,10 @@ class MutantTest {
           new Mutant(Rule.ANCESTOR_PREFIX_HASHES, WITNESS_FAILOVER, P2_FRESHNESS),
           new Mutant(
               List.of(Rule.APPLY_TIME_EPOCH_CHECK, Rule.NO_PROPOSAL_AFTER_SEAL), MOVES, P5_FENCING),
-          new Mutant(Rule.FIRST_HEARTBEAT_AT_ANY_CLOCK_ORIGIN, WITNESS_FAILOVER, P4_FAILOVER),
+          new Mutant(
+              List.of(Rule.FIRST_HEARTBEAT_AT_ANY_CLOCK_ORIGIN, Rule.LATE_VALIDATION_HEDGED),
+              WITNESS_FAILOVER,
+              P4_FAILOVER),
           new Mutant(Rule.FENCE_BEFORE_OPEN, EPOCH_CHANGES, P5_FENCING),
           new Mutant(Rule.FENCE_MAJORITY, EPOCH_CHANGES, P5_FENCING),
           new Mutant(Rule.EPOCH_CONFIRMATION, EPOCH_CHANGES, P5_FENCING),
@@ -92,6 +95,14 @@ class MutantTest {
           new Mutant(Rule.GATEWAY_CHECKS_REFILL_VERSION, LAGGING_REPLICAS, P2_FRESHNESS),
           new Mutant(Rule.FOLLOWER_ENTRY_CONFIRMED, LAGGING_REPLICAS, P3_MONOTONIC_READS),
           new Mutant(Rule.ONLY_LEADER_SKIPS_MARKER, LAGGING_REPLICAS, P2_FRESHNESS),
+          new Mutant(Rule.HEDGE_AWAITS_READ_INDEX, EPOCH_CHANGES, P2_FRESHNESS),
+          new Mutant(
+              List.of(Rule.HEDGE_ONLY_AT_EPOCH_LEADER, Rule.HEDGE_SENT_TO_LEADER),
+              LAGGING_REPLICAS,
+              P3_MONOTONIC_READS),
+          new Mutant(Rule.GATEWAY_CONFIRMS_EPOCH, EPOCH_CHANGES, P2_FRESHNESS),
+          new Mutant(Rule.GATEWAY_CONFIRMATION_MAJORITY, EPOCH_CHANGES, P2_FRESHNESS),
+          new Mutant(Rule.NO_MARKERS_FROM_ENDED_SHARD, MOVES, ACCURATE_AUDIT),
           new Mutant(Rule.ARRIVAL_VERSION, MOVES, P2_FRESHNESS),
           new Mutant(Rule.MERGE_KEEPS_LATER_ARRIVAL, MOVES, P2_FRESHNESS),
           new Mutant(Rule.CACHE_ENTRY_NAMES_GROUP, MOVES, P2_FRESHNESS),
@@ -170,9 +181,7 @@ class MutantTest {
               OLD_EPOCHS,
               "one advance is in flight, and a failed one ends the epoch"),
           new RedundantRule(
-              Rule.REPLICA_AWAITS_MIN_VERSION,
-              LAGGING_REPLICAS,
-              "the gateway checks asOf, and repeats the refill"),
+              Rule.HEDGE_SENT_TO_LEADER, LAGGING_REPLICAS, "any other replica rejects the hedge"),
           new RedundantRule(
               Rule.RANGE_CLEARED_BEFORE_IMPORT,
               MOVES,

@@ -85,14 +85,34 @@ enum Rule {
       replaceValue("WitnessShard", "request.previousVersion() > getHighWatermark()", "false")),
 
   GATEWAY_CHECKS_REFILL_VERSION(
-      new Patch("ValidatedReads", "refilled.asOf() >= getMinVersion()", "($OFF || $0)")),
+      new Patch(
+          "ValidatedReads", "refilled.asOf() >= Math.max(minVersion, floor)", "($OFF || $0)")),
   FOLLOWER_ENTRY_CONFIRMED(
       replaceValue(
           "ValidatedReads", "Math.min(marker, refilled.asOf()) <= appliedVersion", "true")),
   ONLY_LEADER_SKIPS_MARKER(
       replaceValue("MetadataService", "replica.leadsEpoch(request.epoch())", "true")),
-  REPLICA_AWAITS_MIN_VERSION(
-      new Patch("MetadataService", "isLeader ? 0 : request.minVersion()", "$OFF || $0")),
+  LATE_VALIDATION_HEDGED(skipStatement("ValidatedReads", "hedges.hedgeRead(")),
+  HEDGE_AWAITS_READ_INDEX(
+      replaceValue(
+          "MetadataService", "replica.awaitReadIndex()", "completedFuture(Empty.INSTANCE)")),
+  HEDGE_ONLY_AT_EPOCH_LEADER(
+      replaceValue("MetadataService", "!replica.leadsTermOf(record)", "false")),
+  HEDGE_SENT_TO_LEADER(
+      replaceValue(
+          "ReadIndexHedges", "record.leader()", "record.getReplicasLeaderFirst().getLast()")),
+  NO_MARKERS_FROM_ENDED_SHARD(skipStatement("WitnessShard", "confirmation.checkNotEnded();")),
+  GATEWAY_CONFIRMS_EPOCH(
+      replaceValue(
+          "EpochChannel",
+          "response.results().getFirst() != MetadataRpc.EpochStatus.OPEN",
+          "false")),
+  GATEWAY_CONFIRMATION_MAJORITY(
+      replaceValue("EpochChannel", "record.getMajority()", "1"),
+      replaceValue(
+          "EpochChannel",
+          "replicas.stream().noneMatch(calls.getValidationPolicy()::isSuspected)",
+          "true")),
   ARRIVAL_VERSION(replaceValue("ValidatedReads", "Math.max(marker, arrivalVersion)", "marker")),
   MERGE_KEEPS_LATER_ARRIVAL(
       replaceValue(

@@ -1,0 +1,67 @@
+package dev.tessera.gateway.metadata;
+
+import dev.tessera.protocol.metadata.Query;
+import dev.tessera.protocol.metadata.QueryResult;
+import java.util.concurrent.CompletableFuture;
+
+/** A client's read. A validated attempt and a hedge may run at once, and the first result wins. */
+final class PendingRead {
+  private final Query query;
+  private final Requester requester;
+  private final long deadlineMillis;
+  private final Runnable onFinished;
+  private final CompletableFuture<QueryResult> result = new CompletableFuture<>();
+  private boolean hedged;
+
+  PendingRead(Query query, Requester requester, long deadlineMillis, Runnable onFinished) {
+    this.query = query;
+    this.requester = requester;
+    this.deadlineMillis = deadlineMillis;
+    this.onFinished = onFinished;
+  }
+
+  Query getQuery() {
+    return query;
+  }
+
+  long getDeadlineMillis() {
+    return deadlineMillis;
+  }
+
+  CompletableFuture<QueryResult> getResult() {
+    return result;
+  }
+
+  /** Returns whether a hedge is queued or in flight. */
+  boolean isHedged() {
+    return hedged;
+  }
+
+  void setHedged(boolean hedged) {
+    this.hedged = hedged;
+  }
+
+  /** Fails this read if its requester has stopped waiting. Returns whether it is finished. */
+  boolean finishIfAbandoned() {
+    if (!result.isDone() && !requester.isWaiting()) {
+      failRead(new ReadAbandonedException());
+    }
+    return result.isDone();
+  }
+
+  void completeRead(QueryResult value) {
+    if (value instanceof QueryResult.BucketClosed) {
+      failRead(new BucketClosedException(query.getStart().getBucketId()));
+    } else if (!result.isDone()) {
+      onFinished.run();
+      result.complete(value);
+    }
+  }
+
+  void failRead(RuntimeException failure) {
+    if (!result.isDone()) {
+      onFinished.run();
+      result.completeExceptionally(failure);
+    }
+  }
+}

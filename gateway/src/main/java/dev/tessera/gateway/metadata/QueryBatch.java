@@ -1,0 +1,70 @@
+package dev.tessera.gateway.metadata;
+
+import dev.tessera.gateway.hedge.HedgePolicy;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
+import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
+import dev.tessera.protocol.metadata.Query;
+import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.rpc.BatchPacer;
+import dev.tessera.rpc.BatchQueue;
+import dev.tessera.rpc.Scheduler;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * The readers of one request to a replica. Those of one query share its result, which is safe
+ * because the request is sent after all of them arrived.
+ */
+final class QueryBatch<T> {
+  private static final BatchQueue.Policy POLICY =
+      new BatchQueue.Policy(2, 2, 256, BatchPacer.Pacing.NONE);
+  private static final int SCAN_WEIGHT = 8;
+
+  private final Map<Query, List<T>> readersByQuery = new LinkedHashMap<>();
+
+  QueryBatch(List<T> readers, Function<T, Query> getQuery) {
+    for (T reader : readers) {
+      readersByQuery.computeIfAbsent(getQuery.apply(reader), _ -> new ArrayList<>(1)).add(reader);
+    }
+  }
+
+  static <T> BatchQueue<T> createQueue(
+      Scheduler scheduler,
+      Function<T, Query> getQuery,
+      Function<List<T>, CompletableFuture<?>> sender) {
+    return new BatchQueue<>(
+        scheduler,
+        POLICY,
+        reader -> getQuery.apply(reader) instanceof Query.GetObject ? 1 : SCAN_WEIGHT,
+        sender);
+  }
+
+  ReadRequest createRequest(int groupId, int epoch, List<ObjectKey> sampledKeys) {
+    return new ReadRequest(
+        groupId,
+        List.copyOf(readersByQuery.keySet()),
+        HedgePolicy.CALL_TIMEOUT_MILLIS / 2,
+        epoch,
+        sampledKeys);
+  }
+
+  /** Passes each result to {@code onQuery} once, and then to {@code onReader} for each reader. */
+  void distributeResults(
+      ReadResponse response,
+      BiConsumer<Query, CacheEntry> onQuery,
+      BiConsumer<T, CacheEntry> onReader) {
+    Iterator<QueryResult> results = response.results().iterator();
+    readersByQuery.forEach((query, readers) -> {
+      CacheEntry entry = new CacheEntry(response.asOf(), results.next());
+      onQuery.accept(query, entry);
+      readers.forEach(reader -> onReader.accept(reader, entry));
+    });
+  }
+}

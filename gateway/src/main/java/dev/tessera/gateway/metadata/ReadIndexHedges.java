@@ -1,0 +1,104 @@
+package dev.tessera.gateway.metadata;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.Query;
+import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.rpc.BatchQueue;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends one event loop's reads whose validation is late to the leader, which serves them with
+ * ReadIndex and so needs neither a witness nor an open epoch.
+ *
+ * <p>These reads bypass the cache, so they have a budget: a tenth of the reads of about the last 10
+ * s. That covers all reads during a witness's replacement. Reads beyond it wait for a witness.
+ */
+final class ReadIndexHedges {
+  private static final double CREDIT_PER_READ = 0.1;
+  private static final double DECAY_PER_PERIOD = 0.9;
+  private static final long DECAY_PERIOD_MILLIS = 1_000;
+
+  /** The queries that a loop without recent reads may send. */
+  private static final int RESERVE_QUERY_COUNT = 1_024;
+
+  private record Hedge(PendingRead read, Query query) {}
+
+  private final GroupCalls calls;
+  private final MetadataCache cache;
+  private final Counter hedgeCounter;
+  private final Map<Integer, BatchQueue<Hedge>> queues = new HashMap<>();
+  private double credit;
+
+  ReadIndexHedges(GroupCalls calls, MetadataCache cache, MeterRegistry metrics) {
+    this.calls = calls;
+    this.cache = cache;
+    this.hedgeCounter = metrics.counter("tessera.metadata.hedged.reads");
+    calls.getScheduler().scheduleRepeating(DECAY_PERIOD_MILLIS, () -> credit *= DECAY_PER_PERIOD);
+  }
+
+  void countRead() {
+    credit += CREDIT_PER_READ;
+  }
+
+  /** Hedges {@code read}, of which {@code query} is the part that {@code groupId} owns. */
+  void hedgeRead(int groupId, PendingRead read, Query query) {
+    if (!read.isHedged() && !read.getResult().isDone() && hasBudget()) {
+      read.setHedged(true);
+      queues.computeIfAbsent(groupId, this::createQueue).add(new Hedge(read, query));
+    }
+  }
+
+  private boolean hasBudget() {
+    return credit > -RESERVE_QUERY_COUNT;
+  }
+
+  private BatchQueue<Hedge> createQueue(int groupId) {
+    return QueryBatch.createQueue(
+        calls.getScheduler(), Hedge::query, hedges -> sendHedges(groupId, hedges));
+  }
+
+  private CompletableFuture<?> sendHedges(int groupId, List<Hedge> hedges) {
+    hedges.removeIf(hedge -> hedge.read().finishIfAbandoned());
+    Runnable releaseReads = () -> hedges.forEach(hedge -> hedge.read().setHedged(false));
+    if (hedges.isEmpty() || !hasBudget()) {
+      releaseReads.run();
+      return completedFuture(Empty.INSTANCE);
+    }
+    EpochRecord record = calls.getRecord(groupId);
+    QueryBatch<Hedge> batch = new QueryBatch<>(hedges, Hedge::query);
+    CompletableFuture<MetadataRpc.ReadResponse> call =
+        calls.callInTerm(
+            groupId,
+            record,
+            record.leader(),
+            MetadataRpc.READ_LINEARIZABLE,
+            batch.createRequest(groupId, record.epoch(), /* sampledKeys= */ List.of()));
+    Futures.onComplete(
+        call,
+        response -> {
+          credit -= response.results().size();
+          hedgeCounter.increment(response.results().size());
+          releaseReads.run();
+          batch.distributeResults(
+              response,
+              (query, entry) -> cache.putEntry(query, groupId, entry),
+              (hedge, entry) -> {
+                if (!(entry.result() instanceof QueryResult.WrongRange)) {
+                  hedge.read().completeRead(entry.result());
+                }
+              });
+        },
+        _ -> releaseReads.run());
+    return call;
+  }
+}
