@@ -8,6 +8,7 @@ import dev.tessera.cli.admin.GroupRestartCommand;
 import dev.tessera.cli.admin.KeyCommand;
 import dev.tessera.cli.admin.StateCommand;
 import dev.tessera.cli.admin.StatusCommand;
+import dev.tessera.cli.admin.UpgradeCommand;
 import dev.tessera.cli.load.BenchCommand;
 import dev.tessera.cli.load.ChaosCommand;
 import dev.tessera.cli.statuspage.StatusPageCommand;
@@ -51,6 +52,7 @@ public final class Tessera {
           StateCommand.class,
           GroupRestartCommand.Parent.class,
           CredentialsCommand.class,
+          UpgradeCommand.class,
           GatewayNode.class,
           WitnessNode.class,
           StorageNode.class,

@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -140,6 +141,14 @@ public final class LocalCluster implements AutoCloseable {
 
   public S3Client createClient(int gatewayIndex) {
     return createClientBuilder(gatewayIndex).build();
+  }
+
+  /** Returns a client that never retries, so that every failed request is seen. */
+  public S3Client createStrictClient(int gatewayIndex) {
+    return createClientBuilder(gatewayIndex)
+        .overrideConfiguration(
+            configuration -> configuration.retryStrategy(AwsRetryStrategy.doNotRetry()))
+        .build();
   }
 
   /** Returns the body at {@code url}, or throws unless the status is 200. */

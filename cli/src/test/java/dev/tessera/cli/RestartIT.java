@@ -24,7 +24,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import tools.jackson.databind.JsonNode;
@@ -49,15 +48,6 @@ class RestartIT {
     cluster.startMissingNodes();
   }
 
-  /** Returns a client that never retries, so that every failed request is seen. */
-  static S3Client createStrictClient(int gatewayIndex) {
-    return cluster
-        .createClientBuilder(gatewayIndex)
-        .overrideConfiguration(
-            configuration -> configuration.retryStrategy(AwsRetryStrategy.doNotRetry()))
-        .build();
-  }
-
   static List<CheckedWriter> startWriters(Supplier<S3Client> clients) {
     List<CheckedWriter> writers =
         Stream.generate(() -> new CheckedWriter(NEXT_SEED.incrementAndGet(), clients))
@@ -76,7 +66,7 @@ class RestartIT {
   void keepsAcknowledgedWritesAndDeletesAfterEveryProcessIsKilled() {
     Map<String, String> environment = cluster.readEnvironment();
     List<CheckedWriter> writers;
-    try (S3Client client = createStrictClient(0)) {
+    try (S3Client client = cluster.createStrictClient(0)) {
       writers = startWriters(() -> client);
       LocalCluster.stopNodes("KILL", cluster.getStatus().nodes());
       writers.forEach(
@@ -85,7 +75,7 @@ class RestartIT {
     assertThat(cluster.getStatus().nodes()).extracting(NodeRow::pid).containsOnlyNulls();
     cluster.startMissingNodes();
     assertThat(cluster.readEnvironment()).isEqualTo(environment);
-    try (S3Client client = createStrictClient(1)) {
+    try (S3Client client = cluster.createStrictClient(1)) {
       writers.forEach(writer -> writer.verifyContents(client));
     }
   }
@@ -201,8 +191,8 @@ class RestartIT {
 
   @Test
   void failsNoRequestDuringRollingRestart() {
-    try (S3Client first = createStrictClient(0);
-        S3Client second = createStrictClient(1)) {
+    try (S3Client first = cluster.createStrictClient(0);
+        S3Client second = cluster.createStrictClient(1)) {
       AtomicReference<S3Client> selected = new AtomicReference<>(first);
       List<CheckedWriter> writers = startWriters(selected::get);
       try {

@@ -70,6 +70,8 @@ final class AuditEvents {
       case StateChange.RemoveNode(int nodeId) ->
           findNode(nodeId).ifPresent(node -> addNodeEvent("RemoveNode", node));
       case StateChange.PutGroup(GroupPlacement group) -> describeGroup(group);
+      case StateChange.RaiseWireVersion(int version) ->
+          addEvent(Category.NODE, "RaiseWireVersion", "cluster", "version=" + version);
       case StateChange.PutVolume _ -> {}
     }
   }

@@ -260,6 +260,8 @@ final class CoordinatorLeader {
       case Command.DeleteAccessKey delete -> AccessKeyCommands.deleteKey(state, delete.keyId());
       case Command.SetDraining(int nodeId, boolean draining) ->
           setDraining(state, nodeId, draining);
+      case Command.RaiseWireVersion(int version) ->
+          WireVersionCommands.raiseVersion(buildView(state), version);
       case Command.RestartGroups restart ->
           new Edit(RestartPlanner.planRestarts(buildView(state), restart, context.random()), null);
     };
@@ -298,6 +300,9 @@ final class CoordinatorLeader {
         formed || canForm(view)
             ? PlacementPlanner.planChanges(view, context.settings().groupCount(), context.random())
             : PlacementPlanner.planNodes(view);
+    if (!formed && changes.stream().anyMatch(StateChange.PutGroup.class::isInstance)) {
+      changes.add(WireVersionCommands.selectInitialVersion(view));
+    }
     for (StateChange change : changes) {
       if (change instanceof StateChange.RemoveNode(int nodeId)) {
         tracker.removeNode(nodeId);

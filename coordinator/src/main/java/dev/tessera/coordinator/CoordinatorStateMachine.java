@@ -184,6 +184,7 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
           case StateChange.RemoveAccessKey remove -> "k" + remove.keyId();
           case StateChange.PutBucket put -> "b" + put.bucket().name();
           case StateChange.RemoveBucket remove -> "b" + remove.name();
+          case StateChange.RaiseWireVersion _ -> "w";
         };
     byte[] key = (STATE_PREFIX + name).getBytes(UTF_8);
     switch (change) {

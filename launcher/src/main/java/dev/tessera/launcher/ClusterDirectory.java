@@ -6,6 +6,7 @@ import dev.tessera.command.PrivateFiles;
 import dev.tessera.launcher.ClusterLayout.Member;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.rpc.netty.ClusterCredentials;
+import dev.tessera.rpc.netty.ClusterKeys;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -30,7 +31,7 @@ public final class ClusterDirectory {
     return path;
   }
 
-  Path getCredentialsFile() {
+  public Path getCredentialsFile() {
     return path.resolve("credentials.pem");
   }
 
@@ -72,7 +73,7 @@ public final class ClusterDirectory {
       }
     }
     if (Files.notExists(getCredentialsFile())) {
-      PrivateFiles.replaceFile(getCredentialsFile(), ClusterCredentials.generate().toPem());
+      PrivateFiles.replaceFile(getCredentialsFile(), ClusterKeys.generate().toPem());
     }
   }
 

@@ -12,6 +12,7 @@ import dev.tessera.raft.jraft.JraftHost;
 import dev.tessera.raft.jraft.RaftSettings;
 import dev.tessera.rpc.HeartbeatDetector;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.WireVersions;
 import dev.tessera.rpc.netty.Addresses;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import dev.tessera.rpc.netty.EventLoops;
@@ -39,6 +40,7 @@ import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
 
 /** What every role is assembled from: the RPC server, event loops, metrics and the lifecycle. */
 final class Node {
@@ -185,7 +187,11 @@ final class Node {
         _ ->
             completedFuture(
                 new NodeState(
-                    lifecycle.isReady(), client.getMap().version(), getAwaitedAddresses())));
+                    lifecycle.isReady(),
+                    client.getMap().version(),
+                    getAwaitedAddresses(),
+                    credentials.getKeys().listFingerprints())));
+    client.addListener(Runnable::run, this::followWireVersion);
     NodeIdentity identity = diskIdentity;
     if (identity == null) {
       DisklessObserver.start(server, loop.scheduler());
@@ -193,6 +199,22 @@ final class Node {
       client.addListener(Runnable::run, map -> updateIdentity(identity, map));
     }
     return client;
+  }
+
+  /** Rejects the peers, or stops this node, if they cannot read the cluster's messages. */
+  private void followWireVersion(ClusterMap map) {
+    if (map.groups().isEmpty()) {
+      return;
+    }
+    WireVersions supported = WireVersions.SUPPORTED;
+    if (!supported.contains(map.wireVersion())) {
+      LOG.error(
+          "Stopping, because the cluster uses wire format version {}, and this release supports {}. Install the release of the other nodes.",
+          map.wireVersion(),
+          supported);
+      Lifecycle.haltProcess(CommandLine.ExitCode.USAGE);
+    }
+    credentials.setWireVersions(new WireVersions(map.wireVersion(), supported.max()));
   }
 
   private void updateIdentity(NodeIdentity identity, ClusterMap map) {

@@ -101,6 +101,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     Logging.configureNode(logFormat, logLevel);
     Thread.setDefaultUncaughtExceptionHandler(Lifecycle::haltOnDefect);
     Node node = new Node(description, credentials, getServerThreadCount());
+    new CredentialsReloader(membership.getCredentialsFile(commandSpec), credentials).start();
     startRole(node);
     LOG.info(
         "Started name={} address={} metricsUrl={}",

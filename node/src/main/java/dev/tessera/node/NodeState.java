@@ -11,8 +11,10 @@ import java.util.List;
  * @param ready the result of its readiness probe
  * @param mapVersion the version of its copy of the cluster map
  * @param awaitedAddresses the peers that have yet to confirm that its disk is current
+ * @param keyFingerprints the cluster keys that it has loaded
  */
-public record NodeState(boolean ready, long mapVersion, List<String> awaitedAddresses) {
+public record NodeState(
+    boolean ready, long mapVersion, List<String> awaitedAddresses, List<String> keyFingerprints) {
   public static final RpcMethod<Empty, NodeState> DESCRIBE =
       RpcMethod.of(140, "describeNode", Empty.class, NodeState.class);
 

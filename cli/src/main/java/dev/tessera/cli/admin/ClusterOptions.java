@@ -53,6 +53,12 @@ public final class ClusterOptions {
     return new Connection(loop, loop.createAdmin(addresses));
   }
 
+  Path getCredentialsFile() throws IOException {
+    return isLocal()
+        ? new ClusterDirectory(dataDirectory).getCredentialsFile()
+        : membership.getCredentialsFile(requireNonNull(spec));
+  }
+
   /** Returns the nodes whose addresses are known without a coordinator. */
   List<Contact> listContacts() throws IOException {
     if (isLocal()) {

@@ -45,9 +45,12 @@ public final class MembershipOptions {
     return addresses;
   }
 
+  public Path getCredentialsFile(CommandSpec spec) {
+    return Settings.requireValue(spec, "credentials", credentialsFile);
+  }
+
   public ClusterCredentials readCredentials(CommandSpec spec) throws IOException {
-    ClusterCredentials credentials =
-        ClusterCredentials.read(Settings.requireValue(spec, "credentials", credentialsFile));
+    ClusterCredentials credentials = ClusterCredentials.read(getCredentialsFile(spec));
     return encryptsLoopback ? credentials.withLoopbackEncryption() : credentials;
   }
 }

@@ -1,9 +1,24 @@
 package dev.tessera.protocol.cluster;
 
+import dev.tessera.rpc.WireVersions;
 import java.util.List;
 
-/** The coordinator's placement of everything. A node's copy may be out of date. */
+/**
+ * The coordinator's placement of everything. A node's copy may be out of date.
+ *
+ * @param wireVersion the newest wire format version in which a node may create a message or a Raft
+ *     command. It never decreases, so an old copy is safe.
+ */
 public record ClusterMap(
-    long version, List<NodeInfo> nodes, List<GroupPlacement> groups, List<Volume> volumes) {
+    long version,
+    List<NodeInfo> nodes,
+    List<GroupPlacement> groups,
+    List<Volume> volumes,
+    int wireVersion) {
   public static final ClusterMap EMPTY = new ClusterMap(0, List.of(), List.of(), List.of());
+
+  public ClusterMap(
+      long version, List<NodeInfo> nodes, List<GroupPlacement> groups, List<Volume> volumes) {
+    this(version, nodes, groups, volumes, WireVersions.INITIAL_VERSION);
+  }
 }

@@ -5,9 +5,11 @@ import dev.tessera.protocol.cluster.StateChange.PutBucket;
 import dev.tessera.protocol.cluster.StateChange.PutGroup;
 import dev.tessera.protocol.cluster.StateChange.PutNode;
 import dev.tessera.protocol.cluster.StateChange.PutVolume;
+import dev.tessera.protocol.cluster.StateChange.RaiseWireVersion;
 import dev.tessera.protocol.cluster.StateChange.RemoveAccessKey;
 import dev.tessera.protocol.cluster.StateChange.RemoveBucket;
 import dev.tessera.protocol.cluster.StateChange.RemoveNode;
+import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -54,6 +56,7 @@ public record ClusterState(
     Map<Integer, @Nullable Volume> volumeEdits = new HashMap<>();
     Map<String, @Nullable AccessKey> keyEdits = new HashMap<>();
     Map<String, @Nullable Bucket> bucketEdits = new HashMap<>();
+    int wireVersion = base.map.wireVersion();
     for (StateChange change : delta.changes()) {
       switch (change) {
         case PutNode(NodeInfo node) -> nodeEdits.put(node.ref().id(), node);
@@ -64,16 +67,21 @@ public record ClusterState(
         case RemoveAccessKey(String keyId) -> keyEdits.put(keyId, null);
         case PutBucket(Bucket bucket) -> bucketEdits.put(bucket.name(), bucket);
         case RemoveBucket(String name) -> bucketEdits.put(name, null);
+        case RaiseWireVersion(int raised) -> wireVersion = Math.max(wireVersion, raised);
       }
     }
     ClusterMap nextMap = base.map;
-    if (!nodeEdits.isEmpty() || !groupEdits.isEmpty() || !volumeEdits.isEmpty()) {
+    if (!nodeEdits.isEmpty()
+        || !groupEdits.isEmpty()
+        || !volumeEdits.isEmpty()
+        || wireVersion != base.map.wireVersion()) {
       nextMap =
           new ClusterMap(
               delta.version(),
               editList(base.map.nodes(), node -> node.ref().id(), nodeEdits),
               editList(base.map.groups(), GroupPlacement::id, groupEdits),
-              editList(base.map.volumes(), Volume::id, volumeEdits));
+              editList(base.map.volumes(), Volume::id, volumeEdits),
+              wireVersion);
     }
     return new ClusterState(
         delta.clusterId(),
@@ -91,6 +99,9 @@ public record ClusterState(
     map.volumes().forEach(volume -> changes.add(new PutVolume(volume)));
     accessKeys.values().forEach(key -> changes.add(new PutAccessKey(key)));
     buckets.values().forEach(bucket -> changes.add(new PutBucket(bucket)));
+    if (map.wireVersion() != WireVersions.INITIAL_VERSION) {
+      changes.add(new RaiseWireVersion(map.wireVersion()));
+    }
     return new StateDelta(clusterId, 0, version, changes);
   }
 

@@ -55,4 +55,8 @@ public sealed interface Command {
     /** The restart of one group. */
     public record Request(int groupId, GroupRestart restart) {}
   }
+
+  /** Raises {@link ClusterMap#wireVersion}, if every registered node supports {@code version}. */
+  @Tag(11)
+  record RaiseWireVersion(int version) implements Command {}
 }

@@ -1,6 +1,7 @@
 package dev.tessera.protocol.cluster;
 
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.WireVersions;
 
 /**
  * A registered node.
@@ -10,6 +11,7 @@ import dev.tessera.rpc.NodeRef;
  * @param draining whether the node is being decommissioned
  * @param abandoned whether it was decommissioned while it was down, and has not returned since. No
  *     volume then waits for its blobs
+ * @param maxWireVersion the newest wire format version that its release supports; 0 for 0.1.0
  */
 public record NodeInfo(
     NodeRef ref,
@@ -19,7 +21,8 @@ public record NodeInfo(
     String metricsUrl,
     boolean live,
     boolean draining,
-    boolean abandoned) {
+    boolean abandoned,
+    int maxWireVersion) {
   public NodeInfo(
       NodeRef ref,
       String name,
@@ -28,7 +31,7 @@ public record NodeInfo(
       String metricsUrl,
       boolean live,
       boolean draining) {
-    this(ref, name, role, zone, metricsUrl, live, draining, false);
+    this(ref, name, role, zone, metricsUrl, live, draining, false, WireVersions.SUPPORTED.max());
   }
 
   /** Returns this node with {@code live} and the operator's decisions in {@code registered}. */
@@ -41,12 +44,14 @@ public record NodeInfo(
         metricsUrl,
         live,
         registered.draining,
-        registered.abandoned && !live);
+        registered.abandoned && !live,
+        maxWireVersion);
   }
 
   /** Returns this node after an operator has started or cancelled its decommissioning. */
   public NodeInfo withDraining(boolean draining) {
-    return new NodeInfo(ref, name, role, zone, metricsUrl, live, draining, draining && !live);
+    return new NodeInfo(
+        ref, name, role, zone, metricsUrl, live, draining, draining && !live, maxWireVersion);
   }
 
   /** The kinds of process. */

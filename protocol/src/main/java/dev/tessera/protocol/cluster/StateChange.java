@@ -35,4 +35,8 @@ public sealed interface StateChange {
   /** Frees a bucket name. */
   @Tag(8)
   record RemoveBucket(String name) implements StateChange {}
+
+  /** Raises {@link ClusterMap#wireVersion}. */
+  @Tag(9)
+  record RaiseWireVersion(int version) implements StateChange {}
 }

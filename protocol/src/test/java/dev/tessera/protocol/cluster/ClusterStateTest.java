@@ -17,6 +17,16 @@ class ClusterStateTest {
 
   /** Two concurrent downloads start from one version, and the leader answers at different ones. */
   @Test
+  void keepsTheWireVersionInSnapshotsAndNeverLowersIt() {
+    ClusterState raised =
+        ClusterState.EMPTY.apply(
+            new StateDelta(1, 0, 1, List.of(new StateChange.RaiseWireVersion(4))));
+    ClusterState next =
+        raised.apply(new StateDelta(1, 1, 2, List.of(new StateChange.RaiseWireVersion(3))));
+    assertThat(ClusterState.EMPTY.apply(next.toSnapshot()).map().wireVersion()).isEqualTo(4);
+  }
+
+  @Test
   void appliesDeltaThatOverlapsItsVersion() {
     ClusterState version2 = version1.apply(new StateDelta(CLUSTER_ID, 1, 2, List.of(createSecond)));
     StateDelta overlapping =

@@ -3,6 +3,7 @@ package dev.tessera.rpc.netty;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tessera.rpc.WireVersions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -12,16 +13,15 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Mutual challenge-response authentication. Each side sends a hello (magic number, wire format
- * version, nonce), and then an HMAC of its role and both hellos. The role prevents reflection. On
- * success the handler fires {@link #COMPLETED} and removes itself.
+ * Mutual challenge-response authentication. Each side sends a hello (magic number, range of wire
+ * format versions, nonce), and then an HMAC of its role and both hellos. The role prevents
+ * reflection. On success the handler fires {@link #COMPLETED} and removes itself.
  *
  * <p>Without TLS, the HMAC also covers both socket addresses. A relay needs two connections at the
  * same time, and the kernel never gives them the same pair of addresses.
@@ -29,14 +29,15 @@ import org.jspecify.annotations.Nullable;
 final class Handshake extends ByteToMessageDecoder {
   static final Object COMPLETED = new Object();
   static final int MAGIC = 0x54535241;
-  static final int WIRE_VERSION = 2;
+
   static final int HELLO_BYTES = 24;
 
   private static final int PROOF_BYTES = 32;
   private static final long TIMEOUT_MILLIS = 5_000;
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private final ClusterCredentials credentials;
+  private final ClusterKeys keys;
+  private final WireVersions versions;
   private final boolean isClient;
   private final boolean usesTls;
   private final byte[] hello = new byte[HELLO_BYTES];
@@ -45,11 +46,16 @@ final class Handshake extends ByteToMessageDecoder {
   private boolean isFinished;
 
   private Handshake(ClusterCredentials credentials, boolean isClient, boolean usesTls) {
-    this.credentials = credentials;
+    keys = credentials.getKeys();
+    versions = credentials.getWireVersions();
     this.isClient = isClient;
     this.usesTls = usesTls;
     RANDOM.nextBytes(hello);
-    ByteBuffer.wrap(hello).putInt(MAGIC).putInt(WIRE_VERSION);
+    // A range of one version has the bytes that release 0.1.0 reads as that version.
+    ByteBuffer.wrap(hello)
+        .putInt(MAGIC)
+        .putShort((short) (versions.max() - versions.min()))
+        .putShort((short) versions.min());
   }
 
   /** Adds TLS, if {@code peer} needs it, and the handshake to a channel that has read nothing. */
@@ -63,7 +69,7 @@ final class Handshake extends ByteToMessageDecoder {
       channel.pipeline().addLast(new PlaintextDetector());
     }
     if (usesTls) {
-      channel.pipeline().addLast(credentials.createTlsHandler(isClient));
+      channel.pipeline().addLast(credentials.getKeys().createTlsHandler(isClient));
     }
     channel.pipeline().addLast(new Handshake(credentials, isClient, usesTls));
   }
@@ -113,8 +119,7 @@ final class Handshake extends ByteToMessageDecoder {
       }
     } else if (input.readableBytes() >= PROOF_BYTES) {
       byte[] proof = ByteBufUtil.getBytes(input.readSlice(PROOF_BYTES));
-      if (MessageDigest.isEqual(
-          proof, computeProof(context.channel(), !isClient, peerHello, hello))) {
+      if (keys.verifyHmac(proof, buildTranscript(context.channel(), !isClient, peerHello, hello))) {
         isFinished = true;
         context.fireUserEventTriggered(COMPLETED);
         context.pipeline().remove(this);
@@ -132,28 +137,35 @@ final class Handshake extends ByteToMessageDecoder {
   private void receiveHello(ChannelHandlerContext context, byte[] received) {
     ByteBuffer fields = ByteBuffer.wrap(received);
     int magic = fields.getInt();
-    int version = fields.getInt();
+    int laterVersionCount = Short.toUnsignedInt(fields.getShort());
+    int minVersion = Short.toUnsignedInt(fields.getShort());
+    WireVersions peerVersions = new WireVersions(minVersion, minVersion + laterVersionCount);
     if (magic != MAGIC) {
       rejectPeer(
           context,
           "the peer does not speak Tessera's internal protocol; is this an S3 or metrics port?");
-    } else if (version != WIRE_VERSION) {
+    } else if (!versions.overlaps(peerVersions)) {
       rejectPeer(
           context,
-          "the peer has wire format version " + version + ", and this node has " + WIRE_VERSION);
+          "the peer has wire format %s, and this node has %s: upgrade %s as CHANGELOG.md describes"
+              .formatted(
+                  peerVersions,
+                  versions,
+                  peerVersions.max() < versions.min() ? "the peer" : "this node"));
     } else {
       peerHello = received;
       context.writeAndFlush(
-          Unpooled.wrappedBuffer(computeProof(context.channel(), isClient, hello, received)));
+          Unpooled.wrappedBuffer(
+              keys.computeHmac(buildTranscript(context.channel(), isClient, hello, received))));
     }
   }
 
-  private byte[] computeProof(
+  private List<byte[]> buildTranscript(
       Channel channel, boolean isClientProof, byte[] senderHello, byte[] receiverHello) {
     String local = Addresses.format((InetSocketAddress) channel.localAddress());
     String remote = Addresses.format((InetSocketAddress) channel.remoteAddress());
     String endpoints = isClient ? local + " " + remote : remote + " " + local;
-    return credentials.computeHmac(
+    return List.of(
         (isClientProof ? "client" : "server").getBytes(UTF_8),
         senderHello,
         receiverHello,

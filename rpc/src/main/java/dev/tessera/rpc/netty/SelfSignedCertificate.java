@@ -30,7 +30,7 @@ final class SelfSignedCertificate {
   /**
    * Returns the DER form of a certificate for the EC {@code keys} that is valid under any clock.
    */
-  static byte[] encodeCertificate(KeyPair keys, X500Principal name)
+  static byte[] encodeCertificate(KeyPair keys, X500Principal name, long serialNumber)
       throws GeneralSecurityException {
     byte[] algorithm =
         encodeValue(
@@ -38,7 +38,7 @@ final class SelfSignedCertificate {
     byte[] content =
         encodeValue(
             SEQUENCE,
-            encodeValue(INTEGER, BigInteger.ONE.toByteArray()),
+            encodeValue(INTEGER, BigInteger.valueOf(serialNumber).toByteArray()),
             algorithm,
             name.getEncoded(),
             encodeValue(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.tessera.rpc.Mutations;
+import dev.tessera.rpc.WireVersions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -133,7 +134,7 @@ class FrameFuzzTest {
     return Mutations.mutate(
         ByteBuffer.allocate(Handshake.HELLO_BYTES + frames.length)
             .putInt(Handshake.MAGIC)
-            .putInt(Handshake.WIRE_VERSION)
+            .putInt(WireVersions.SUPPORTED.min())
             .put(Handshake.HELLO_BYTES, frames)
             .array());
   }

@@ -1,0 +1,25 @@
+package dev.tessera.rpc;
+
+/**
+ * An inclusive range of wire format versions. See "Changing the wire format" in docs/formats.md.
+ */
+public record WireVersions(int min, int max) {
+  /** The version of a cluster whose state names none. */
+  public static final int INITIAL_VERSION = 2;
+
+  /** The versions that this release reads and writes. */
+  public static final WireVersions SUPPORTED = new WireVersions(2, 2);
+
+  public boolean contains(int version) {
+    return min <= version && version <= max;
+  }
+
+  public boolean overlaps(WireVersions other) {
+    return min <= other.max && other.min <= max;
+  }
+
+  @Override
+  public String toString() {
+    return min == max ? "version " + min : "versions " + min + " to " + max;
+  }
+}
