@@ -155,9 +155,9 @@ final class FaultInjector {
       return;
     }
     if (fault.needsHelper()) {
-      runHelper("start", fault, nodes.getFirst());
+      nodes.parallelStream().forEach(node -> runHelper("start", fault, node));
       sleepInterruptibly(duration);
-      runHelper("stop", fault, nodes.getFirst());
+      nodes.parallelStream().forEach(node -> runHelper("stop", fault, node));
       return;
     }
     if (fault.isPause()) {
@@ -241,7 +241,7 @@ final class FaultInjector {
     runCommand(
         requireNonNull(helper).toString(),
         action,
-        fault.isCutOff() ? "cut-off" : "slow-disk",
+        requireNonNull(fault.getHelperKind()),
         Long.toString(getPid(node)),
         Integer.toString(Addresses.parse(node.address()).getPort()));
   }

@@ -22,9 +22,10 @@ final class NodeSelector {
 
   List<NodeRow> chooseNodes(Fault fault, Report status) {
     return switch (fault) {
-      case KILL_WITNESS, PAUSE_WITNESS, CUT_OFF_WITNESS ->
+      case KILL_WITNESS, PAUSE_WITNESS, CUT_OFF_WITNESS, CUT_OFF_WITNESS_ONE_WAY, LOSSY_WITNESS ->
           List.of(findBusiestNode(status, "witness", GroupRow::witness));
-      case KILL_ALL_WITNESSES, PAUSE_ALL_WITNESSES -> getNodes(status, "witness");
+      case KILL_ALL_WITNESSES, PAUSE_ALL_WITNESSES, CUT_OFF_ALL_WITNESSES ->
+          getNodes(status, "witness");
       case KILL_ALL_GATEWAYS -> getNodes(status, "gateway");
       case KILL_GATEWAY, PAUSE_GATEWAY, CUT_OFF_GATEWAY ->
           List.of(drawNode(getNodes(status, "gateway")));
@@ -39,6 +40,7 @@ final class NodeSelector {
           MOVE_RANGE_THEN_PAUSE,
           MOVE_RANGE_THEN_WIPE,
           CUT_OFF_LEADER,
+          LOSSY_LEADER,
           SLOW_LEADER_DISK ->
           List.of(findBusiestNode(status, "storage", GroupRow::leader));
       case KILL_FOLLOWER, PAUSE_FOLLOWER, SLOW_FOLLOWER_DISK ->
@@ -47,6 +49,11 @@ final class NodeSelector {
           List.of(
               findBusiestNode(status, "witness", GroupRow::witness),
               drawNode(getNodes(status, "gateway")));
+      case CUT_OFF_ZONE ->
+          List.of(
+              findBusiestNode(status, "storage", GroupRow::leader),
+              findBusiestNode(status, "witness", GroupRow::witness),
+              drawNode(getNodes(status, "coordinator")));
       case KILL_ALL_COORDINATORS, PAUSE_ALL_COORDINATORS -> getNodes(status, "coordinator");
       case WIPE_COORDINATOR_THEN_KILL, WIPE_COORDINATOR_THEN_PAUSE, WIPE_COORDINATOR_THEN_WIPE ->
           List.of(drawNode(getNodes(status, "coordinator")));

@@ -121,9 +121,11 @@ public record ChaosReport(
   /** Prints the faults and the verdicts as text. */
   public void print(PrintWriter output) {
     output.printf(
-        "%n%-27s %10s %12s %11s %7s %10s %11s %12s %8s  %s%n",
+        "%n%-27s %10s %7s %7s %12s %11s %7s %10s %11s %12s %8s  %s%n",
         "fault",
         "outage ms",
+        "reads",
+        "writes",
         "before heal",
         "recovery s",
         "failed",
@@ -135,9 +137,11 @@ public record ChaosReport(
     for (FaultReport fault : faults) {
       output.println(
           format(
-              "%-27s %,10.0f %,12.0f %11.1f %7d %10d %11d %12.1f %,8.0f  %s",
+              "%-27s %,10.0f %,7.0f %,7.0f %,12.0f %11.1f %7d %10d %11d %12.1f %,8.0f  %s",
               fault.fault().getLabel(),
               fault.outageMillis(),
+              fault.readOutageMillis(),
+              fault.writeOutageMillis(),
               fault.outageBeforeHealMillis(),
               fault.readySeconds() - fault.healSeconds(),
               fault.failedRequests(),

@@ -2,6 +2,7 @@ package dev.tessera.loadtest.chaos;
 
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fault that {@code chaos} can inject. Witness, leader and follower are those of the busiest
@@ -44,11 +45,19 @@ public enum Fault {
   MOVE_RANGE_THEN_WIPE,
   /** All packets to and from the node are dropped. */
   CUT_OFF_WITNESS,
+  CUT_OFF_ALL_WITNESSES,
+  /** Only the packets that the witness sends are dropped. */
+  CUT_OFF_WITNESS_ONE_WAY,
   CUT_OFF_LEADER,
+  /** The leader, the witness and a coordinator are cut off together. */
+  CUT_OFF_ZONE,
   /** A gateway reaches no other node, while clients still reach it. */
   CUT_OFF_GATEWAY,
   SLOW_LEADER_DISK,
-  SLOW_FOLLOWER_DISK;
+  SLOW_FOLLOWER_DISK,
+  /** 5% of the packets to and from the node are dropped. */
+  LOSSY_WITNESS,
+  LOSSY_LEADER;
 
   /** Returns the name used in flags and reports, such as {@code kill-witness}. */
   public String getLabel() {
@@ -63,13 +72,23 @@ public enum Fault {
     return name().contains("KILL") || replacesDisk();
   }
 
-  public boolean isCutOff() {
+  private boolean isCutOff() {
     return name().startsWith("CUT_OFF_");
   }
 
   /** Returns whether signals cannot cause this fault, so that an external program must. */
   public boolean needsHelper() {
-    return isCutOff() || name().startsWith("SLOW_");
+    return getHelperKind() != null;
+  }
+
+  /** Returns the name of this fault for the external program, or null if it needs none. */
+  public @Nullable String getHelperKind() {
+    return switch (this) {
+      case SLOW_LEADER_DISK, SLOW_FOLLOWER_DISK -> "slow-disk";
+      case LOSSY_WITNESS, LOSSY_LEADER -> "packet-loss";
+      case CUT_OFF_WITNESS_ONE_WAY -> "cut-off-outbound";
+      default -> isCutOff() ? "cut-off" : null;
+    };
   }
 
   public boolean replacesDisk() {

@@ -4,7 +4,7 @@ import dev.tessera.loadtest.bench.BenchReport;
 import dev.tessera.loadtest.driver.PhaseReport;
 import dev.tessera.loadtest.driver.TrafficReport.Sample;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param step the step that was interrupted; null for a single fault, or if it was not reached
  * @param outageMillis the longest time that a request took before the next fault, retries included
  * @param outageBeforeHealMillis the same, until the nodes were resumed or restarted
+ * @param readOutageMillis {@code outageMillis} of the reads alone
+ * @param writeOutageMillis {@code outageMillis} of the writes alone
  * @param lateWrites the late writes that the client gave up before the next fault, whenever they
  *     were seen
  */
@@ -25,6 +27,8 @@ public record FaultReport(
     double readySeconds,
     double outageMillis,
     double outageBeforeHealMillis,
+    double readOutageMillis,
+    double writeOutageMillis,
     long failedRequests,
     long violations,
     long lateWrites,
@@ -51,12 +55,16 @@ public record FaultReport(
         startSeconds,
         healSeconds,
         toSeconds(injection.readyEpochMillis(), load),
+        findLongestMillis(laterSamples, endSeconds, Sample::longestMillis),
         Math.max(
-            findLongestMillis(samples.stream()), findOldestPendingMillis(laterSamples, endSeconds)),
-        Math.max(
-            findLongestMillis(
-                samples.stream().filter(sample -> sample.startSeconds() < healSeconds)),
-            findOldestPendingMillis(laterSamples, healSeconds)),
+            samples.stream()
+                .filter(sample -> sample.startSeconds() < healSeconds)
+                .mapToDouble(Sample::longestMillis)
+                .max()
+                .orElse(0),
+            findLongestMillis(laterSamples, healSeconds, Sample::longestMillis)),
+        findLongestMillis(laterSamples, endSeconds, Sample::longestReadMillis),
+        findLongestMillis(laterSamples, endSeconds, Sample::longestWriteMillis),
         samples.stream().mapToLong(Sample::failed).sum(),
         injection.violations(),
         bench.phases().stream()
@@ -81,15 +89,12 @@ public record FaultReport(
     return (healSeconds - startSeconds) * 1e3;
   }
 
-  private static double findLongestMillis(Stream<Sample> samples) {
-    return samples.mapToDouble(Sample::longestMillis).max().orElse(0);
-  }
-
-  /** Returns a lower bound on the age of the oldest request that was pending at {@code seconds}. */
-  private static double findOldestPendingMillis(List<Sample> samples, double seconds) {
+  /** A request that was pending at {@code seconds} counts with a lower bound on its age then. */
+  private static double findLongestMillis(
+      List<Sample> samples, double seconds, ToDoubleFunction<Sample> getMillis) {
     return samples.stream()
-        .filter(sample -> sample.endSeconds() > seconds)
-        .mapToDouble(sample -> sample.longestMillis() - (sample.endSeconds() - seconds) * 1e3)
+        .mapToDouble(sample ->
+            getMillis.applyAsDouble(sample) - Math.max(0, sample.endSeconds() - seconds) * 1e3)
         .max()
         .orElse(0);
   }

@@ -30,7 +30,8 @@ final class Statistics {
   /** From the intended start of an open-loop read until the generator sends it. */
   final Histogram readSendDelayMicros = new Histogram(SIGNIFICANT_DIGITS);
 
-  long longestRequestNanos;
+  long longestReadNanos;
+  long longestWriteNanos;
 
   /** Open-loop arrivals that still waited for a connection when the traffic stopped. */
   long unsentCount;
@@ -45,6 +46,10 @@ final class Statistics {
     return sum;
   }
 
+  double getLongestMillis() {
+    return Math.max(longestReadNanos, longestWriteNanos) / 1e6;
+  }
+
   long count503s() {
     return failedAttempts.entrySet().stream()
         .filter(entry -> entry.getKey().startsWith("503"))
@@ -55,7 +60,8 @@ final class Statistics {
   void add(Statistics other) {
     other.operations.forEach((operation, statistics) -> getOperation(operation).add(statistics));
     other.failedAttempts.forEach((result, count) -> failedAttempts.merge(result, count, Long::sum));
-    longestRequestNanos = Math.max(longestRequestNanos, other.longestRequestNanos);
+    longestReadNanos = Math.max(longestReadNanos, other.longestReadNanos);
+    longestWriteNanos = Math.max(longestWriteNanos, other.longestWriteNanos);
     readSendDelayMicros.add(other.readSendDelayMicros);
     unsentCount += other.unsentCount;
   }

@@ -70,7 +70,9 @@ public record TrafficReport(
       long responses503,
       double p50Millis,
       double p99Millis,
-      double longestMillis) {
+      double longestMillis,
+      double longestReadMillis,
+      double longestWriteMillis) {
     static Sample of(Statistics statistics, double startSeconds, double endSeconds) {
       Statistics.OperationStatistics sum = statistics.sumOperations();
       return new Sample(
@@ -81,7 +83,9 @@ public record TrafficReport(
           statistics.count503s(),
           getMillis(sum.latencyMicros, 50),
           getMillis(sum.latencyMicros, 99),
-          statistics.longestRequestNanos / 1e6);
+          statistics.getLongestMillis(),
+          statistics.longestReadNanos / 1e6,
+          statistics.longestWriteNanos / 1e6);
     }
 
     public double computeRate() {
@@ -105,7 +109,7 @@ public record TrafficReport(
         statistics.unsentCount,
         (double) succeeded / Math.max(1, succeeded + sum.failedCount + statistics.unsentCount),
         succeeded / seconds,
-        statistics.longestRequestNanos / 1e6,
+        statistics.getLongestMillis(),
         getMillis(statistics.readSendDelayMicros, 99),
         statistics.count503s(),
         statistics.failedAttempts,

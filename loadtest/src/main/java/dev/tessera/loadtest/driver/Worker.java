@@ -191,7 +191,11 @@ final class Worker {
     releaseConnection(request);
     // A request from the warm-up counts only with its time inside the measurement.
     long latencyNanos = Math.min(nowNanos - intendedStartNanos, nowNanos - scheduleStartNanos);
-    statistics.longestRequestNanos = Math.max(statistics.longestRequestNanos, latencyNanos);
+    if (request.isRead()) {
+      statistics.longestReadNanos = Math.max(statistics.longestReadNanos, latencyNanos);
+    } else {
+      statistics.longestWriteNanos = Math.max(statistics.longestWriteNanos, latencyNanos);
+    }
     Statistics.OperationStatistics operation = statistics.getOperation(request.getOperation());
     if (isSuccess) {
       operation.latencyMicros.recordValue(latencyNanos / 1000);

@@ -119,7 +119,9 @@ class ChaosReportTest {
                     0,
                     1,
                     1,
-                    longestMillisBySecond.getOrDefault(second, 1.0)))
+                    longestMillisBySecond.getOrDefault(second, 1.0),
+                    0,
+                    0))
             .toList();
     List<TrafficReport> traffic =
         List.of(
