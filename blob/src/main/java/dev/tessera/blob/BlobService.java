@@ -23,6 +23,7 @@ import dev.tessera.protocol.blob.BlobReport;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.FailFastClient;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcServer;
@@ -72,7 +73,7 @@ public final class BlobService implements AutoCloseable {
     return start(
         directory.resolve("index"),
         files,
-        new Peers(self, scheduler, client, mapSupplier),
+        new Peers(self, scheduler, FailFastClient.wrapClient(scheduler, client), mapSupplier),
         server,
         settings,
         metrics);

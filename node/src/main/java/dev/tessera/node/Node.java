@@ -243,6 +243,7 @@ final class Node {
             (long) (heapShare * Runtime.getRuntime().maxMemory()),
             loop.scheduler(),
             loop.client(),
+            startBlockingThread("table-allocator"),
             loop.random(),
             meters)
         .start(server);

@@ -1,11 +1,12 @@
 package dev.tessera.rpc;
 
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
  * Tells which peers do not respond to this process. A suspicion may be wrong, so no safety rule
- * depends on it. All methods are thread-safe, and cheap enough to call for each request.
+ * depends on it. Thread-safe. The methods for one address are cheap enough for each request.
  */
 public interface FailureDetector {
   /** Suspects nobody. */
@@ -13,6 +14,11 @@ public interface FailureDetector {
 
   /** Returns whether {@code address} is suspected. An unknown peer is not. Sends nothing. */
   boolean isSuspected(String address);
+
+  /** Returns the suspected addresses in ascending order. Visits every known peer. */
+  default List<String> listSuspectedAddresses() {
+    return List.of();
+  }
 
   /** Monitors {@code address} for the next second, even if no call to it is pending. */
   default void watchPeer(String address) {}

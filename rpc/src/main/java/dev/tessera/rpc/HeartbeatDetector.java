@@ -37,8 +37,9 @@ public final class HeartbeatDetector implements FailureDetector {
   /** A peer that nobody has called or asked about for this long is forgotten. */
   static final long RETENTION_MILLIS = 600_000;
 
+  private static final long NEVER = -1;
   private static final long WATCH_MILLIS = 1_000;
-  private static final int TIMEOUT_TO_DELAY_RATIO = 3;
+  private static final int TIMEOUT_TO_DELAY_RATIO = 2;
 
   /** Halves a recorded delay in 10 s. */
   private static final double DELAY_DECAY_PER_TICK = Math.pow(0.5, TICK_MILLIS / 10_000.0);
@@ -100,7 +101,7 @@ public final class HeartbeatDetector implements FailureDetector {
     return true;
   }
 
-  /** Returns the suspected addresses in ascending order. */
+  @Override
   public List<String> listSuspectedAddresses() {
     return peers.values().stream()
         .filter(peer -> peer.isSuspected)
@@ -163,7 +164,7 @@ public final class HeartbeatDetector implements FailureDetector {
     private volatile boolean isSuspected;
     private volatile long lastUseMillis = tickClockMillis;
     private volatile long watchDeadlineMillis;
-    private boolean hasEverResponded;
+    private long lastResponseMillis = NEVER;
     private long silenceMillis;
     private long nextHeartbeatMillis;
     private double delayMillis;
@@ -202,14 +203,14 @@ public final class HeartbeatDetector implements FailureDetector {
 
     void runTick() {
       boolean isAlive = hasResponded.getAndSet(false);
-      boolean hasSample = isAlive && hasEverResponded && !wasDisconnected;
+      boolean hasSample = isAlive && lastResponseMillis != NEVER && !wasDisconnected;
       delayMillis = updateDelay(delayMillis, hasSample ? silenceMillis : 0);
       if (tickClockMillis - lastUseMillis > RETENTION_MILLIS) {
         peers.remove(address);
         setSuspected(false);
       } else if (isAlive) {
         setSuspected(false);
-        hasEverResponded = true;
+        lastResponseMillis = tickClockMillis;
         wasDisconnected = false;
         silenceMillis = 0;
         nextHeartbeatMillis = 0;
@@ -218,7 +219,9 @@ public final class HeartbeatDetector implements FailureDetector {
         if (silenceMillis >= getTimeoutMillis()) {
           setSuspected(true);
         }
-        if (tickClockMillis >= nextHeartbeatMillis) {
+        // A call that is pending at one tick may have only just started.
+        if (tickClockMillis >= nextHeartbeatMillis
+            && (isWatched() || silenceMillis > TICK_MILLIS)) {
           sendHeartbeat();
         }
       }
@@ -229,12 +232,16 @@ public final class HeartbeatDetector implements FailureDetector {
           || isSuspected
           || isProbed.get()
           || pendingCallCount.get() > 0
-          || tickClockMillis <= watchDeadlineMillis;
+          || isWatched();
+    }
+
+    private boolean isWatched() {
+      return tickClockMillis <= watchDeadlineMillis;
     }
 
     /** The first response also needs a handshake, possibly between two cold processes. */
     private double getTimeoutMillis() {
-      return hasEverResponded
+      return lastResponseMillis != NEVER
           ? Math.clamp(
               TIMEOUT_TO_DELAY_RATIO * Math.max(delayMillis, localDelayMillis),
               (double) MIN_TIMEOUT_MILLIS,
@@ -243,6 +250,7 @@ public final class HeartbeatDetector implements FailureDetector {
     }
 
     void sendHeartbeat() {
+      long sendMillis = tickClockMillis;
       nextHeartbeatMillis =
           tickClockMillis
               + Math.min(
@@ -258,7 +266,10 @@ public final class HeartbeatDetector implements FailureDetector {
             hasResponded.set(true);
           },
           failure -> {
-            if (RpcException.hasCode(failure, Code.DISCONNECTED)) {
+            isProbed.set(false);
+            // After a partition, the transport closes a connection although others work again.
+            boolean hasLaterResponse = lastResponseMillis > sendMillis + TICK_MILLIS;
+            if (RpcException.hasCode(failure, Code.DISCONNECTED) && !hasLaterResponse) {
               hasResponded.set(false);
               wasDisconnected = true;
               setSuspected(true);

@@ -118,6 +118,25 @@ class HeartbeatDetectorTest implements Scheduler, RpcClient {
     assertThat(detector.listSuspectedAddresses()).isEmpty();
   }
 
+  @Test
+  void failsCallsOfFailFastClientWhilePeerIsSuspected() {
+    RpcClient failFast = FailFastClient.wrapClient(this, client);
+    peerResumeMillis = nowMillis + 2_000;
+    var pending = failFast.call(PEER, WORK, Empty.INSTANCE, 10_000);
+    advanceClock(MIN_TIMEOUT_MILLIS);
+    assertThat(pending).isCompletedExceptionally();
+
+    var rejected = failFast.call(PEER, WORK, Empty.INSTANCE, 10_000);
+    assertThat(rejected).isNotDone();
+    advanceClock(0);
+    assertThat(rejected).isCompletedExceptionally();
+
+    advanceClock(2_000);
+    var accepted = failFast.call(PEER, WORK, Empty.INSTANCE, 10_000);
+    advanceClock(1);
+    assertThat(accepted).isCompleted();
+  }
+
   private void sendRequests(long durationMillis) {
     for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
       var _ = client.call(PEER, WORK, Empty.INSTANCE, 1_000);

@@ -31,6 +31,7 @@ class WitnessNode extends Node {
             Long.MAX_VALUE,
             scheduler,
             createClient(scheduler),
+            getProcess().createThread(),
             simulator.splitRandom(),
             new SimpleMeterRegistry());
     witness.start(getProcess());

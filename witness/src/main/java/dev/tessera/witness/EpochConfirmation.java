@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc.GroupEpoch;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.FailureDetector;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import java.util.ArrayDeque;
@@ -71,6 +72,10 @@ final class EpochConfirmation {
     while (!waiters.isEmpty() && hasMajority(waiters.element().minRound())) {
       waiters.remove().future().complete(Empty.INSTANCE);
     }
+  }
+
+  boolean canReachMajority(FailureDetector detector) {
+    return record.canReachMajority(detector);
   }
 
   private boolean hasMajority(long minRound) {

@@ -37,10 +37,10 @@ final class StandbyTable {
   private long lastRequestMillis;
   private long nextConnectMillis = Long.MIN_VALUE;
 
-  StandbyTable(RpcClient rpc, int groupId, int slotCount) {
+  StandbyTable(RpcClient rpc, int groupId, MarkerTable emptyTable) {
     this.rpc = rpc;
     this.groupId = groupId;
-    this.table = new MarkerTable(slotCount, Long.MAX_VALUE);
+    this.table = emptyTable;
   }
 
   /** Returns whether the last replay has succeeded, and a majority of the fence set answers. */

@@ -16,6 +16,7 @@ import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.FailFastClient;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
@@ -29,6 +30,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +70,7 @@ public final class WitnessService {
   private final long maxTableCount;
   private final Scheduler scheduler;
   private final RpcClient rpc;
+  private final TableAllocator tables;
   private final ConfirmationRounds rounds;
   private final Counter validations;
   private final Counter corruptions;
@@ -91,13 +94,15 @@ public final class WitnessService {
       long tableBytes,
       Scheduler scheduler,
       RpcClient rpc,
+      Executor allocationExecutor,
       RandomGenerator random,
       MeterRegistry metrics) {
     this.identity = new WitnessIdentity(self, random.nextLong());
     this.slotCount = slotCount;
+    this.tables = new TableAllocator(slotCount, allocationExecutor);
     this.maxTableCount = tableBytes / Long.BYTES / slotCount;
     this.scheduler = scheduler;
-    this.rpc = rpc;
+    this.rpc = FailFastClient.wrapClient(scheduler, rpc);
     this.rounds = new ConfirmationRounds(scheduler, rpc);
     this.validations = metrics.counter("tessera.witness.validations");
     this.corruptions = metrics.counter("tessera.witness.corruptions");
@@ -139,11 +144,13 @@ public final class WitnessService {
         return StandbyState.REJECTED;
       }
       nextStandbyMillis = nowMillis + STANDBY_INTERVAL_MILLIS;
-      standby = new StandbyTable(rpc, groupId, slotCount);
+      standby = new StandbyTable(rpc, groupId, tables.takeTable());
       standbys.put(groupId, standby);
     }
     standby.followLog(request.record(), request.version(), nowMillis);
-    return standby.isReady() ? StandbyState.READY : StandbyState.LOADING;
+    return standby.isReady() && request.record().canReachMajority(rpc.getFailureDetector())
+        ? StandbyState.READY
+        : StandbyState.LOADING;
   }
 
   private Empty grantShard(GrantRequest request) {
@@ -191,7 +198,12 @@ public final class WitnessService {
             maxTableCount);
       }
       standby =
-          new StandbyTable(rpc, groupId, fits ? slotCount : Math.min(slotCount, SMALL_SLOT_COUNT));
+          new StandbyTable(
+              rpc,
+              groupId,
+              fits
+                  ? tables.takeTable()
+                  : TableAllocator.createEmptyTable(Math.min(slotCount, SMALL_SLOT_COUNT)));
     }
     CompletableFuture<Empty> warm = new CompletableFuture<>();
     Runnable releaseValidations = () -> warm.complete(Empty.INSTANCE);
@@ -221,7 +233,7 @@ public final class WitnessService {
 
   private AdvanceResponse advanceShard(AdvanceRequest request) {
     return getShard(request.groupId(), Versions.getEpoch(request.version()))
-        .advanceMarkers(request, scheduler.getMillis());
+        .advanceMarkers(request, scheduler.getMillis(), rpc.getFailureDetector());
   }
 
   private CompletableFuture<ValidateResponse> validateReads(ValidateRequest request) {

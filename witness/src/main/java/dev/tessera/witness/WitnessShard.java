@@ -7,6 +7,7 @@ import dev.tessera.protocol.witness.WitnessRpc.AdvanceResponse;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.FailureDetector;
 import dev.tessera.rpc.RpcException;
 import java.util.concurrent.CompletableFuture;
 
@@ -59,7 +60,7 @@ final class WitnessShard {
     return table.isCorrupt() || highWatermark.isCorrupt() || appliedVersion.isCorrupt();
   }
 
-  AdvanceResponse advanceMarkers(AdvanceRequest request, long nowMillis) {
+  AdvanceResponse advanceMarkers(AdvanceRequest request, long nowMillis, FailureDetector detector) {
     if (request.previousVersion() > getHighWatermark()) {
       throw new RpcException(
           RpcException.Code.INVALID,
@@ -73,7 +74,8 @@ final class WitnessShard {
     appliedVersion.raiseVersion(0, request.appliedVersion());
     checkIntegrity();
     lastAdvanceMillis = nowMillis;
-    AdvanceResponse response = new AdvanceResponse(confirming, validationCount);
+    AdvanceResponse response =
+        new AdvanceResponse(confirming && confirmation.canReachMajority(detector), validationCount);
     confirming = true;
     validationCount = 0;
     return response;

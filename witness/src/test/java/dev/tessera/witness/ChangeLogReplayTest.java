@@ -12,6 +12,7 @@ import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.FailureDetector;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
@@ -84,7 +85,8 @@ class ChangeLogReplayTest implements RpcClient {
             shard.advanceMarkers(
                 new WitnessRpc.AdvanceRequest(
                     1, OPEN_VERSION + 1, OPEN_VERSION + 2, new int[] {1}, 0),
-                0))
+                0,
+                FailureDetector.NONE))
         .isInstanceOf(RpcException.class)
         .hasMessageContaining("Gap");
     assertThat(table.getMarker(1, 1, -1)).isEqualTo(OPEN_VERSION);

@@ -36,7 +36,8 @@ class StandbyTableTest implements RpcClient {
           new WitnessIdentity(new NodeRef(4, "w"), 1),
           List.of(REPLICA, new NodeRef(2, "b"), new NodeRef(3, "c")));
 
-  private final StandbyTable standby = new StandbyTable(this, 1, 16);
+  private final StandbyTable standby =
+      new StandbyTable(this, 1, TableAllocator.createEmptyTable(16));
   private final List<ChangeRecord> log = new ArrayList<>();
   private final Queue<Runnable> responses = new ArrayDeque<>();
   private int logStartIndex;

@@ -45,6 +45,7 @@ class WitnessServiceTest implements Scheduler, RpcClient, RpcServer {
             2 * SLOT_COUNT * Long.BYTES,
             this,
             this,
+            Runnable::run,
             new Random(1),
             metrics)
         .start(this);

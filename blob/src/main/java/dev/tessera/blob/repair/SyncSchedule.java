@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +43,6 @@ final class SyncSchedule {
   /** Keeps a paused peer from occupying all threads. */
   private static final int MAX_PASSES_PER_PEER = 2;
 
-  private static final long CONTACT_VALIDITY_MILLIS = 5_000;
-
   /** With {@code repeatsCopy}, a pass has seen all batches, but could not copy some blobs. */
   private record Pending(int fromGeneration, long notBeforeMillis, boolean repeatsCopy) {}
 
@@ -59,9 +56,6 @@ final class SyncSchedule {
 
   private final Map<Integer, Pass> runningByVolume = new HashMap<>();
   private final Map<Integer, Long> unavailableUntilMillis = new HashMap<>();
-
-  /** Peers that have recently sent a request or served a pass. They override a stale map. */
-  private final Map<Integer, Long> liveUntilMillis = new HashMap<>();
 
   SyncSchedule(Peers peers) {
     this.peers = peers;
@@ -106,7 +100,7 @@ final class SyncSchedule {
   /** Requests a pass. One for an unknown volume or peer follows when the map has them. */
   synchronized void requestPass(int volumeId, int nodeId, int fromGeneration) {
     unavailableUntilMillis.remove(nodeId);
-    liveUntilMillis.put(nodeId, peers.getMillis() + CONTACT_VALIDITY_MILLIS);
+
     addPending(volumeId, nodeId, fromGeneration, Outcome.COMPLETE);
   }
 
@@ -138,20 +132,21 @@ final class SyncSchedule {
     if (pending.isEmpty()) {
       return null;
     }
-    Set<Integer> deadNodeIds = collectDeadNodeIds();
+
     long nowMillis = peers.getMillis();
     unavailableUntilMillis.values().removeIf(deadline -> deadline <= nowMillis);
     for (Map.Entry<PeerKey, Pending> entry : pending.entrySet()) {
       PeerKey key = entry.getKey();
+      NodeRef peer = requireNonNull(findPeer(key.volumeId(), key.nodeId()));
       if (entry.getValue().notBeforeMillis() <= nowMillis
           && !runningByVolume.containsKey(key.volumeId())
           && !unavailableUntilMillis.containsKey(key.nodeId())
-          && !deadNodeIds.contains(key.nodeId())
+          && !peers.client().getFailureDetector().isSuspected(peer.address())
           && countRunning(key.nodeId()) < MAX_PASSES_PER_PEER) {
         Pass pass =
             new Pass(
                 requireNonNull(volumes.get(key.volumeId())),
-                requireNonNull(findPeer(key.volumeId(), key.nodeId())),
+                peer,
                 entry.getValue().fromGeneration());
         pending.remove(key);
         runningByVolume.put(key.volumeId(), pass);
@@ -159,15 +154,6 @@ final class SyncSchedule {
       }
     }
     return null;
-  }
-
-  /** A pass with such a node would block its volume and a thread until the RPC times out. */
-  private Set<Integer> collectDeadNodeIds() {
-    liveUntilMillis.values().removeIf(deadline -> deadline <= peers.getMillis());
-    return peers.getMap().nodes().stream()
-        .filter(node -> !node.live() && !liveUntilMillis.containsKey(node.ref().id()))
-        .map(node -> node.ref().id())
-        .collect(Collectors.toSet());
   }
 
   private long countRunning(int nodeId) {
@@ -182,8 +168,6 @@ final class SyncSchedule {
     if (outcome == Outcome.PEER_UNAVAILABLE) {
 
       unavailableUntilMillis.put(pass.peer().id(), peers.getMillis() + outcome.retryDelayMillis);
-    } else {
-      liveUntilMillis.put(pass.peer().id(), peers.getMillis() + CONTACT_VALIDITY_MILLIS);
     }
   }
 

@@ -6,25 +6,27 @@ import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.repair.SyncSchedule.Outcome;
 import dev.tessera.blob.repair.SyncSchedule.Pass;
 import dev.tessera.protocol.cluster.ClusterMap;
-import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.rpc.FailureDetector;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class SyncScheduleTest implements Scheduler {
+class SyncScheduleTest implements Scheduler, RpcClient {
   private static final int DEAD_NODE_ID = 1;
 
   private final List<NodeRef> nodes =
       IntStream.rangeClosed(1, 4).mapToObj(id -> new NodeRef(id, "node" + id)).toList();
-  private boolean reportedLive;
-  private long nowMillis;
+  private boolean isSuspected = true;
   private final SyncSchedule schedule =
-      new SyncSchedule(new Peers(nodes.getLast(), this, null, this::createMap));
+      new SyncSchedule(new Peers(nodes.getLast(), this, this, () -> ClusterMap.EMPTY));
 
   @BeforeEach
   void copyFromLivePeers() {
@@ -33,27 +35,31 @@ class SyncScheduleTest implements Scheduler {
   }
 
   @Test
-  void comparesWithDeadPeerOnceTheMapReportsItLive() {
-    reportedLive = true;
+  void comparesWithPeerOnceItIsNoLongerSuspected() {
+    isSuspected = false;
     assertThat(finishDuePasses()).containsExactly(DEAD_NODE_ID);
   }
 
   @Test
-  void comparesWithDeadPeerThatRequestsIt() {
+  void postponesRequestOfSuspectedPeer() {
     schedule.requestPass(1, DEAD_NODE_ID, 0);
-    assertThat(finishDuePasses()).containsExactly(DEAD_NODE_ID);
-  }
-
-  @Test
-  void ignoresOldRequestOfDeadPeer() {
-    schedule.requestPass(1, DEAD_NODE_ID, 0);
-    nowMillis += 30_000;
     assertThat(finishDuePasses()).isEmpty();
   }
 
   @Override
+  public FailureDetector getFailureDetector() {
+    return address -> isSuspected && address.equals("node" + DEAD_NODE_ID);
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public long getMillis() {
-    return nowMillis;
+    return 0;
   }
 
   @Override
@@ -73,21 +79,5 @@ class SyncScheduleTest implements Scheduler {
       schedule.finishPass(pass, Outcome.COMPLETE);
     }
     return peerIds;
-  }
-
-  private ClusterMap createMap() {
-    List<NodeInfo> infos =
-        nodes.stream()
-            .map(node ->
-                new NodeInfo(
-                    node,
-                    "",
-                    NodeInfo.Role.STORAGE,
-                    "",
-                    "",
-                    reportedLive || node.id() != DEAD_NODE_ID,
-                    false))
-            .toList();
-    return new ClusterMap(1, infos, List.of(), List.of());
   }
 }

@@ -7,6 +7,7 @@ import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandRequest;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
 import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.rpc.FailFastClient;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
@@ -44,7 +45,7 @@ final class CoordinatorConnection {
       throw new IllegalArgumentException("The list of coordinator addresses is empty");
     }
     this.scheduler = scheduler;
-    this.client = client;
+    this.client = FailFastClient.wrapClient(scheduler, client);
     this.random = random;
     this.configuredAddresses = List.copyOf(addresses);
     this.addresses = configuredAddresses;

@@ -76,13 +76,13 @@ final class EpochSupervisor {
   }
 
   void replaceWitness(String reason) {
-    witnesses.suspectWitness(getWitness());
+    witnesses.excludeWitness(getWitness());
     changeEpoch(reason);
   }
 
   CompletableFuture<Empty> replaceCorruptWitness() {
     witnessCorrupt = true;
-    witnesses.suspectWitness(getWitness());
+    witnesses.excludeWitness(getWitness());
     return changeEpoch("an audit found a stale validation");
   }
 
@@ -130,7 +130,7 @@ final class EpochSupervisor {
             WritePipeline.WITNESS_TIMEOUT_MILLIS)
         .whenComplete((_, failure) -> {
           if (failure != null) {
-            witnesses.suspectWitness(witness);
+            witnesses.excludeWitness(witness);
           }
         })
         .thenApply(_ -> record);

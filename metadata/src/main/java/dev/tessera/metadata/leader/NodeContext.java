@@ -3,6 +3,7 @@ package dev.tessera.metadata.leader;
 import dev.tessera.metadata.state.ObjectRowCache;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.rpc.FailFastClient;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * What the metadata groups of one node need from their process.
  *
  * @param scheduler runs the leaders of all groups
- * @param rpc a client on {@code scheduler}
+ * @param rpc a client on {@code scheduler}; the accessor returns it as a {@link FailFastClient}
  * @param readExecutor runs reads of the store, which may block; its queue is bounded
  * @param wallClock one vote on the time of retention, expiry and the gateways' timestamps
  * @param random used on {@code scheduler} only
@@ -32,6 +33,10 @@ public record NodeContext(
     InstantSource wallClock,
     RandomGenerator random,
     MeterRegistry metrics) {
+  public NodeContext {
+    rpc = FailFastClient.wrapClient(scheduler, rpc);
+  }
+
   /**
    * Returns the coordinator's placement of a group, or null if the local map does not have it yet.
    */

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Chooses the witness of the next epoch, and keeps standby tables on the likely choices: the
  * coordinator's preference, one other witness process, and the leader's own node. A working witness
- * is left only for one whose table is ready. The selector backs off from suspected witnesses.
+ * is left only for one whose table is ready. A witness that has failed is excluded for a growing
+ * time, because it may fail although it responds.
  *
  * <p>Candidates are addresses, because the map may still name the previous process at an address.
  */
@@ -37,29 +39,32 @@ final class WitnessSelector {
   private static final long MIN_BACKOFF_MILLIS = 2_000;
   private static final long MAX_BACKOFF_MILLIS = 60_000;
 
-  private record Suspicion(long endMillis, long backoffMillis) {}
+  private record Exclusion(long endMillis, long backoffMillis) {}
 
   private final LeaderTerm term;
-  private final Map<NodeRef, Suspicion> suspicions = new HashMap<>();
+  private final Map<NodeRef, Exclusion> exclusions = new HashMap<>();
 
   /** The last answer of each address that keeps a standby table. */
   private final Map<String, StandbyState> standbys = new HashMap<>();
+
+  /** Ready twice in a row. By then the gateways have reconnected to a witness that was cut off. */
+  private final Set<String> stableStandbys = new HashSet<>();
 
   WitnessSelector(LeaderTerm term) {
     this.term = term;
   }
 
-  void suspectWitness(NodeRef witness) {
+  void excludeWitness(NodeRef witness) {
     long nowMillis = term.getMillis();
-    suspicions
+    exclusions
         .values()
-        .removeIf(suspicion -> nowMillis - suspicion.endMillis() > MAX_BACKOFF_MILLIS);
-    Suspicion previous = suspicions.get(witness);
+        .removeIf(exclusion -> nowMillis - exclusion.endMillis() > MAX_BACKOFF_MILLIS);
+    Exclusion previous = exclusions.get(witness);
     long backoffMillis =
         previous == null
             ? MIN_BACKOFF_MILLIS
             : Math.min(2 * previous.backoffMillis(), MAX_BACKOFF_MILLIS);
-    suspicions.put(witness, new Suspicion(nowMillis + backoffMillis, backoffMillis));
+    exclusions.put(witness, new Exclusion(nowMillis + backoffMillis, backoffMillis));
     standbys.remove(witness.address());
   }
 
@@ -71,12 +76,12 @@ final class WitnessSelector {
     List<String> ranked = rankWitnesses();
     Set<String> candidates = new LinkedHashSet<>();
     findBetterWitness(current, ranked).ifPresent(candidates::add);
-    if (ranked.contains(current.address()) && !isSuspected(current)) {
+    if (ranked.contains(current.address()) && !isExcluded(current)) {
       candidates.add(current.address());
     }
     ranked.stream().filter(this::isReady).forEach(candidates::add);
     if (!isReady(getOwnAddress())
-        && (!current.equals(term.getNode().self()) || isSuspected(current))) {
+        && (!current.equals(term.getNode().self()) || isExcluded(current))) {
       candidates.addAll(ranked);
     }
     return probeInOrder(candidates.stream().limit(MAX_PROBE_COUNT).toList())
@@ -107,6 +112,8 @@ final class WitnessSelector {
         .ifPresent(targets::add);
     targets.remove(current);
     standbys.keySet().retainAll(targets);
+    stableStandbys.clear();
+    targets.stream().filter(this::isReady).forEach(stableStandbys::add);
     PrepareRequest request =
         new PrepareRequest(term.getGroupId(), record, term.getState().version());
     return CompletableFuture.allOf(
@@ -116,11 +123,13 @@ final class WitnessSelector {
   }
 
   private CompletableFuture<?> prepareStandby(String address, PrepareRequest request) {
+    // A standby that fails together with the witness is then suspected at the same time.
+    term.getNode().rpc().getFailureDetector().watchPeer(address);
     return term.call(address, WitnessRpc.PREPARE, request, WritePipeline.WITNESS_TIMEOUT_MILLIS)
         .handle((response, failure) ->
             failure != null
                     || response.state() == StandbyState.REJECTED
-                    || isSuspected(response.node())
+                    || isExcluded(response.node())
                 ? standbys.remove(address)
                 : standbys.put(address, response.state()));
   }
@@ -132,6 +141,7 @@ final class WitnessSelector {
     return ranked.stream()
         .filter(address ->
             isReady(address)
+                && stableStandbys.contains(address)
                 && !address.equals(current.address())
                 && (standsIn || address.equals(preferred)))
         .findFirst();
@@ -144,7 +154,7 @@ final class WitnessSelector {
       CompletableFuture<WitnessIdentity> probe =
           identifyWitness(candidate, PROBE_TIMEOUT_MILLIS)
               .thenCompose(identity ->
-                  isSuspected(identity.node())
+                  isExcluded(identity.node())
                       ? failedFuture(createNoWitnessException())
                       : completedFuture(identity));
       selected = selected.exceptionallyCompose(_ -> probe);
@@ -169,7 +179,7 @@ final class WitnessSelector {
                 .filter(node ->
                     node.role() == NodeInfo.Role.WITNESS
                         && !node.draining()
-                        && !isSuspected(node.ref()))
+                        && !isExcluded(node.ref()))
                 .toList());
     // Shuffled, so that repeated requests reach every witness, and the standbys spread out.
     Collections.shuffle(witnesses, term.getNode().random());
@@ -202,8 +212,8 @@ final class WitnessSelector {
     return term.getNode().self().address();
   }
 
-  private boolean isSuspected(NodeRef witness) {
-    Suspicion suspicion = suspicions.get(witness);
-    return suspicion != null && suspicion.endMillis() > term.getMillis();
+  private boolean isExcluded(NodeRef witness) {
+    Exclusion exclusion = exclusions.get(witness);
+    return exclusion != null && exclusion.endMillis() > term.getMillis();
   }
 }

@@ -1,6 +1,7 @@
 package dev.tessera.protocol.metadata;
 
 import dev.tessera.protocol.KeyRange;
+import dev.tessera.rpc.FailureDetector;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
 import java.util.stream.Stream;
@@ -38,6 +39,12 @@ public record EpochRecord(
 
   public int getMajority() {
     return fenceSet.size() / 2 + 1;
+  }
+
+  /** Returns whether a majority of the fence set is unsuspected. */
+  public boolean canReachMajority(FailureDetector detector) {
+    return fenceSet.stream().filter(node -> !detector.isSuspected(node.address())).count()
+        >= getMajority();
   }
 
   /** Returns whether one owned range contains all of {@code range}. */

@@ -35,6 +35,7 @@ final class InboundTransport implements AutoCloseable {
   private final SegmentLogStorage logStorage;
   private final ReplicaDisk disk;
   private final RollbackGuard guard;
+  private final LeaderMonitor leaderMonitor;
 
   /** Keeps appends in order. */
   private final ExecutorService appendExecutor;
@@ -45,7 +46,12 @@ final class InboundTransport implements AutoCloseable {
   private final AtomicInteger queuedAppendCount = new AtomicInteger();
 
   InboundTransport(
-      ReplicaNode node, ReplicaDisk disk, SegmentLogStorage logStorage, RollbackGuard guard) {
+      ReplicaNode node,
+      ReplicaDisk disk,
+      SegmentLogStorage logStorage,
+      RollbackGuard guard,
+      LeaderMonitor leaderMonitor) {
+    this.leaderMonitor = leaderMonitor;
     this.logStorage = logStorage;
     this.node = node;
     commitNotices = new CommitNoticeLimiter(node);
@@ -67,6 +73,7 @@ final class InboundTransport implements AutoCloseable {
     Runnable dispatch = () -> dispatchRequest(request, reply);
     try {
       if (request instanceof AppendEntriesRequest append) {
+        leaderMonitor.recordAppend(envelope.sender(), append.getTerm());
         if (!canAppendWithoutDisk(append) || !node.tryRunLocked(dispatch)) {
           enqueueAppend(dispatch);
         }
@@ -103,6 +110,12 @@ final class InboundTransport implements AutoCloseable {
     try {
       if (request instanceof AppendEntriesRequest append && mustWaitForApply(append)) {
         reply.sendError("The replica has too many committed entries to apply");
+        return;
+      }
+      if (request instanceof RequestVoteRequest vote
+          && vote.getPreVote()
+          && leaderMonitor.hasPriorityOver(vote)) {
+        reply.sendError("The replica is a candidate with an equal log and a lower node ID");
         return;
       }
       Message response = callHandler(request, new RpcRequestClosure(reply));

@@ -45,6 +45,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
   private final SlowDiskDetector slowDiskDetector = new SlowDiskDetector(followers);
   private final SlowApplyDetector slowApplyDetector = new SlowApplyDetector(followers);
   private final RollbackGuard guard;
+  private final LeaderMonitor leaderMonitor;
   private final ReplicaOptions options;
   private final InboundTransport inbound;
   private final Membership membership;
@@ -84,14 +85,17 @@ final class JraftReplica<R> implements RaftReplica<R> {
         new StateMachineDriver<>(
             node, self, stateMachine, store, disk, failure, diskExecutor, host.meters());
     guard = new RollbackGuard(node, host, disk, failure);
+    leaderMonitor = new LeaderMonitor(node, disk, host.client().getFailureDetector(), control);
     options =
         new ReplicaOptions(
             disk,
             failure,
             logStorage,
             driver,
-            new OutboundTransport(node, host, disk, logStorage, failure, guard, followers));
-    inbound = new InboundTransport(node, disk, logStorage, guard);
+            new OutboundTransport(
+                node, host, disk, logStorage, failure, guard, followers, leaderMonitor),
+            leaderMonitor);
+    inbound = new InboundTransport(node, disk, logStorage, guard, leaderMonitor);
     proposals = new ProposalGate(node);
     transfer = new LeadershipTransfer(node, followers, proposals, control);
     pendingResults = new PendingResults(groupName, this::isRunning);
@@ -152,6 +156,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
         CONTROL_PERIOD_MILLIS,
         CONTROL_PERIOD_MILLIS,
         TimeUnit.MILLISECONDS);
+    leaderMonitor.start();
     scrubber.start(host.settings().scrubPeriod());
     failure.getCause().thenRunAsync(this::stopNode, control);
   }
@@ -325,6 +330,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
       return;
     }
     closed = true;
+    leaderMonitor.close();
     scrubber.close();
     control.close();
     try {

@@ -35,6 +35,7 @@ final class OutboundTransport {
   private final ReplicaFailure failure;
   private final RollbackGuard guard;
   private final Followers followers;
+  private final LeaderMonitor leaderMonitor;
 
   OutboundTransport(
       ReplicaNode node,
@@ -43,7 +44,9 @@ final class OutboundTransport {
       SegmentLogStorage logStorage,
       ReplicaFailure failure,
       RollbackGuard guard,
-      Followers followers) {
+      Followers followers,
+      LeaderMonitor leaderMonitor) {
+    this.leaderMonitor = leaderMonitor;
     this.logStorage = logStorage;
     this.node = node;
     this.host = host;
@@ -68,12 +71,13 @@ final class OutboundTransport {
                   .call(address, Envelope.READ_SNAPSHOT_FILE, payload, timeoutMillis)
                   .thenApply(Envelope.Payload::parseMessage);
     } else {
+      long sendNanos = System.nanoTime();
       Envelope envelope = guard.wrapMessage(request, PeerIds.parseNodeId(getReceiver(request)));
       call =
           () ->
               host.client()
                   .call(address, Envelope.CALL, envelope, timeoutMillis)
-                  .thenApply(response -> unwrapResponse(request, response));
+                  .thenApply(response -> unwrapResponse(request, response, sendNanos));
     }
 
     host.scheduler()
@@ -117,11 +121,19 @@ final class OutboundTransport {
         && logStorage.isInMemoryFrom(append.getPrevLogIndex() + append.getEntriesCount());
   }
 
-  private Message unwrapResponse(Message request, Envelope envelope) {
+  private Message unwrapResponse(Message request, Envelope envelope, long sendNanos) {
     if (!guard.admitMessage(envelope)) {
       throw new RpcException(
           RpcException.Code.UNAVAILABLE,
           "One of the two replicas has lost data or has an unverified disk");
+    }
+    // JRaft would count the grant of a replica that wakes from a pause, and depose a working
+    // leader.
+    if (request instanceof RequestVoteRequest vote
+        && vote.getPreVote()
+        && leaderMonitor.hasAppendSince(sendNanos)) {
+      throw new RpcException(
+          RpcException.Code.ABORTED, "A leader has sent an append request since the pre-vote");
     }
     Message response = envelope.payload().parseMessage();
     if (request instanceof AppendEntriesRequest append

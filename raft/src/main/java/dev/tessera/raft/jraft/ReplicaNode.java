@@ -2,16 +2,30 @@ package dev.tessera.raft.jraft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.option.NodeOptions;
 import dev.tessera.disk.store.RocksDbStore;
 
 /** A JRaft node whose lock an event loop can try without waiting. */
 final class ReplicaNode extends NodeImpl {
   private final RocksDbStore store;
+  private final TimerFactory.ExecutorTimer electionTimer;
   private volatile long sampledAppliedIndex;
 
   ReplicaNode(String groupName, PeerId self, RocksDbStore store) {
     super(groupName, self);
     this.store = store;
+    electionTimer = TimerFactory.createElectionTimer("raft-election-timer-" + groupName);
+  }
+
+  @Override
+  public boolean init(NodeOptions options) {
+    return ScopedValue.where(TimerFactory.ELECTION_TIMER, electionTimer)
+        .call(() -> super.init(options));
+  }
+
+  /** Makes a follower check its election timeout now. */
+  void expireElectionTimer() {
+    electionTimer.expireLastTimeout();
   }
 
   /**

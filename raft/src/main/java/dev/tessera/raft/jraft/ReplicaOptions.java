@@ -14,7 +14,10 @@ final class ReplicaOptions extends NodeOptions {
   static final int MAX_PENDING_PROPOSALS = 1024;
 
   static final int QUEUE_SLOTS = 4 * MAX_PENDING_PROPOSALS;
-  private static final int ELECTION_TIMEOUT_MILLIS = 600;
+
+  /** Applies to a leader that sends nothing although its process is not suspected. */
+  static final int ELECTION_TIMEOUT_MILLIS = 600;
+
   private static final int MAX_VOTE_RETRY_JITTER_MILLIS = 200;
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 6;
 
@@ -28,13 +31,16 @@ final class ReplicaOptions extends NodeOptions {
   private static final int MAX_CALLBACK_THREADS = 6;
 
   final OutboundTransport transport;
+  private final LeaderMonitor leaderMonitor;
 
   ReplicaOptions(
       ReplicaDisk disk,
       ReplicaFailure failure,
       SegmentLogStorage logStorage,
       StateMachineDriver<?> driver,
-      OutboundTransport transport) {
+      OutboundTransport transport,
+      LeaderMonitor leaderMonitor) {
+    this.leaderMonitor = leaderMonitor;
     this.transport = transport;
     setFsm(driver);
     setInitialConf(
@@ -66,5 +72,11 @@ final class ReplicaOptions extends NodeOptions {
     raft.setMaxReplicatorInflightMsgs(MAX_APPENDS_IN_FLIGHT);
     raft.setMaxBodySize(MAX_APPEND_BYTES);
     raft.setMaxAppendBufferSize(MAX_BYTES_PER_FSYNC);
+  }
+
+  /** JRaft reads this whenever it decides whether to request or grant a pre-vote. */
+  @Override
+  public int getElectionTimeoutMs() {
+    return leaderMonitor.isLeaderSuspected() ? 0 : ELECTION_TIMEOUT_MILLIS;
   }
 }

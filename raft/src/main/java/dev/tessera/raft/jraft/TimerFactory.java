@@ -12,6 +12,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces JRaft's timer wheels, which wake every millisecond even when idle. JRaft loads this
@@ -22,12 +23,19 @@ public final class TimerFactory extends DefaultRaftTimerFactory {
   private static final long MIN_LEADER_CHECK_MILLIS = 40;
   private static final long MAX_LEADER_CHECK_MILLIS = 240;
 
+  /** The factory is global, so a node binds its own timer while JRaft initializes it. */
+  static final ScopedValue<Timer> ELECTION_TIMER = ScopedValue.newInstance();
+
+  @Override
+  public Timer getElectionTimer(boolean shared, String name) {
+    return ELECTION_TIMER.get();
+  }
+
   /**
    * The election timer only checks whether the leader has been silent for the election timeout. At
    * JRaft's period of one timeout or more, a failure could go unnoticed for over two timeouts.
    */
-  @Override
-  public Timer getElectionTimer(boolean shared, String name) {
+  static ExecutorTimer createElectionTimer(String name) {
     return new ExecutorTimer(
         name,
         _ ->
@@ -39,9 +47,10 @@ public final class TimerFactory extends DefaultRaftTimerFactory {
     return new ExecutorTimer(name, LongUnaryOperator.identity());
   }
 
-  private static final class ExecutorTimer implements Timer {
+  static final class ExecutorTimer implements Timer {
     private final ScheduledExecutorService executor;
     private final LongUnaryOperator adjustDelayMillis;
+    private volatile @Nullable Timeout lastTimeout;
 
     ExecutorTimer(String name, LongUnaryOperator adjustDelayMillis) {
       executor = Threads.createTimer(name);
@@ -60,7 +69,19 @@ public final class TimerFactory extends DefaultRaftTimerFactory {
               adjustDelayMillis.applyAsLong(unit.toMillis(delay)),
               TimeUnit.MILLISECONDS);
       handle.complete(new FutureTimeout(this, task, future));
+      lastTimeout = handle.join();
       return handle.join();
+    }
+
+    /** Runs the last scheduled task at once, unless it has run or is cancelled. */
+    void expireLastTimeout() {
+      executor.submit(() -> {
+        Timeout timeout = lastTimeout;
+        if (timeout != null && !timeout.isCancelled() && timeout.cancel()) {
+          timeout.task().run(timeout);
+        }
+        return null;
+      });
     }
 
     @Override

@@ -12,7 +12,11 @@ import dev.tessera.raft.identity.Observation;
 import dev.tessera.raft.identity.Position;
 import dev.tessera.raft.identity.Progress;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.HeartbeatDetector;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import dev.tessera.rpc.netty.EventLoops;
 import dev.tessera.rpc.netty.NettyRpcClient;
@@ -46,6 +50,7 @@ final class TestNode {
   /** While it is incomplete, the replica's log thread stalls after each write. */
   volatile CompletableFuture<Empty> diskStall = completedFuture(Empty.INSTANCE);
 
+  volatile @Nullable String failingHeartbeatAddress;
   List<String> coordinatorAddresses = List.of();
 
   String address;
@@ -59,7 +64,7 @@ final class TestNode {
   private EventLoopGroup loops;
   private NettyRpcServer server;
   private NettyScheduler scheduler;
-  private NettyRpcClient client;
+  private RpcClient client;
 
   TestNode(Path directory) {
     this.directory = directory;
@@ -72,7 +77,9 @@ final class TestNode {
   private void startNetwork() throws IOException {
     loops = EventLoops.createGroup("test-node", 1);
     scheduler = new NettyScheduler(loops.next());
-    client = new NettyRpcClient(scheduler, CREDENTIALS);
+    HeartbeatDetector detector = new HeartbeatDetector(scheduler, new HeartbeatClient());
+    detector.start();
+    client = detector.monitorClient(new NettyRpcClient(scheduler, CREDENTIALS));
     server = new NettyRpcServer(loops, address, CREDENTIALS);
     address = server.getAddress();
   }
@@ -176,6 +183,19 @@ final class TestNode {
       host.close();
       identity.close();
       host = null;
+    }
+  }
+
+  private final class HeartbeatClient implements RpcClient {
+    private final RpcClient transport = new NettyRpcClient(scheduler, CREDENTIALS);
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(
+        String peerAddress, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+      return peerAddress.equals(failingHeartbeatAddress)
+          ? CompletableFuture.failedFuture(
+              new RpcException(RpcException.Code.DISCONNECTED, "Injected failure"))
+          : transport.call(peerAddress, method, request, timeoutMillis);
     }
   }
 

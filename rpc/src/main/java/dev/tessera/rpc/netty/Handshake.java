@@ -62,6 +62,7 @@ final class Handshake extends ByteToMessageDecoder {
   static void install(
       Channel channel, InetSocketAddress peer, ClusterCredentials credentials, boolean isClient) {
     boolean usesTls = credentials.requiresTls(peer);
+    SocketTuning.shortenRetransmissionTimeout(channel);
     if (peer.getAddress().isLoopbackAddress()) {
       SocketTuning.disablePacing(channel);
     }

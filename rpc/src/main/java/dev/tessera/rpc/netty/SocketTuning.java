@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
@@ -24,14 +25,31 @@ final class SocketTuning {
   private static final IntegerUnixChannelOption SO_RCVLOWAT =
       new IntegerUnixChannelOption("SO_RCVLOWAT", SOL_SOCKET, 18);
 
+  private static final IntegerUnixChannelOption TCP_RTO_MIN_US =
+      new IntegerUnixChannelOption("TCP_RTO_MIN_US", IPPROTO_TCP, 45);
+
+  /** The kernel adds the measured round trip. Its default is 200 ms. */
+  private static final int MIN_RETRANSMISSION_TIMEOUT_MICROS = 20_000;
+
   private SocketTuning() {}
+
+  /**
+   * Shortens the delay that a lost packet causes. Needs Linux 6.15 (journal/failure-detector.md).
+   */
+  static void shortenRetransmissionTimeout(Channel channel) {
+    trySetOption(channel, TCP_RTO_MIN_US, MIN_RETRANSMISSION_TIMEOUT_MICROS);
+  }
 
   /** For loopback, which has no congestion: BBR would start a timer for each 64 KiB. */
   static void disablePacing(Channel channel) {
+    trySetOption(channel, TCP_CONGESTION, ByteBuffer.wrap(RENO));
+  }
+
+  private static <T> void trySetOption(Channel channel, ChannelOption<T> option, T value) {
     try {
-      channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(RENO));
+      channel.config().setOption(option, value);
     } catch (ChannelException failure) {
-      LOG.debug("Cannot set TCP_CONGESTION on {}", channel, failure);
+      LOG.debug("Cannot set option={} on {}", option, channel, failure);
     }
   }
 
