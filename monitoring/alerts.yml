@@ -26,6 +26,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} metadata groups have a leader but cannot serve. Run 'tessera status', and start the storage nodes that are down."
+      - alert: TesseraNodeImpaired
+        expr: max by (node_name) (max_over_time(tessera_cluster_node_impaired[1m])) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node_name }} has a slow disk, or does not respond to other nodes. Run 'tessera status'."
       - alert: TesseraClockSkew
         expr: max(tessera_cluster_clocks_skewed) > 0
         for: 3m

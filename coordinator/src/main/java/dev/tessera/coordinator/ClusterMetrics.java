@@ -5,6 +5,9 @@ import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
 import dev.tessera.protocol.cluster.NodeInfo;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** Cluster-wide gauges. Only the leader has values; the other coordinators report 0. */
 final class ClusterMetrics {
   private final MeterRegistry meters;
+  private final MultiGauge impairedNodes;
   private volatile @Nullable ClusterStatus status;
   private volatile boolean waiting;
 
   ClusterMetrics(MeterRegistry meters) {
     this.meters = meters;
+    impairedNodes = MultiGauge.builder("tessera.cluster.node.impaired").register(meters);
     registerGauge("coordinator.leader", _ -> 1);
     Gauge.builder("tessera.coordinator.waiting", () -> waiting ? 1 : 0).register(meters);
     registerGauge("cluster.groups.stalled", cluster -> cluster.stalledGroupIds().size());
@@ -50,6 +55,20 @@ final class ClusterMetrics {
 
   void setStatus(@Nullable ClusterStatus status) {
     this.status = status;
+    List<NodeStatus> nodes = status == null ? List.of() : status.nodes();
+    impairedNodes.register(
+        nodes.stream()
+            .map(node -> node.info().name())
+            .distinct()
+            .<MultiGauge.Row<?>>map(name ->
+                MultiGauge.Row.of(Tags.of("node_name", name), () -> isImpaired(name) ? 1 : 0))
+            .toList());
+  }
+
+  private boolean isImpaired(String nodeName) {
+    ClusterStatus current = status;
+    return current != null
+        && current.impairedNodes().stream().anyMatch(node -> node.nodeName().equals(nodeName));
   }
 
   void setWaiting(boolean waiting) {

@@ -102,6 +102,7 @@ public final class StorageNode extends NodeCommand {
         new RecordFile<>(disk.dataDirectory().resolve("cluster-state"), StateDelta.class),
         new RecordFile<>(disk.dataDirectory().resolve("cluster-state-recovery"), StateDelta.class),
         Node.startBlockingThread("cluster-state"));
+    coordinator.reportSlowDisk(disk.raftHost()::isDiskSlow);
     coordinator.setStartedWithGroups(!disk.raftHost().listGroups().isEmpty());
     if (onlyService != Service.METADATA) {
       startBlobs(node, disk, coordinator, controlLoop, serviceCacheBytes);

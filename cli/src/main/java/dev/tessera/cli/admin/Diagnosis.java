@@ -124,6 +124,18 @@ public record Diagnosis(Health health, List<String> advice) {
 
   private static List<String> findNotices(ClusterStatus status) {
     List<String> advice = new ArrayList<>();
+    for (ClusterStatus.ImpairedNode node : status.impairedNodes()) {
+      if (node.suspectingNodeCount() > 0) {
+        advice.add(
+            "%s does not respond to %d other nodes. If this lasts, check its network and its load."
+                .formatted(node.nodeName(), node.suspectingNodeCount()));
+      }
+      if (node.slowDisk()) {
+        advice.add(
+            "The disk of %s was slow within the last minute. If this lasts, check or replace it."
+                .formatted(node.nodeName()));
+      }
+    }
     for (NodeStatus node : status.nodes()) {
       String name = node.info().name();
       if (node.health() != NodeHealth.LIVE) {

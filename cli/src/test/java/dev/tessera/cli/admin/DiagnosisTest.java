@@ -45,6 +45,17 @@ class DiagnosisTest {
       List<Integer> stalledGroupIds,
       List<ClusterStatus.ClockSkew> clockSkews,
       NodeStatus... nodes) {
+    return diagnoseCluster(
+        hasLeader, degradedVolumeCount, stalledGroupIds, clockSkews, List.of(), nodes);
+  }
+
+  static Diagnosis diagnoseCluster(
+      boolean hasLeader,
+      int degradedVolumeCount,
+      List<Integer> stalledGroupIds,
+      List<ClusterStatus.ClockSkew> clockSkews,
+      List<ClusterStatus.ImpairedNode> impairedNodes,
+      NodeStatus... nodes) {
     ClusterMap map =
         new ClusterMap(
             1,
@@ -66,7 +77,22 @@ class DiagnosisTest {
             false,
             stalledGroupIds,
             clockSkews,
-            null));
+            null,
+            impairedNodes));
+  }
+
+  @Test
+  void namesSuspectedNodeAndSlowDisk() {
+    var impairedNodes =
+        List.of(
+            new ClusterStatus.ImpairedNode("witness", 2, false),
+            new ClusterStatus.ImpairedNode("storage", 0, true));
+    assertThat(
+            diagnoseCluster(true, 0, List.of(), List.of(), impairedNodes, GATEWAY, WITNESS)
+                .advice())
+        .satisfiesExactly(
+            line -> assertThat(line).startsWith("witness does not respond to 2 other nodes"),
+            line -> assertThat(line).startsWith("The disk of storage was slow"));
   }
 
   @Test

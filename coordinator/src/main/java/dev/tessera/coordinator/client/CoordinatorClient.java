@@ -19,6 +19,7 @@ import dev.tessera.protocol.cluster.NodeReport;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.FailureDetector;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
@@ -28,6 +29,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -66,7 +68,10 @@ public final class CoordinatorClient {
   private static final long COMMAND_TIMEOUT_MILLIS = 5_000;
   private static final long DOWNLOAD_TIMEOUT_MILLIS = 20_000;
 
+  private static final int MAX_REPORTED_ADDRESSES = 32;
+
   private final Scheduler scheduler;
+  private final FailureDetector detector;
   private final InstantSource wallClock;
   private final NodeInfo self;
   private final CoordinatorConnection connection;
@@ -78,6 +83,7 @@ public final class CoordinatorClient {
   private final long startMillis;
   private Supplier<? extends @Nullable List<GroupStatus>> groupReports = () -> null;
   private Supplier<? extends @Nullable BlobReport> blobReports = () -> null;
+  private BooleanSupplier isDiskSlow = () -> false;
   private long lastResponseMillis;
   private boolean inOutage;
   private boolean startedWithGroups;
@@ -91,6 +97,7 @@ public final class CoordinatorClient {
       List<String> coordinatorAddresses,
       NodeInfo self) {
     this.scheduler = scheduler;
+    this.detector = client.getFailureDetector();
     this.wallClock = wallClock;
     this.self = self;
     this.connection = new CoordinatorConnection(scheduler, client, random, coordinatorAddresses);
@@ -133,6 +140,10 @@ public final class CoordinatorClient {
   /** Offers this node for volumes. {@code reports} runs on the client's scheduler. */
   public void reportBlobs(Supplier<BlobReport> reports) {
     blobReports = reports;
+  }
+
+  public void reportSlowDisk(BooleanSupplier isSlow) {
+    isDiskSlow = isSlow;
   }
 
   public void start() {
@@ -248,7 +259,11 @@ public final class CoordinatorClient {
         new Heartbeat(
             self,
             local.getSavedVersion(),
-            new NodeReport(groupReports.get(), blobReports.get()),
+            new NodeReport(
+                groupReports.get(),
+                blobReports.get(),
+                detector.listSuspectedAddresses().stream().limit(MAX_REPORTED_ADDRESSES).toList(),
+                isDiskSlow.getAsBoolean()),
             wallClock.millis(),
             startedWithGroups);
     Futures.onComplete(

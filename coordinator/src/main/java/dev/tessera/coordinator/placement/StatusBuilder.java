@@ -64,7 +64,8 @@ public final class StatusBuilder {
         replacementSuspended,
         stalledGroupIds,
         clockSkews,
-        waitReason);
+        waitReason,
+        ImpairedNodes.findNodes(view.getNodes()));
   }
 
   private static long countConfirming(ClusterView view, int groupId, List<NodeRef> replicas) {

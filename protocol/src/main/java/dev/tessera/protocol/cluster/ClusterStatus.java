@@ -30,7 +30,11 @@ public record ClusterStatus(
     boolean replacementSuspended,
     List<Integer> stalledGroupIds,
     List<ClockSkew> clockSkews,
-    @Nullable String waitReason) {
+    @Nullable String waitReason,
+    List<ImpairedNode> impairedNodes) {
+  /** A live node that has a slow disk, or does not respond to some other live nodes. */
+  public record ImpairedNode(String nodeName, int suspectingNodeCount, boolean slowDisk) {}
+
   /** A node whose wall clock is {@code offsetMillis} ahead of the coordinator leader's. */
   public record ClockSkew(String nodeName, long offsetMillis) {}
 

@@ -10,7 +10,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param groups null unless the node runs the metadata service
  * @param blobs null unless the node runs the blob service
+ * @param suspectedAddresses peers that the node's failure detector suspects
+ * @param slowDisk whether the node's disk was slow within the last minute
  */
-public record NodeReport(@Nullable List<GroupStatus> groups, @Nullable BlobReport blobs) {
+public record NodeReport(
+    @Nullable List<GroupStatus> groups,
+    @Nullable BlobReport blobs,
+    List<String> suspectedAddresses,
+    boolean slowDisk) {
   public static final NodeReport EMPTY = new NodeReport(null, null);
+
+  public NodeReport(@Nullable List<GroupStatus> groups, @Nullable BlobReport blobs) {
+    this(groups, blobs, List.of(), false);
+  }
 }

@@ -190,6 +190,11 @@ public final class JraftHost implements RaftHost, LogRecovery {
     return replica == null ? null : replica.findVoterReset();
   }
 
+  /** Returns whether the disk was slow within the last minute. Callable from any thread. */
+  public boolean isDiskSlow() {
+    return resources.diskHealth().getCondition().slow();
+  }
+
   /** Returns the replicas that are open now. Callable from any thread. */
   public List<RaftReplica<?>> getOpenReplicas() {
     return List.copyOf(replicas.values().stream().filter(replica -> !replica.isClosed()).toList());
