@@ -436,10 +436,10 @@ apart from one conditional write, a legal hold and a default retention.
 
 ### Findings
 
-23. **`bucket lost-objects` still omits the last uploads. One cause is fixed.** Upload 400 KB, kill all storage nodes at once, delete, truncate or zero their segments, and start them. One or two objects were unreadable but not listed, in 7 of 12 runs;
+23. **`bucket lost-objects` still omitted the last uploads. Fixed.** Upload 400 KB, kill all storage nodes at once, delete, truncate or zero their segments, and start them. One or two objects were unreadable but not listed, in 7 of 12 runs;
     in the run that waited, until the orphan round 5 minutes later. Indexed blobs were lost too, so the documented exception does not apply. The probable cause, by reading: `ReferenceChecker` scans once, without the orphan round's Raft write,
     and `SCAN_RANGE` reads at `minVersion` 0, so a restarted replica answers before it has applied the end of its log. In one log, repair began 1.8 s before the first epoch opened.
-    The scan now waits for a replica that has caught up. `BlobCollectionTest` reproduces that cause; the cluster scenario was not repeated. That test still times out intermittently, as it did before this change: one node detects its missing segments but does not mark the unindexed blob. The cause is unknown.
+    There were two causes. The scan now waits for a replica that has caught up (`c939e40`). And a volume with a lost blob never counted as compared with its peers, so it was never scanned (`a9c253f`). In [round 8](#round-8) the list was complete after 14 of 14 such losses.
 24. **A late attempt applies to a recreated bucket, although its retry succeeded. Fixed if the new bucket's key is in the same metadata group;** the hash now omits the bucket's ID. Send attempt 2 of a DELETE (204), delete and create the bucket, PUT the key (200), and then deliver attempt 1: the new object is deleted.
     A late PUT likewise creates an object. The retry's result is stored under a hash of the key with the old bucket's ID. It needs a hidden disconnect, and `docs/guarantees.md` does not exempt it.
 25. **A DeleteBucket whose retry got 404 or 409 does not stop its earlier attempt. Fixed.** After the client has created or emptied the bucket, attempt 1 deletes it, if it is empty. Both answers precede the order check.
@@ -459,3 +459,49 @@ apart from one conditional write, a legal hold and a default retention.
 
 - **`BenchTest.verifiesSavedStateInLaterRun` (`f82254d`) was weaker than needed.** It permitted any number of late writes, so a saved state that made `bench` invent them would pass. Its store now loses responses without delaying writes, and the test requires no violation again.
 - **`RequestIsolationTest` (`e8a2436`, `f271815`) is as strict.** It still expects exactly one slice before the connection closes, and the slice is now 896 KiB.
+
+## Round 8
+
+A seventh model, which wrote none of the product and changed none of it, checked **`5754c8d`** with new clients and a new checker. Each of 31 runs had a new cluster with small heaps in its own network namespace,
+mostly with 3 storage nodes and 3 gateways. The machine was shared, with a load average of 20 to 140 on 32 cores, so times are rough.
+
+**Clients.** 33 to 106 threads with their own signer send up to about 1,400 requests/s to two plain buckets and a versioned one: PUT (also conditional), DELETE, copy, DeleteObjects, multipart completion, GET (also conditional), HEAD and LIST.
+Most writes time out after 0.5 or 1 s. Half of them retry, and half have an invocation ID. The runs recorded 1,758,424 requests, with 261,452 acknowledged writes and 12,754 with an unknown outcome.
+
+**Checker.** Each key must be linearizable as a register with compare-and-set. A write with an unknown outcome may apply once, but not after a write that began after its client had disconnected. At the end every key is read, and every acknowledged version must be listed.
+The checker reported 15 of 15 kinds of planted violation, accepted the legal counterpart of each, and reported 438 of 438 stale reads planted in real histories.
+
+| Promise | Tried | Verdict |
+|---|---|---|
+| P1 to P3, P5, F3 | 32 kinds of kill, pause, partition and slow disk, 11 of them combinations; once without and once with 280 range moves | Held. The run with moves needed a 2 GiB heap: with the launcher's, it ended in **finding 31**, and its history was not checked. |
+| P4 | The same runs | Held: at most 2.9 s for a fault that includes a witness. One partition of a leader took 5.9 s, while finding 31 filled the heaps. |
+| No late write | Those runs, and 24 pauses and partitions with clients both direct and behind HAProxy | Held |
+| A retry stops its earlier attempt (findings 24, 25) | 60 calls whose attempt 1 followed attempt 2 and later changes | Held for all 17 bucket changes, so 25 is fixed. **Broken** for 13 object writes: findings 28 and 29. See also 30 and 32. |
+| One machine may fail again during its repair | 6 wipes followed by a wipe, kill, pause, partition or old disk; 2 wipes during decommissioning | Held, with outages of up to 4.3 s |
+| Damaged segments are repaired, and lost blobs reported (finding 23) | 4 kinds of damage to one node; 14 losses of all copies, with joint, staggered and repeated restarts; simulated block sizes of 512 bytes and 128 KiB | Held. With only unindexed blobs lost, `status` was still healthy after 40 s; an orphan round reports them, as documented. |
+| An old disk catches up first (finding 26) | All observers paused; one gateway left; old Raft files; two current disks after everything was killed | Held. **Broken** if one observer has restarted: finding 27. |
+| Coordinators recover, and the manual works | One or all restored, also with a storage node; all wiped; a group restart | Held |
+| Corruption ends with its witness | A Java agent zeroed the tables or cleared one bit in every slot, 6 times; once it also forged the checksums | Held. With forged checksums 10 of 10 reads were stale, as documented, and none after the witnesses were killed. |
+| `LastModified` never decreases; `status` shows skew | A gateway off by -600, -4 and 600 s; a storage node | Held |
+| Security | 105 XML documents, 5 split headers, Version 2 digests, a relayed handshake, revocation during 3 kinds of write, framing and `Expect` behind HAProxy, the log of 200 failed reads | Held |
+
+Two failures were not the product's. The script expected 403 for a copy or DELETE that a body delays past a revocation, but those get 400 at once. And one paused witness shut down in order on a signal whose sender is unknown.
+
+Not checked: power loss, separate machines, F1, F2, high request rates, partitions between client and gateway, real SDKs, object lock, temporary credentials, TLS, state backups and alerts.
+
+### Findings
+
+27. **One restarted observer ends finding 26's wait.** Repeat that scenario, but restart one witness while the four other observers are paused. It remembers nothing, yet its answer counts.
+    The two runs lost 242 of 810 and 59 of 302 acknowledged versions, and `status` ended healthy. This is within the documented limit, but the node can see that the answer carries no information.
+28. **Finding 24 remains in 7 of 24 sequences,** for PUT, DELETE, copy and DeleteObjects. By reading, those are the ones whose new bucket got another group, which is the documented limit.
+29. **Finding 25 also applies to object writes.** A retry that gets `NoSuchBucket`, or 404 or 412 for a copy's source, leaves no record. After the client has created the bucket or the source and written the key, attempt 1 overwrites or deletes it, in 6 of 6 cases.
+30. **Finding 24's fix merges the writes of different buckets.** The hash has neither the bucket's ID nor, with virtual-hosted addressing, its name. The same key, body and invocation ID, without an attempt number, went to 9 buckets: all got 200, and 6 were not stored. SDKs do not reuse an ID.
+31. **Range moves multiply the retry history until every storage node runs out of heap.** A move appends the source's newest 32,768 results to the destination's, duplicates included, and renews their 60 s.
+    Without a fault, 8,551 writes and 112 forced moves left 1.9 million results on each node. With the launcher's heap of 357 MiB, all three nodes died within 57 moves, and again after restarts. No write was lost.
+32. **A duplicate in the retry history makes replicas diverge.** When the first of two rows with one ID expires, a running replica forgets the ID, but one that restarts from a later snapshot reads it from the second row. An attempt that arrives then, over 60 s late, applies on only some replicas.
+    With `snapshot-interval` at 2 s, 9 of 9 keys alternated between two contents as the leader changed. Without moves, after attempts 2 and 3 had both committed, 3 of 9 did. One run with the default interval passed.
+
+### Changed tests
+
+- **`DisklessObserverTest` (`d3cd4e0`) is as strict.** Its old case required a node to serve while its only observer is silent, which is finding 26. It now has a second, responsive observer and the same assertion, and a new case requires the wait.
+  Neither has an observer that has restarted, which is finding 27.
