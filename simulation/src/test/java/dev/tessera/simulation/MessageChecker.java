@@ -1,5 +1,6 @@
 package dev.tessera.simulation;
 
+import dev.tessera.metadata.leader.MoveRpc;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.QueryResult;
@@ -51,7 +52,10 @@ final class MessageChecker implements SimulatedNetwork.Observer {
       case null -> {
         simulator.countPathIf(method.id() == WitnessRpc.GRANT.id(), RarePath.GRANT_REJECTED);
         simulator.countPathIf(method.id() == MetadataRpc.READ.id(), RarePath.REFILL_TIMED_OUT);
+        simulator.countPathIf(method.id() == MoveRpc.BALANCE.id(), RarePath.PLANNED_MOVE_FAILED);
       }
+      case MoveRpc.BalanceResponse balance ->
+          simulator.countPathIf(balance.moved(), RarePath.PLANNED_MOVE_FINISHED);
       case WitnessRpc.ValidateResponse _ ->
           simulator.countPathIf(
               method.id() == WitnessRpc.RELAY_VALIDATE.id(), RarePath.VALIDATION_RELAYED);

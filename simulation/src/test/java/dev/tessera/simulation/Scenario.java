@@ -79,6 +79,9 @@ public enum Scenario {
   ALL_FAULTS(Fault.values()),
   /** One machine fails during a procedure; see {@link RecoveryCase}. */
   RECOVERY(MOVE_RANGE, DELETE_BUCKET),
+  /** The load is high enough for the groups to move ranges by themselves. */
+  BALANCING(MOVE_RANGE, CRASH_LEADER, DEPOSE_LEADER, PAUSE_NODE, REDELIVER_REQUESTS),
+
   /** A witness renews stale entries, and is lost before an audit samples one. */
   LOST_CORRUPT_WITNESS,
   /** The only fault is a marker table whose slots exceed every version. */
@@ -100,6 +103,9 @@ public enum Scenario {
     Scenario scenario = values()[Math.min(Math.floorMod(seed, lastIndex + 3), lastIndex)];
     if (scenario == REPLICA_CHANGES) {
       return List.of(scenario, RECOVERY);
+    }
+    if (scenario == MOVES) {
+      return List.of(scenario, BALANCING);
     }
     return scenario.corruptsTable()
         ? Stream.of(values()).filter(Scenario::corruptsTable).toList()

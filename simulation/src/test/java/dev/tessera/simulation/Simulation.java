@@ -126,6 +126,10 @@ public final class Simulation {
       List.of(groups, versioning, writes, commitFaults).forEach(group::addObserver);
     }
     awaitConvergence();
+    if (scenario == Scenario.BALANCING) {
+      new ReadHotspot(cluster, clients).runUntilSplit();
+      workload.multiplyRate(3);
+    }
     workload.raiseRate(FAULT_PHASE_MILLIS / 8);
     workload.start();
     if (!scenario.corruptsTable()) {

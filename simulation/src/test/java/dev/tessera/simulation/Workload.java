@@ -30,6 +30,7 @@ final class Workload {
   private final List<Listing> listings = new ArrayList<>();
   private final double writeProbability;
 
+  private int rateFactor = 1;
   private int generation;
   private int lastId;
   private long burstEndMillis;
@@ -68,7 +69,7 @@ final class Workload {
 
   private void sendRequests() {
     if (!stopped) {
-      for (int count = simulator.drawBoolean(0.15) ? 5 : 1; count > 0; count--) {
+      for (int count = rateFactor * (simulator.drawBoolean(0.15) ? 5 : 1); count > 0; count--) {
         sendRandomRequest(writeProbability);
       }
       simulator.scheduleWithin(
@@ -78,6 +79,10 @@ final class Workload {
 
   void stop() {
     stopped = true;
+  }
+
+  void multiplyRate(int factor) {
+    rateFactor *= factor;
   }
 
   void raiseRate(int durationMillis) {

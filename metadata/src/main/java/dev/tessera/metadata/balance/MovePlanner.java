@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
@@ -68,14 +69,17 @@ public final class MovePlanner {
    * Returns the moves to start. The caller must pass the outcome of each to {@link #finishMove}.
    *
    * @param statuses the reports of the leaders that responded, by group ID
+   * @param healthyGroupIds the groups that may receive a range
    */
   public List<PlannedMove> planMoves(
-      List<GroupPlacement> placements, Map<Integer, GroupStatus> statuses) {
+      List<GroupPlacement> placements,
+      Map<Integer, GroupStatus> statuses,
+      Set<Integer> healthyGroupIds) {
     roundIndex++;
     Load total = statuses.values().stream().map(LoadHistory::getRates).reduce(Load.ZERO, Load::add);
     clusterRates = clusterRates.multiply(1 - RATE_SMOOTHING).add(total.multiply(RATE_SMOOTHING));
     statuses.forEach((groupId, status) -> getHistory(groupId).addReport(status, total));
-    return new Round(placements, statuses).planMoves();
+    return new Round(placements, statuses, healthyGroupIds).planMoves();
   }
 
   public void finishMove(PlannedMove move, boolean moved) {
@@ -103,13 +107,18 @@ public final class MovePlanner {
   private final class Round {
     private final ProcessLoads loads;
     private final boolean singleCell;
+    private final Set<Integer> healthyGroupIds;
 
     /** The groups that may still get a move in this round. */
     private final List<Group> available = new ArrayList<>();
 
     private final List<PlannedMove> moves = new ArrayList<>();
 
-    Round(List<GroupPlacement> placements, Map<Integer, GroupStatus> statuses) {
+    Round(
+        List<GroupPlacement> placements,
+        Map<Integer, GroupStatus> statuses,
+        Set<Integer> healthyGroupIds) {
+      this.healthyGroupIds = healthyGroupIds;
       loads = new ProcessLoads(placements, MovePlanner.this::getRates);
       singleCell =
           placements.stream().flatMap(group -> group.replicas().stream()).distinct().count()
@@ -237,9 +246,8 @@ public final class MovePlanner {
               neighbors.get(Math.floorMod(roundIndex / RETRY_ROUND_COUNT, neighbors.size())));
     }
 
-    /** A group that its preferred leader does not lead has had a failure, or is being placed. */
-    private static boolean acceptsRange(Group group) {
-      return group.status.record().leader().equals(group.placement.replicas().getFirst());
+    private boolean acceptsRange(Group group) {
+      return healthyGroupIds.contains(group.placement.id());
     }
 
     private double getMargin(Group group) {

@@ -17,9 +17,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * A leader's part in balancing. The leader of the first group plans the moves of all groups, and
@@ -55,7 +57,8 @@ final class RangeBalancer {
             DESCRIBE_TIMEOUT_MILLIS)
         .thenAccept(statuses -> {
           Map<Integer, GroupStatus> leaders = selectLeaders(statuses);
-          for (PlannedMove move : planner.planMoves(groups, leaders)) {
+          for (PlannedMove move :
+              planner.planMoves(groups, leaders, findHealthyGroupIds(groups, statuses))) {
             requestMove(move, Objects.requireNonNull(leaders.get(move.sourceGroupId())));
           }
         });
@@ -82,6 +85,19 @@ final class RangeBalancer {
           planner.finishMove(move, false);
           term.logFailure("The range balancing", failure);
         });
+  }
+
+  /** Returns the groups whose replicas all responded, and have caught up. */
+  private static Set<Integer> findHealthyGroupIds(
+      List<GroupPlacement> groups, List<GroupStatus> statuses) {
+    Map<Integer, Long> replicaCounts =
+        statuses.stream()
+            .filter(GroupStatus::confirming)
+            .collect(Collectors.groupingBy(GroupStatus::groupId, Collectors.counting()));
+    return groups.stream()
+        .filter(group -> replicaCounts.getOrDefault(group.id(), 0L) >= group.replicas().size())
+        .map(GroupPlacement::id)
+        .collect(Collectors.toSet());
   }
 
   private static Map<Integer, GroupStatus> selectLeaders(List<GroupStatus> statuses) {

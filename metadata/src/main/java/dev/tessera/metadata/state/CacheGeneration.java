@@ -13,10 +13,10 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cache entries of one replica over an interval of its log in which only batches changed cached
- * rows. Each entry has the version that last wrote or filled it. A batch enters before the store
- * has it, so an entry that is not newer than a view is current there, and no snapshot has a later
- * value.
+ * The cache entries of one replica over an interval of its log in which only batches changed the
+ * cached rows that the group owns. Each entry has the version that last wrote or filled it. A batch
+ * enters before the store has it, so an entry that is not newer than a view is current there, and
+ * no snapshot has a later value.
  */
 final class CacheGeneration {
   private static final int MAX_ROW_LENGTH = 2_048;

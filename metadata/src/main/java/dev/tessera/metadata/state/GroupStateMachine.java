@@ -94,9 +94,10 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     ApplyResult result =
         new StateTransition(state, view, history, retries, changes)
             .applyCommand(command, index, term);
-    if (command instanceof GroupCommand.Batch
-        || changes.getChanges().stream().noneMatch(GroupStateMachine::mayChangeCachedRows)) {
-      cachedRows.addBatch(result.state().version(), changes);
+    if (!invalidatesCache(command, result.state(), changes)) {
+      cachedRows.addBatch(
+          result.state().version(),
+          command instanceof GroupCommand.Batch ? changes : new WriteSet());
       current.write(changes, index);
     } else {
       cachedRows.close();
@@ -117,11 +118,21 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     listener.onLeaderStop();
   }
 
-  private static boolean mayChangeCachedRows(WriteSet.Change change) {
-    return switch (change) {
-      case WriteSet.Put put -> CacheGeneration.isCachedRow(put.key());
-      case WriteSet.Delete delete -> CacheGeneration.isCachedRow(delete.key());
-      case WriteSet.DeleteRange _ -> true;
+  /**
+   * Copying and clearing a range changes only objects that the group does not own. Nobody uses
+   * their cache entries before the range arrives.
+   */
+  private static boolean invalidatesCache(
+      GroupCommand command, GroupState after, WriteSet changes) {
+    return switch (command) {
+      case GroupCommand.Open _ ->
+          after.record().ranges().stream()
+              .anyMatch(owned -> owned.arrivalVersion() == after.version());
+      case GroupCommand.ImportChunk _ ->
+          changes.getChanges().stream()
+              .anyMatch(change ->
+                  change instanceof WriteSet.Put put && put.key()[0] == RowKeys.BUCKET_FENCES);
+      default -> false;
     };
   }
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Groups that receive a workload, and carry out the planner's moves at once. */
@@ -28,7 +29,8 @@ final class ModeledGroups {
     final KeySample readKeys = new KeySample();
     final KeySample writtenKeys = new KeySample();
     List<KeyRange> ranges = List.of();
-    NodeRef leader;
+    final NodeRef leader;
+    boolean healthy = true;
     Load rates = Load.ZERO;
     long sizeBytes;
 
@@ -120,7 +122,13 @@ final class ModeledGroups {
   List<PlannedMove> planMoves() {
     Map<Integer, GroupStatus> statuses = new TreeMap<>();
     groups.forEach(group -> statuses.put(group.placement.id(), group.getStatus()));
-    return planner.planMoves(groups.stream().map(group -> group.placement).toList(), statuses);
+    return planner.planMoves(
+        groups.stream().map(group -> group.placement).toList(),
+        statuses,
+        groups.stream()
+            .filter(group -> group.healthy)
+            .map(group -> group.placement.id())
+            .collect(Collectors.toSet()));
   }
 
   List<ObjectKey> listBoundaries() {

@@ -105,10 +105,10 @@ class MovePlannerTest {
   }
 
   @Test
-  void givesNoRangeToAGroupThatHasFailedOver() {
+  void givesNoRangeToADegradedGroup() {
     ModeledGroups cluster = new ModeledGroups(2);
     ModeledGroups.Group degraded = cluster.groups.getLast();
-    degraded.leader = degraded.placement.replicas().getLast();
+    degraded.healthy = false;
 
     assertThat(cluster.runWorkload(mainWorkload, 30).moveCount()).isPositive();
     assertThat(degraded.ranges).isEmpty();

@@ -92,6 +92,10 @@ public final class TestGroup implements GroupStateMachine.Listener {
     machine.restore(store);
   }
 
+  boolean isCached(ObjectKey key) {
+    return machine.readCache(0, (view, _) -> view.get(RowKeys.getObjectRow(key))) != null;
+  }
+
   GroupState getState() {
     return machine.getState();
   }

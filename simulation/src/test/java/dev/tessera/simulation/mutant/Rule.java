@@ -200,6 +200,9 @@ enum Rule {
           "BatchTransaction", "!usedBlobs.equals(mutation.object().content().blobs())", "false")),
   COMPLETION_KEEPS_USED_PARTS(
       replaceValue("BatchTransaction", "unusedParts.values()", "parts.values()")),
+  ARRIVAL_ENDS_ROW_CACHE(
+      replaceValue("GroupStateMachine", "owned.arrivalVersion() == after.version()", "false")),
+  READ_KEYS_SAMPLED(skipStatement("ReadSampler", "keys.addLast(")),
   REPLACED_BLOBS_QUEUED(
       skipStatement("BatchTransaction", "garbage.addAll(previous.content().blobs());")),
 
