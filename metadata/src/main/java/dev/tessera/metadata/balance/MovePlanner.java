@@ -51,7 +51,14 @@ public final class MovePlanner {
   /** Well below the gap that causes a move by size. */
   private static final long MAX_MERGED_BYTES = MIN_SIZE_GAP_BYTES / 4;
 
+  /** How often all groups look for an empty range to merge. DeleteBucket visits every range. */
+  private static final int EMPTY_RANGE_ROUND_COUNT = 30;
+
   private record Group(GroupPlacement placement, GroupStatus status, LoadHistory history) {
+    boolean hasTooManyRanges() {
+      return status.record().ranges().size() > MAX_RANGE_COUNT;
+    }
+
     List<KeyRange> listRanges() {
       return status.record().ranges().stream().map(OwnedRange::range).toList();
     }
@@ -61,6 +68,7 @@ public final class MovePlanner {
 
   private final Map<Integer, LoadHistory> histories = new HashMap<>();
   private final Map<Attempt, Long> retryRounds = new HashMap<>();
+  private final Map<Integer, Integer> mergeAttemptCounts = new HashMap<>();
   private Load clusterRates = Load.ZERO;
   private long roundIndex;
   private long balancingEndRound;
@@ -178,7 +186,7 @@ public final class MovePlanner {
               switch (reason) {
                 case LOAD -> 0;
                 case SIZE -> Math.min(MAX_MOVED_BYTES, sizeGapBytes / 2);
-                case RANGE_COUNT -> MAX_MERGED_BYTES;
+                case RANGE_COUNT -> source.hasTooManyRanges() ? MAX_MERGED_BYTES : 0;
               }));
       // A source with one hot key never moves anything, and must not cause moves of other groups.
       Load movedShare =
@@ -227,23 +235,23 @@ public final class MovePlanner {
           .min(Comparator.comparingLong(group -> group.status.sizeBytes()));
     }
 
-    /** Takes the owners of adjacent ranges in turn; only the source knows which range is cold. */
+    /** Takes the owners of preceding ranges in turn; only the source knows which range is cold. */
     private Optional<Group> findMergeDestination(Group source) {
-      List<KeyRange> ranges = source.listRanges();
-      if (ranges.size() <= MAX_RANGE_COUNT) {
+      if (!source.hasTooManyRanges() && roundIndex % EMPTY_RANGE_ROUND_COUNT != 0) {
         return Optional.empty();
       }
-      List<Group> neighbors =
+      List<KeyRange> ranges = source.listRanges();
+      List<Group> predecessors =
           available.stream()
               .filter(group -> group.placement.id() != source.placement.id() && acceptsRange(group))
               .filter(group ->
-                  group.listRanges().stream()
-                      .anyMatch(range -> ranges.stream().anyMatch(range::adjoins)))
+                  ranges.stream()
+                      .anyMatch(range -> RangeSelector.isSplitFrom(range, group.listRanges())))
               .toList();
-      return neighbors.isEmpty()
+      int attemptCount = mergeAttemptCounts.merge(source.placement.id(), 1, Integer::sum);
+      return predecessors.isEmpty()
           ? Optional.empty()
-          : Optional.of(
-              neighbors.get(Math.floorMod(roundIndex / RETRY_ROUND_COUNT, neighbors.size())));
+          : Optional.of(predecessors.get(Math.floorMod(attemptCount, predecessors.size())));
     }
 
     private boolean acceptsRange(Group group) {

@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * A move whose range the source has yet to select.
  *
- * @param sizeBytes the intended size of a move by {@link Reason#SIZE}, and the limit of a merge
+ * @param sizeBytes the intended size of a move by {@link Reason#SIZE}, and the limit of a merge,
+ *     which is 0 if the range must be empty
  */
 public record PlannedMove(
     int sourceGroupId,

@@ -63,10 +63,25 @@ public final class RangeSelector {
               .filter(range -> estimateSize(range) >= MIN_SIZE_FRACTION * move.sizeBytes());
       case RANGE_COUNT ->
           ranges.stream()
-              .filter(range -> move.adjoinsDestination(range) && keepsBalance(range))
-              .filter(range -> estimateSize(range) <= move.sizeBytes())
+              .filter(range -> isSplitFrom(range, move.destinationRanges()) && canMerge(range))
               .findFirst();
     };
+  }
+
+  /** Returns whether {@code range} starts inside a bucket, at the end of one of {@code others}. */
+  static boolean isSplitFrom(KeyRange range, List<KeyRange> others) {
+    return range.start().bytes().length > ObjectKey.BUCKET_ID_LENGTH
+        && others.stream().anyMatch(other -> other.end().equals(range.start()));
+  }
+
+  private boolean canMerge(KeyRange range) {
+    if (move.sizeBytes() > 0) {
+      return keepsBalance(range) && estimateSize(range) <= move.sizeBytes();
+    }
+    try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+      return distribution.listKeys(range).isEmpty()
+          && RangeRows.findFirstKey(snapshot, range) == null;
+    }
   }
 
   private Optional<KeyRange> selectByLoad(List<KeyRange> ranges) {

@@ -1,15 +1,16 @@
 package dev.tessera.metadata.balance;
 
-import dev.tessera.disk.InMemoryKeyValueStore;
+import dev.tessera.metadata.state.TestGroup;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Groups that receive a workload, and carry out the planner's moves at once. */
 final class ModeledGroups {
@@ -40,7 +42,9 @@ final class ModeledGroups {
     }
 
     void setRanges(List<KeyRange> newRanges) {
-      ranges = newRanges.stream().sorted(Comparator.comparing(KeyRange::start)).toList();
+      // The complement of the complement is sorted, and has no adjacent ranges.
+      List<KeyRange> all = List.of(KeyRange.ALL);
+      ranges = KeyRange.subtractAll(all, KeyRange.subtractAll(all, newRanges));
       readKeys.clear();
       writtenKeys.clear();
     }
@@ -78,11 +82,18 @@ final class ModeledGroups {
 
   final List<Group> groups = new ArrayList<>();
   private final MovePlanner planner = new MovePlanner();
+  private final TestGroup objects = new TestGroup();
   private long nowMillis;
 
   ModeledGroups(int cellCount) {
     IntStream.range(0, cellCount).forEach(_ -> addCell());
     groups.getFirst().setRanges(List.of(KeyRange.ALL));
+  }
+
+  void storeObjects(Stream<ObjectKey> keys) {
+    objects.write(
+        keys.map(key -> new Mutation.PutObject(key, TestGroup.createObject("etag"), Condition.NONE))
+            .toArray(Mutation[]::new));
   }
 
   void addCell() {
@@ -172,8 +183,7 @@ final class ModeledGroups {
     KeyDistribution distribution =
         new KeyDistribution(source.readKeys.listKeys(), source.writtenKeys.listKeys());
     Optional<KeyRange> selected =
-        new RangeSelector(move, distribution, new InMemoryKeyValueStore())
-            .selectRange(source.ranges);
+        new RangeSelector(move, distribution, objects.store).selectRange(source.ranges);
     selected.ifPresent(range -> {
       source.setRanges(KeyRange.subtractAll(source.ranges, List.of(range)));
       List<KeyRange> ranges = new ArrayList<>(destination.ranges);

@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +38,7 @@ class MovePlannerTest {
   @Test
   void balancesAgainAfterReadsAndWritesShiftToDifferentPrefixes() {
     ModeledGroups cluster = new ModeledGroups(4);
+    cluster.storeObjects(Stream.generate(anyUser).limit(5_000));
     cluster.runWorkload(mainWorkload, 60);
 
     assertBalancedWithinOneMinute(
@@ -44,8 +46,19 @@ class MovePlannerTest {
   }
 
   @Test
+  void mergesTheRangesOfAnEmptyBucket() {
+    ModeledGroups cluster = new ModeledGroups(4);
+    assertThat(cluster.runWorkload(mainWorkload, 30).moveCount()).isGreaterThan(10);
+
+    cluster.runWorkload(new Workload(Load.ZERO, anyUser, anyUser), 900);
+
+    assertThat(cluster.groups).filteredOn(group -> !group.ranges.isEmpty()).hasSize(1);
+  }
+
+  @Test
   void keepsRangesWhileIdle() {
     ModeledGroups cluster = new ModeledGroups(4);
+    cluster.storeObjects(Stream.generate(anyUser).limit(5_000));
     cluster.runWorkload(mainWorkload, 60);
 
     assertThat(cluster.runWorkload(new Workload(Load.ZERO, anyUser, anyUser), 600).moveCount())

@@ -93,7 +93,7 @@ public final class TestGroup implements GroupStateMachine.Listener {
   }
 
   boolean isCached(ObjectKey key) {
-    return machine.readCache(0, (view, _) -> view.get(RowKeys.getObjectRow(key))) != null;
+    return machine.readCache((view, _) -> view.get(RowKeys.getObjectRow(key))) != null;
   }
 
   GroupState getState() {
