@@ -1,6 +1,7 @@
 package dev.tessera.blob.store;
 
 import dev.tessera.cache.RingCache;
+import dev.tessera.disk.store.CommonOptions;
 import dev.tessera.protocol.ObjectKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,10 +14,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.CompressionType;
-import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -34,12 +31,6 @@ import org.rocksdb.WriteOptions;
 final class IndexDatabase implements AutoCloseable {
   private static final long WRITE_BUFFER_BYTES = 16 << 20;
   private static final long BLOCK_CACHE_BYTES = 64 << 20;
-  private static final int BLOOM_BITS_PER_KEY = 10;
-
-  private static final double MEMTABLE_BLOOM_FRACTION = 0.02;
-
-  /** Spreads the writeback of a table file, so that a commit does not queue behind all of it. */
-  private static final long BYTES_PER_SYNC = 1 << 20;
 
   private static final int ROW_CACHE_BYTES_PER_SLOT = 128;
 
@@ -49,7 +40,6 @@ final class IndexDatabase implements AutoCloseable {
   private final RingCache batchRows;
 
   private final LRUCache blockCache;
-  private final BloomFilter filter;
   private final Options options;
   private final WriteOptions writeOptions;
   private final RocksDB database;
@@ -58,23 +48,8 @@ final class IndexDatabase implements AutoCloseable {
     batchRows = new RingCache(rowCacheBytes, ROW_CACHE_BYTES_PER_SLOT, arena);
     RocksDB.loadLibrary();
     blockCache = new LRUCache(BLOCK_CACHE_BYTES);
-    filter = new BloomFilter(BLOOM_BITS_PER_KEY);
     writeOptions = new WriteOptions();
-    options =
-        new Options()
-            .setCreateIfMissing(true)
-            .setWriteBufferSize(WRITE_BUFFER_BYTES)
-            .setMaxWriteBufferNumber(4)
-            .setAllowConcurrentMemtableWrite(false)
-            .setMemtableWholeKeyFiltering(true)
-            .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_FRACTION)
-            .setBytesPerSync(BYTES_PER_SYNC)
-            .setAllowFAllocate(false)
-            .setCompressionType(CompressionType.NO_COMPRESSION)
-            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-            .setKeepLogFileNum(2)
-            .setTableFormatConfig(
-                new BlockBasedTableConfig().setBlockCache(blockCache).setFilterPolicy(filter));
+    options = CommonOptions.createOptions(blockCache, WRITE_BUFFER_BYTES);
     try {
       database = RocksDB.open(options, directory.toString());
     } catch (RocksDBException failure) {
@@ -154,7 +129,6 @@ final class IndexDatabase implements AutoCloseable {
     database.close();
     writeOptions.close();
     options.close();
-    filter.close();
     blockCache.close();
     batchRows.awaitAllocations();
     arena.close();

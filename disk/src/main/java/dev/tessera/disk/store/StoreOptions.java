@@ -1,12 +1,9 @@
 package dev.tessera.disk.store;
 
 import java.util.List;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
 import org.rocksdb.HyperClockCache;
-import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.TablePropertiesCollectorFactory;
@@ -20,18 +17,12 @@ import org.rocksdb.WriteOptions;
 public final class StoreOptions implements AutoCloseable {
   private static final long MIN_MEMTABLE_BYTES = 4L << 20;
   private static final long MAX_MEMTABLE_BYTES = 32L << 20;
-  private static final int MAX_MEMTABLES = 4;
-  private static final int BLOOM_BITS_PER_KEY = 10;
-  private static final double MEMTABLE_BLOOM_FRACTION = 0.02;
   private static final int BACKGROUND_JOBS = 4;
   private static final long AUTOMATIC_ENTRY_CHARGE = 0;
   private static final int AUTOMATIC_SHARD_BITS = -1;
 
   /** A table with this share of tombstones is compacted at once, so that deletions free space. */
   private static final double COMPACTION_TOMBSTONE_RATIO = 0.5;
-
-  /** Spreads the writeback of a table file, so that a log fsync does not queue behind all of it. */
-  private static final long BYTES_PER_SYNC = 1 << 20;
 
   private static final long MAX_MANIFEST_BYTES = 4 << 20;
   private static final long MAX_INFO_LOG_BYTES = 1 << 20;
@@ -53,36 +44,23 @@ public final class StoreOptions implements AutoCloseable {
           0, 0, COMPACTION_TOMBSTONE_RATIO);
   private final Cache cache;
   private final WriteBufferManager writeBuffers;
-  private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
 
   public StoreOptions(long memoryBudgetBytes) {
     cache =
         new HyperClockCache(memoryBudgetBytes, AUTOMATIC_ENTRY_CHARGE, AUTOMATIC_SHARD_BITS, false);
     writeBuffers = new WriteBufferManager(memoryBudgetBytes / 2, cache);
     writeOptions.setDisableWAL(true);
-    databaseOptions = new Options();
+    databaseOptions =
+        CommonOptions.createOptions(
+            cache, Math.clamp(memoryBudgetBytes / 8, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES));
     databaseOptions
-        .setCreateIfMissing(true)
-        .setTableFormatConfig(
-            new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter))
         .setWriteBufferManager(writeBuffers)
-        .setWriteBufferSize(
-            Math.clamp(memoryBudgetBytes / 8, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES))
-        .setMaxWriteBufferNumber(MAX_MEMTABLES)
-        .setAllowConcurrentMemtableWrite(false)
-        .setMemtableWholeKeyFiltering(true)
-        .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_FRACTION)
-        .setCompressionType(CompressionType.NO_COMPRESSION)
         .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
         .setMaxBackgroundJobs(BACKGROUND_JOBS)
-        .setBytesPerSync(BYTES_PER_SYNC)
-        .setAllowFAllocate(false)
         .setMaxManifestFileSize(MAX_MANIFEST_BYTES)
         .setStatsDumpPeriodSec(0)
         .setStatsPersistPeriodSec(0)
-        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-        .setMaxLogFileSize(MAX_INFO_LOG_BYTES)
-        .setKeepLogFileNum(2);
+        .setMaxLogFileSize(MAX_INFO_LOG_BYTES);
     databaseOptions.setTablePropertiesCollectorFactory(List.of(tombstoneCollector));
   }
 
@@ -92,7 +70,6 @@ public final class StoreOptions implements AutoCloseable {
     databaseOptions.close();
     writeOptions.close();
     verificationOptions.close();
-    filter.close();
     tombstoneCollector.close();
     writeBuffers.close();
     cache.close();
