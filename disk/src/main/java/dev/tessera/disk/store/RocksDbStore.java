@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.Range;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
@@ -134,6 +135,19 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                 SizeApproximationFlag.INCLUDE_MEMTABLES);
         return sizes[0];
       }
+    });
+  }
+
+  /** Flushes the store if a crash would lose at least {@code minRowCount} changes. Blocks. */
+  public void flushRows(long minRowCount) {
+    useDatabase(open -> {
+      long rowCount = open.rocks.getLongProperty("rocksdb.num-entries-active-mem-table");
+      if (rowCount >= minRowCount) {
+        try (FlushOptions flush = new FlushOptions()) {
+          open.rocks.flush(flush);
+        }
+      }
+      return rowCount;
     });
   }
 

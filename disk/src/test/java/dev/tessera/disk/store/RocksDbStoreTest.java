@@ -85,6 +85,18 @@ class RocksDbStoreTest {
   }
 
   @Test
+  void flushesOnlyFromTheMinimumRowCount() {
+    WriteSet changes = new WriteSet();
+    changes.put(new byte[] {1}, new byte[] {1});
+    store.write(changes, 1);
+    store.flushRows(3);
+    assertThat(store.listTableFiles()).isEmpty();
+    store.write(changes, 2);
+    store.flushRows(3);
+    assertThat(store.listTableFiles()).hasSize(1);
+  }
+
+  @Test
   void installsACheckpointWhileReadersRun() throws Exception {
     writeRows(1);
     List<String> expectedRows = listAllRows(store);

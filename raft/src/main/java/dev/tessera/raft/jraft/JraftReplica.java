@@ -33,6 +33,11 @@ final class JraftReplica<R> implements RaftReplica<R> {
   private static final Logger LOG = LoggerFactory.getLogger(JraftReplica.class);
   private static final long CONTROL_PERIOD_MILLIS = 150;
 
+  /** Bounds the log that a restart applies, and so the outage after a power loss. */
+  private static final long FLUSH_PERIOD_SECONDS = 10;
+
+  private static final long MIN_FLUSH_ROW_COUNT = 10_000;
+
   private final HostResources host;
   private final NodeRef self;
   private final ReplicaDisk disk;
@@ -157,8 +162,16 @@ final class JraftReplica<R> implements RaftReplica<R> {
         CONTROL_PERIOD_MILLIS,
         TimeUnit.MILLISECONDS);
     leaderMonitor.start();
+    diskExecutor.scheduleWithFixedDelay(
+        this::flushStore, FLUSH_PERIOD_SECONDS, FLUSH_PERIOD_SECONDS, TimeUnit.SECONDS);
     scrubber.start(host.settings().scrubPeriod());
     failure.getCause().thenRunAsync(this::stopNode, control);
+  }
+
+  private void flushStore() {
+    if (isRunning() && !host.diskHealth().getCondition().full()) {
+      store.flushRows(MIN_FLUSH_ROW_COUNT);
+    }
   }
 
   private void stopNode() {
