@@ -8,12 +8,15 @@ import dev.tessera.coordinator.CoordinatorContext;
 import dev.tessera.coordinator.CoordinatorService;
 import dev.tessera.coordinator.CoordinatorSettings;
 import dev.tessera.coordinator.client.CoordinatorClient;
+import dev.tessera.disk.store.StoreOptions;
+import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.raft.jraft.RaftSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -69,6 +72,11 @@ public final class CoordinatorNode extends NodeCommand {
               + " must contain this node's advertised address, "
               + description.advertisedAddress());
     }
+  }
+
+  @Override
+  List<Class<?>> listPreloadedClasses() {
+    return List.of(CoordinatorRpc.class, StoreOptions.class);
   }
 
   @Override

@@ -13,8 +13,12 @@ import dev.tessera.gateway.metadata.GroupDirectory;
 import dev.tessera.gateway.metadata.MetadataCache;
 import dev.tessera.gateway.metadata.ValidatingMetadataClient;
 import dev.tessera.gateway.operation.Backends;
+import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.netty.Addresses;
@@ -26,6 +30,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -93,6 +98,11 @@ public final class GatewayNode extends NodeCommand {
       Settings.requireValue(commandSpec, "tls-cert", certificateFile);
       Settings.requireValue(commandSpec, "tls-key", keyFile);
     }
+  }
+
+  @Override
+  List<Class<?>> listPreloadedClasses() {
+    return List.of(MetadataRpc.class, CoordinatorRpc.class, BlobRpc.class, WitnessRpc.class);
   }
 
   @Override

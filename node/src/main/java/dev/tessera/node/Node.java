@@ -87,6 +87,10 @@ final class Node {
     server.setRoleName(description.role().name().toLowerCase(Locale.ROOT));
     meters.config().meterFilter(new MetricDescriptions());
     MonitoringServer.start(description.metricsAddress(), meters, lifecycle::isReady);
+    Thread.ofPlatform().name("jvm-metrics").daemon().start(this::bindJvmMetrics);
+  }
+
+  private void bindJvmMetrics() {
     List.of(
             new JvmMemoryMetrics(),
             new JvmGcMetrics(),

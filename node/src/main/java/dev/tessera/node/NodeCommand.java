@@ -11,6 +11,7 @@ import dev.tessera.rpc.netty.Addresses;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,9 @@ public abstract class NodeCommand implements Callable<Integer> {
     return 1;
   }
 
+  /** Returns the role's classes that have slow static initializers. */
+  abstract List<Class<?>> listPreloadedClasses();
+
   /** Starts the role's services, and registers their shutdown steps with {@code node}. */
   abstract void startRole(Node node) throws IOException, InterruptedException;
 
@@ -100,6 +104,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     ClusterCredentials credentials = membership.readCredentials(commandSpec);
     Logging.configureNode(logFormat, logLevel);
     Thread.setDefaultUncaughtExceptionHandler(Lifecycle::haltOnDefect);
+    ClassPreloader.startInitializers(listPreloadedClasses());
     Node node = new Node(description, credentials, getServerThreadCount());
     new CredentialsReloader(membership.getCredentialsFile(commandSpec), credentials).start();
     startRole(node);

@@ -8,16 +8,22 @@ import dev.tessera.command.config.Converters;
 import dev.tessera.command.config.Settings;
 import dev.tessera.coordinator.RecordFile;
 import dev.tessera.coordinator.client.CoordinatorClient;
+import dev.tessera.disk.store.StoreOptions;
 import dev.tessera.metadata.GroupHost;
 import dev.tessera.metadata.MetadataService;
 import dev.tessera.metadata.PeerCatchUp;
 import dev.tessera.metadata.RestartService;
 import dev.tessera.metadata.leader.NodeContext;
+import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.ObjectRowCache;
+import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.raft.jraft.RaftSettings;
 import dev.tessera.rpc.NodeRef;
 import java.io.IOException;
@@ -29,6 +35,7 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -87,6 +94,17 @@ public final class StorageNode extends NodeCommand {
   }
 
   @Override
+  List<Class<?>> listPreloadedClasses() {
+    return List.of(
+        MetadataRpc.class,
+        CoordinatorRpc.class,
+        BlobRpc.class,
+        WitnessRpc.class,
+        GroupCommand.class,
+        StoreOptions.class);
+  }
+
+  @Override
   void startRole(Node node) throws IOException {
     long serviceCacheBytes = capacity.cacheBytes / (onlyService == null ? 2 : 1);
     // The row cache's index, a twelfth of its size, is on the heap.
@@ -104,16 +122,17 @@ public final class StorageNode extends NodeCommand {
         Node.startBlockingThread("cluster-state"));
     coordinator.reportSlowDisk(disk.raftHost()::isDiskSlow);
     coordinator.setStartedWithGroups(!disk.raftHost().listGroups().isEmpty());
+    node.getLifecycle().addShutdownStep(node.getServer());
+    // The replicas open on their own thread, while this one recovers the blob store.
+    BooleanSupplier isCurrent =
+        onlyService == Service.BLOBS
+            ? () -> true
+            : startMetadata(node, disk, coordinator, rowCacheBytes);
     if (onlyService != Service.METADATA) {
       startBlobs(node, disk, coordinator, controlLoop, serviceCacheBytes);
     }
-    node.getLifecycle().addShutdownStep(node.getServer());
-    if (onlyService == Service.BLOBS) {
-      node.getLifecycle().setReadiness(coordinator::isFormed);
-    } else {
-      startMetadata(node, disk, coordinator, rowCacheBytes);
-    }
     coordinator.start();
+    node.getLifecycle().setReadiness(() -> coordinator.isFormed() && isCurrent.getAsBoolean());
   }
 
   private void startBlobs(
@@ -132,7 +151,8 @@ public final class StorageNode extends NodeCommand {
     coordinator.reportBlobs(blobs::getReport);
   }
 
-  private void startMetadata(
+  /** Returns the condition that the replicas have caught up. */
+  private BooleanSupplier startMetadata(
       Node node, Node.Disk disk, CoordinatorClient coordinator, long rowCacheBytes) {
     RpcLoop loop = node.startLoop("metadata");
     node.startWitness(node.shareServerLoop(), disk.self(), TABLE_HEAP_SHARE);
@@ -156,10 +176,7 @@ public final class StorageNode extends NodeCommand {
     coordinator.reportGroups(metadata::describeGroups);
     node.getLifecycle().addShutdownStep(disk::handOverGroups);
     node.getLifecycle().addShutdownStep(() -> new PeerCatchUp(metadata).awaitPeers().join());
-    node.getLifecycle()
-        .setReadiness(() ->
-            coordinator.isFormed()
-                && hasCaughtUp(disk.self(), coordinator.getMap(), metadata.describeGroups()));
+    return () -> hasCaughtUp(disk.self(), coordinator.getMap(), metadata.describeGroups());
   }
 
   /** Returns whether each group that is placed on {@code self} has a current replica there. */

@@ -1,8 +1,12 @@
 package dev.tessera.node;
 
 import dev.tessera.coordinator.client.CoordinatorClient;
+import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.rpc.NodeRef;
+import java.util.List;
 import picocli.CommandLine.Command;
 
 /** Assembles a witness. A validation stays on one event loop, and map updates run on another. */
@@ -12,6 +16,11 @@ public final class WitnessNode extends NodeCommand {
 
   WitnessNode() {
     super(NodeInfo.Role.WITNESS, 7300);
+  }
+
+  @Override
+  List<Class<?>> listPreloadedClasses() {
+    return List.of(MetadataRpc.class, CoordinatorRpc.class, WitnessRpc.class);
   }
 
   @Override
