@@ -79,6 +79,7 @@ record BucketOperations(
     String name = request.head.bucket();
     boolean enablesLock = LockDocuments.parseFlag(request.head, LockDocuments.LOCK_ENABLED);
     return store
+        .bodies()
         .readBody(request, MAX_CONFIGURATION_BYTES, Function.identity())
         .thenAccept(this::checkConfiguration)
         .thenCompose(_ -> registerBucket(request))
@@ -148,6 +149,7 @@ record BucketOperations(
   CompletableFuture<S3Response> deleteBucket(Request request) {
     BucketResolver buckets = store.buckets();
     return store
+        .bodies()
         .readEmptyBody(request)
         .thenCompose(_ ->
             buckets.withBucket(

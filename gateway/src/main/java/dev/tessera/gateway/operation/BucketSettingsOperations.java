@@ -32,6 +32,7 @@ record BucketSettingsOperations(Store store) {
 
   CompletableFuture<S3Response> putVersioning(Request request) {
     return store
+        .bodies()
         .readXml(request, MAX_DOCUMENT_BYTES, VERSIONING_ROOT)
         .thenApply(BucketSettingsOperations::parseVersioning)
         .thenCompose(versioning ->
@@ -60,6 +61,7 @@ record BucketSettingsOperations(Store store) {
 
   CompletableFuture<S3Response> putLockConfiguration(Request request) {
     return store
+        .bodies()
         .readXml(request, MAX_DOCUMENT_BYTES, LockDocuments.CONFIGURATION_ROOT)
         .thenCompose(document -> {
           BucketSettings.DefaultRetention bucketDefault =
@@ -96,6 +98,7 @@ record BucketSettingsOperations(Store store) {
 
   CompletableFuture<S3Response> putLifecycle(Request request) {
     return store
+        .bodies()
         .readBody(request, LifecycleDocuments.MAX_DOCUMENT_BYTES, LifecycleDocuments::parseRules)
         .thenCompose(rules -> changeSettings(request, settings -> settings.withRules(rules)))
         .thenApply(_ -> new S3Response(200));
@@ -103,6 +106,7 @@ record BucketSettingsOperations(Store store) {
 
   CompletableFuture<S3Response> deleteLifecycle(Request request) {
     return store
+        .bodies()
         .readEmptyBody(request)
         .thenCompose(_ -> changeSettings(request, settings -> settings.withRules(List.of())))
         .thenApply(_ -> new S3Response(204));

@@ -125,10 +125,12 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
   private CompletableFuture<S3Response> withSourceObject(
       Request request, Source source, Function<ObjectRecord, CompletableFuture<S3Response>> write) {
     return store
+        .bodies()
         .readEmptyBody(request)
         .thenCompose(_ ->
             ObjectReads.retryOnMissingBlob(() ->
                 store
+                    .objects()
                     .getObject(request, source.bucket, source.name, source.versionId)
                     .exceptionallyCompose(failure ->
                         failedFuture(

@@ -60,6 +60,7 @@ final class Cors {
 
   CompletableFuture<S3Response> putConfiguration(Request request) {
     return store
+        .bodies()
         .readXml(request, CorsConfiguration.MAX_DOCUMENT_BYTES, CorsConfiguration.ROOT)
         .thenCompose(document ->
             storeConfiguration(
@@ -69,7 +70,10 @@ final class Cors {
   }
 
   CompletableFuture<S3Response> deleteConfiguration(Request request) {
-    return store.readEmptyBody(request).thenCompose(_ -> storeConfiguration(request, null, 204));
+    return store
+        .bodies()
+        .readEmptyBody(request)
+        .thenCompose(_ -> storeConfiguration(request, null, 204));
   }
 
   /** Answers without authentication. {@link #addHeaders} then adds the rule's headers. */

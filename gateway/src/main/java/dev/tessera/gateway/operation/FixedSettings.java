@@ -31,6 +31,7 @@ record FixedSettings(Store store, BucketOperations buckets) {
   /** Succeeds, and writes nothing, if the request asks for the ACL that everything has. */
   CompletableFuture<S3Response> putAcl(Request request) {
     return store
+        .bodies()
         .readBody(request, MAX_ACL_BYTES, Function.identity())
         .thenAccept(body -> checkAcl(request.head, body))
         .thenCompose(_ -> requireTarget(request))
@@ -38,7 +39,9 @@ record FixedSettings(Store store, BucketOperations buckets) {
   }
 
   private CompletableFuture<?> requireTarget(Request request) {
-    return request.head.key().isEmpty() ? buckets.requireBucket(request) : store.getObject(request);
+    return request.head.key().isEmpty()
+        ? buckets.requireBucket(request)
+        : store.objects().getObject(request);
   }
 
   /** Returns the setting's document, or throws the error for an absent one. */

@@ -64,6 +64,7 @@ record MultipartUploads(Store store) {
             type,
             LockDocuments.parseHeaders(head, store));
     return store
+        .bodies()
         .readEmptyBody(request)
         .thenCompose(_ ->
             store.admitAndCommit(
@@ -127,6 +128,7 @@ record MultipartUploads(Store store) {
   CompletableFuture<S3Response> abortUpload(Request request) {
     String uploadId = getUploadId(request.head);
     return store
+        .bodies()
         .readEmptyBody(request)
         .thenCompose(_ ->
             store.admitAndCommit(
@@ -137,6 +139,7 @@ record MultipartUploads(Store store) {
   CompletableFuture<S3Response> completeUpload(Request request) {
     S3Request head = request.head;
     return store
+        .bodies()
         .readBody(request, XmlElement.MAX_DOCUMENT_BYTES, Completion::parse)
         .thenCompose(completion ->
             commitCompletion(request, completion)

@@ -69,6 +69,7 @@ record ObjectLocks(Store store, BucketSettingsOperations settings) {
   CompletableFuture<S3Response> putRetention(Request request) {
     VersionId id = VersionHeaders.findVersionId(request.head);
     return store
+        .bodies()
         .readXml(request, MAX_DOCUMENT_BYTES, "Retention")
         .thenCompose(document -> {
           Retention retention = LockDocuments.parseRetention(document, store.getCurrentMillis());
@@ -86,6 +87,7 @@ record ObjectLocks(Store store, BucketSettingsOperations settings) {
   CompletableFuture<S3Response> putLegalHold(Request request) {
     VersionId id = VersionHeaders.findVersionId(request.head);
     return store
+        .bodies()
         .readXml(request, MAX_DOCUMENT_BYTES, "LegalHold")
         .thenApply(document ->
             LockDocuments.parseLegalHold(
@@ -103,6 +105,7 @@ record ObjectLocks(Store store, BucketSettingsOperations settings) {
 
   private CompletableFuture<ObjectLock> getLock(Request request) {
     return store
+        .objects()
         .getObject(request)
         .thenCompose(object ->
             object.lock() != null

@@ -62,6 +62,7 @@ record ObjectReads(Store store) {
             "ENABLED".equalsIgnoreCase(head.getHeader(AmzHeaders.CHECKSUM_MODE)));
     return retryOnMissingBlob(() ->
         store
+            .objects()
             .getObject(request)
             .thenCompose(object -> respondWithObject(request, options, object)));
   }
@@ -78,6 +79,7 @@ record ObjectReads(Store store) {
           "x-amz-object-attributes=" + names + " is invalid.");
     }
     return store
+        .objects()
         .getObject(request)
         .thenApply(object -> {
           ObjectSummary summary = object.summary();

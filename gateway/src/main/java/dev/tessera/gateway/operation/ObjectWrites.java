@@ -94,6 +94,7 @@ record ObjectWrites(Store store) {
     Condition condition = WriteConditions.parseCondition(request.head);
     VersionId id = VersionHeaders.findVersionId(request.head);
     return store
+        .bodies()
         .readEmptyBody(request)
         .thenCompose(_ ->
             store.admitAndCommit(
@@ -110,6 +111,7 @@ record ObjectWrites(Store store) {
 
   CompletableFuture<S3Response> deleteObjects(Request request) {
     return store
+        .bodies()
         .readXml(request, XmlElement.MAX_DOCUMENT_BYTES, "Delete")
         .thenCompose(document -> {
           List<XmlElement> objects = document.getChildren("Object");

@@ -60,6 +60,7 @@ record Tagging(Store store) {
 
   CompletableFuture<S3Response> getTags(Request request) {
     return store
+        .objects()
         .getObject(request)
         .thenApply(object -> {
           XmlWriter xml = new XmlWriter(ROOT).openElement("TagSet");
@@ -70,12 +71,13 @@ record Tagging(Store store) {
 
   CompletableFuture<S3Response> putTags(Request request) {
     return store
+        .bodies()
         .readXml(request, MAX_DOCUMENT_BYTES, ROOT)
         .thenCompose(document -> setTags(request, parseDocument(document), 200));
   }
 
   CompletableFuture<S3Response> deleteTags(Request request) {
-    return store.readEmptyBody(request).thenCompose(_ -> setTags(request, List.of(), 204));
+    return store.bodies().readEmptyBody(request).thenCompose(_ -> setTags(request, List.of(), 204));
   }
 
   private CompletableFuture<S3Response> setTags(Request request, List<Attribute> tags, int status) {

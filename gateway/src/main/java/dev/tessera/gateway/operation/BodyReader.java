@@ -1,0 +1,67 @@
+package dev.tessera.gateway.operation;
+
+import dev.tessera.gateway.transfer.TransferResources;
+import dev.tessera.s3.Operation;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Exception;
+import dev.tessera.s3.payload.DeclaredChecksum;
+import dev.tessera.s3.payload.PayloadDigests;
+import dev.tessera.s3.server.RequestBody;
+import dev.tessera.s3.xml.XmlElement;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Reads request bodies that fit in memory. */
+record BodyReader(TransferResources transfers) {
+  /** Reads and verifies a body of at most {@code maxBytes}, and passes it to {@code parser}. */
+  <T> CompletableFuture<T> readBody(Request request, int maxBytes, Function<byte[], T> parser) {
+    RequestBody body = request.exchange.getBody();
+    if (body.getLength() > maxBytes) {
+      throw createBodyTooLarge(maxBytes);
+    }
+    // The checksum header of a completion describes the object, not the request body.
+    DeclaredChecksum checksum =
+        request.operation == Operation.COMPLETE_MULTIPART_UPLOAD
+            ? null
+            : DeclaredChecksum.findChecksum(request.head);
+    PayloadDigests digests =
+        PayloadDigests.create(request.head, request.signing.sha256(), checksum, null);
+    int bufferBytes = (body.getLength() < 0 ? maxBytes : (int) body.getLength()) + 1;
+    return transfers
+        .reserveRequestDocument(bufferBytes)
+        .thenCompose(reservation ->
+            body.read(bufferBytes)
+                .thenCompose(buffer -> {
+                  byte[] bytes = ByteBufUtil.getBytes(buffer);
+                  buffer.release();
+                  if (bytes.length > maxBytes) {
+                    throw createBodyTooLarge(maxBytes);
+                  }
+                  return transfers.runTask(
+                      bytes.length,
+                      () -> {
+                        digests.addBytes(Unpooled.wrappedBuffer(bytes));
+                        digests.verifyDigests(body.getTrailers());
+                        return parser.apply(bytes);
+                      });
+                })
+                .whenComplete((result, failure) -> reservation.release()))
+        .thenCompose(parsed -> request.recheckAuthorization().thenApply(_ -> parsed));
+  }
+
+  CompletableFuture<XmlElement> readXml(Request request, int maxBytes, String rootName) {
+    return readBody(request, maxBytes, bytes -> XmlElement.parse(bytes, rootName));
+  }
+
+  /** Waits for the end of a request that must have no body, which fixes its deadline. */
+  CompletableFuture<?> readEmptyBody(Request request) {
+    return readBody(request, 0, Function.identity());
+  }
+
+  private static S3Exception createBodyTooLarge(int maxBytes) {
+    return S3Error.MAX_MESSAGE_LENGTH_EXCEEDED.withMessage(
+        "The body of this request has at most " + maxBytes + " bytes.");
+  }
+}

@@ -1,0 +1,37 @@
+package dev.tessera.gateway.operation;
+
+import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.gateway.metadata.VersionClient;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.protocol.object.VersionId;
+import dev.tessera.s3.S3Request;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the record of an object or of one of its versions. */
+record ObjectLookup(MetadataClient metadata, BucketResolver buckets) {
+  /** Returns the object or the version that the request's URI names. */
+  CompletableFuture<ObjectRecord> getObject(Request request) {
+    S3Request head = request.head;
+    return getObject(request, head.bucket(), head.key(), VersionHeaders.findVersionId(head));
+  }
+
+  /**
+   * Returns version {@code id}, or the current object if that is null. Never returns a delete
+   * marker.
+   */
+  CompletableFuture<ObjectRecord> getObject(
+      Request request, String bucketName, String name, @Nullable VersionId id) {
+    return buckets
+        .withBucket(
+            bucketName,
+            bucket -> {
+              ObjectKey key = ObjectKey.of(bucket.id(), name);
+              return id == null
+                  ? metadata.getObject(key, request)
+                  : new VersionClient(metadata).getVersion(key, id, request);
+            })
+        .thenApply(object -> VersionHeaders.requireObject(object, id));
+  }
+}
