@@ -12,8 +12,6 @@ import dev.tessera.protocol.cluster.Command;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
 import dev.tessera.protocol.cluster.CoordinatorRpc.Heartbeat;
-import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
-import dev.tessera.protocol.cluster.CoordinatorRpc.SyncRequest;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeReport;
 import dev.tessera.protocol.cluster.StateDelta;
@@ -49,9 +47,6 @@ public final class CoordinatorClient {
   public static final long LEADER_LEASE_MILLIS = 2_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
-  private static final long KEY_LEASE_MILLIS = REVOCATION_BOUND_MILLIS - LEADER_LEASE_MILLIS;
-  private static final long STORAGE_SYNC_AGE_MILLIS = 3_000;
-  private static final long STORAGE_SYNC_PERIOD_MILLIS = 500;
   private static final long HEARTBEAT_PERIOD_MILLIS = 1_000;
 
   /** A small cluster forms sooner with this period. A large one would overload its coordinators. */
@@ -62,11 +57,8 @@ public final class CoordinatorClient {
   /** Without an answer for this long, the coordinators count as unavailable. */
   private static final long OUTAGE_MILLIS = 2 * HEARTBEAT_PERIOD_MILLIS;
 
-  private static final long OUTAGE_READ_TIMEOUT_MILLIS = 500;
   private static final long HEARTBEAT_TIMEOUT_MILLIS = 1_000;
-  private static final long READ_TIMEOUT_MILLIS = 2_500;
   private static final long COMMAND_TIMEOUT_MILLIS = 5_000;
-  private static final long DOWNLOAD_TIMEOUT_MILLIS = 20_000;
 
   private static final int MAX_REPORTED_ADDRESSES = 32;
 
@@ -76,10 +68,7 @@ public final class CoordinatorClient {
   private final NodeInfo self;
   private final CoordinatorConnection connection;
   private final LocalState local;
-  private final SharedRound download;
-  private final SharedRound linearizableSync;
-  private final SharedRound outageSync;
-  private final SharedRound storageSync;
+  private final StateSync sync;
   private final long startMillis;
   private Supplier<? extends @Nullable List<GroupStatus>> groupReports = () -> null;
   private Supplier<? extends @Nullable BlobReport> blobReports = () -> null;
@@ -87,7 +76,6 @@ public final class CoordinatorClient {
   private long lastResponseMillis;
   private boolean inOutage;
   private boolean startedWithGroups;
-  private volatile long keyLeaseEndMillis = Long.MIN_VALUE;
 
   public CoordinatorClient(
       Scheduler scheduler,
@@ -102,14 +90,10 @@ public final class CoordinatorClient {
     this.self = self;
     this.connection = new CoordinatorConnection(scheduler, client, random, coordinatorAddresses);
     this.local = new LocalState(scheduler);
-    StorageQuorumSync storage = new StorageQuorumSync(client, random, local);
+    this.sync =
+        new StateSync(scheduler, connection, local, new StorageQuorumSync(client, random, local));
     this.startMillis = scheduler.getMillis();
     this.lastResponseMillis = startMillis;
-    this.download = new SharedRound(() -> syncState(false, DOWNLOAD_TIMEOUT_MILLIS));
-    this.linearizableSync =
-        new SharedRound(() -> renewKeyLease(() -> syncState(true, READ_TIMEOUT_MILLIS)));
-    this.outageSync = new SharedRound(() -> renewKeyLease(this::syncStateOnce));
-    this.storageSync = new SharedRound(() -> renewKeyLease(storage::syncState));
   }
 
   /**
@@ -150,7 +134,7 @@ public final class CoordinatorClient {
     local.addListener(scheduler, connection::learnAddresses);
     scheduler.execute(this::sendHeartbeat);
     if (self.role() == NodeInfo.Role.GATEWAY) {
-      scheduler.scheduleRepeating(STORAGE_SYNC_PERIOD_MILLIS, this::syncFromStorageIfDue);
+      sync.startStorageFallback();
     }
   }
 
@@ -175,7 +159,7 @@ public final class CoordinatorClient {
 
   /** Returns whether the local keys were confirmed recently enough for the revocation bound. */
   public boolean isKeySetCurrent() {
-    return scheduler.getMillis() < keyLeaseEndMillis;
+    return sync.isKeySetCurrent();
   }
 
   /**
@@ -183,12 +167,7 @@ public final class CoordinatorClient {
    * storage nodes. Concurrent calls share one request. The future completes on {@code loop}.
    */
   public CompletableFuture<Empty> refreshState(Executor loop) {
-    return callFrom(
-        loop,
-        () ->
-            (inOutage ? outageSync : linearizableSync)
-                .joinNextRound()
-                .exceptionallyCompose(_ -> storageSync.joinNextRound()));
+    return callFrom(loop, () -> sync.syncFromAnySource(inOutage));
   }
 
   /** Returns a registry whose futures complete on {@code loop}. All share this client's copy. */
@@ -207,7 +186,7 @@ public final class CoordinatorClient {
 
   /** Returns a state that includes every change committed before the call. */
   CompletableFuture<ClusterState> fetchState(Executor loop) {
-    return callFrom(loop, () -> linearizableSync.joinNextRound().thenApply(_ -> getState()));
+    return callFrom(loop, () -> sync.syncFromLeader().thenApply(_ -> getState()));
   }
 
   /** See {@link BucketRegistry#fetchDeadline}. */
@@ -230,7 +209,7 @@ public final class CoordinatorClient {
                 .thenCompose(result ->
                     result.version() <= getState().version()
                         ? completedFuture(result)
-                        : linearizableSync.joinNextRound().handle((_, _) -> result)));
+                        : sync.syncFromLeader().handle((_, _) -> result)));
   }
 
   private <T> CompletableFuture<T> callFrom(Executor loop, Supplier<CompletableFuture<T>> call) {
@@ -274,7 +253,7 @@ public final class CoordinatorClient {
           }
           inOutage = false;
           lastResponseMillis = scheduler.getMillis();
-          followLeader(leaderVersion, requestMillis);
+          sync.followLeader(leaderVersion, requestMillis);
           scheduleHeartbeat(requestMillis);
         },
         failure -> {
@@ -296,45 +275,5 @@ public final class CoordinatorClient {
     long periodMillis = isStarting ? STARTUP_HEARTBEAT_PERIOD_MILLIS : HEARTBEAT_PERIOD_MILLIS;
     scheduler.schedule(
         Math.max(0, previousMillis + periodMillis - scheduler.getMillis()), this::sendHeartbeat);
-  }
-
-  private void followLeader(StateVersion leaderVersion, long requestMillis) {
-    if (leaderVersion.version() <= local.getSavedVersion().version()) {
-      extendKeyLease(requestMillis);
-    } else if (!download.isRunning()) {
-      download.joinNextRound().thenRun(() -> extendKeyLease(requestMillis));
-    }
-  }
-
-  private CompletableFuture<Empty> syncState(boolean linearizable, long timeoutMillis) {
-    SyncRequest request = new SyncRequest(local.getNewestVersion(), linearizable);
-    return connection
-        .call(CoordinatorRpc.SYNC, request, timeoutMillis)
-        .thenCompose(local::applyDelta);
-  }
-
-  /** A leader may have returned since the last heartbeat, and created a key that only it has. */
-  private CompletableFuture<Empty> syncStateOnce() {
-    SyncRequest request = new SyncRequest(local.getNewestVersion(), true);
-    return connection
-        .callOnce(CoordinatorRpc.SYNC, request, OUTAGE_READ_TIMEOUT_MILLIS)
-        .thenCompose(local::applyDelta);
-  }
-
-  private void syncFromStorageIfDue() {
-    long dueMillis = scheduler.getMillis() + KEY_LEASE_MILLIS - STORAGE_SYNC_AGE_MILLIS;
-    if (keyLeaseEndMillis < dueMillis && !storageSync.isRunning()) {
-      storageSync.joinNextRound();
-    }
-  }
-
-  private CompletableFuture<?> renewKeyLease(Supplier<CompletableFuture<Empty>> sync) {
-    long requestMillis = scheduler.getMillis();
-    return sync.get().thenRun(() -> extendKeyLease(requestMillis));
-  }
-
-  /** The lease counts from the request, so an answer that waited through a pause renews nothing. */
-  private void extendKeyLease(long requestMillis) {
-    keyLeaseEndMillis = Math.max(keyLeaseEndMillis, requestMillis + KEY_LEASE_MILLIS);
   }
 }

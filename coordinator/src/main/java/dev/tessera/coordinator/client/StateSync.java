@@ -1,0 +1,109 @@
+package dev.tessera.coordinator.client;
+
+import dev.tessera.protocol.cluster.CoordinatorRpc;
+import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
+import dev.tessera.protocol.cluster.CoordinatorRpc.SyncRequest;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Scheduler;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Downloads changes into a {@link LocalState}, and holds the lease on its access keys. Confined to
+ * a scheduler, except for {@link #isKeySetCurrent}.
+ */
+final class StateSync {
+  private static final long KEY_LEASE_MILLIS =
+      CoordinatorClient.REVOCATION_BOUND_MILLIS - CoordinatorClient.LEADER_LEASE_MILLIS;
+  private static final long STORAGE_SYNC_AGE_MILLIS = 3_000;
+  private static final long STORAGE_SYNC_PERIOD_MILLIS = 500;
+  private static final long OUTAGE_READ_TIMEOUT_MILLIS = 500;
+  private static final long READ_TIMEOUT_MILLIS = 2_500;
+  private static final long DOWNLOAD_TIMEOUT_MILLIS = 20_000;
+
+  private final Scheduler scheduler;
+  private final CoordinatorConnection connection;
+  private final LocalState local;
+  private final SharedRound download;
+  private final SharedRound linearizableSync;
+  private final SharedRound outageSync;
+  private final SharedRound storageSync;
+  private volatile long keyLeaseEndMillis = Long.MIN_VALUE;
+
+  StateSync(
+      Scheduler scheduler,
+      CoordinatorConnection connection,
+      LocalState local,
+      StorageQuorumSync storage) {
+    this.scheduler = scheduler;
+    this.connection = connection;
+    this.local = local;
+    this.download = new SharedRound(() -> syncState(false, DOWNLOAD_TIMEOUT_MILLIS));
+    this.linearizableSync =
+        new SharedRound(() -> renewKeyLease(() -> syncState(true, READ_TIMEOUT_MILLIS)));
+    this.outageSync = new SharedRound(() -> renewKeyLease(this::syncStateOnce));
+    this.storageSync = new SharedRound(() -> renewKeyLease(storage::syncState));
+  }
+
+  /** Renews the lease from storage nodes whenever heartbeats do not. */
+  void startStorageFallback() {
+    scheduler.scheduleRepeating(STORAGE_SYNC_PERIOD_MILLIS, this::syncFromStorageIfDue);
+  }
+
+  boolean isKeySetCurrent() {
+    return scheduler.getMillis() < keyLeaseEndMillis;
+  }
+
+  /** Completes once the local state includes every change committed before the call. */
+  CompletableFuture<Empty> syncFromLeader() {
+    return linearizableSync.joinNextRound();
+  }
+
+  /** Falls back to storage nodes; after a single round of coordinators if {@code inOutage}. */
+  CompletableFuture<Empty> syncFromAnySource(boolean inOutage) {
+    return (inOutage ? outageSync : linearizableSync)
+        .joinNextRound()
+        .exceptionallyCompose(_ -> storageSync.joinNextRound());
+  }
+
+  /** Applies the response to a heartbeat that was sent at {@code requestMillis}. */
+  void followLeader(StateVersion leaderVersion, long requestMillis) {
+    if (leaderVersion.version() <= local.getSavedVersion().version()) {
+      extendKeyLease(requestMillis);
+    } else if (!download.isRunning()) {
+      download.joinNextRound().thenRun(() -> extendKeyLease(requestMillis));
+    }
+  }
+
+  private CompletableFuture<Empty> syncState(boolean linearizable, long timeoutMillis) {
+    SyncRequest request = new SyncRequest(local.getNewestVersion(), linearizable);
+    return connection
+        .call(CoordinatorRpc.SYNC, request, timeoutMillis)
+        .thenCompose(local::applyDelta);
+  }
+
+  /** A leader may have returned since the last heartbeat, and created a key that only it has. */
+  private CompletableFuture<Empty> syncStateOnce() {
+    SyncRequest request = new SyncRequest(local.getNewestVersion(), true);
+    return connection
+        .callOnce(CoordinatorRpc.SYNC, request, OUTAGE_READ_TIMEOUT_MILLIS)
+        .thenCompose(local::applyDelta);
+  }
+
+  private void syncFromStorageIfDue() {
+    long dueMillis = scheduler.getMillis() + KEY_LEASE_MILLIS - STORAGE_SYNC_AGE_MILLIS;
+    if (keyLeaseEndMillis < dueMillis && !storageSync.isRunning()) {
+      storageSync.joinNextRound();
+    }
+  }
+
+  private CompletableFuture<?> renewKeyLease(Supplier<CompletableFuture<Empty>> sync) {
+    long requestMillis = scheduler.getMillis();
+    return sync.get().thenRun(() -> extendKeyLease(requestMillis));
+  }
+
+  /** The lease counts from the request, so an answer that waited through a pause renews nothing. */
+  private void extendKeyLease(long requestMillis) {
+    keyLeaseEndMillis = Math.max(keyLeaseEndMillis, requestMillis + KEY_LEASE_MILLIS);
+  }
+}
