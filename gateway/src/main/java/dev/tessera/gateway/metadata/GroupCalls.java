@@ -23,21 +23,26 @@ import java.util.function.Predicate;
  */
 final class GroupCalls {
   /** Below the time that a failover takes, and above the latency of a write under load. */
-  private static final long ROUTE_CHECK_MILLIS = HedgePolicy.WRITE_HEDGE_MILLIS / 2;
+  private static final long SLOW_CALL_MILLIS = HedgePolicy.WRITE_HEDGE_MILLIS / 2;
+
+  private record Call(
+      int groupId,
+      Predicate<EpochRecord> isCurrent,
+      long startMillis,
+      CompletableFuture<?> result) {}
 
   private final Scheduler scheduler;
   private final RpcClient rpc;
   private final GroupDirectory directory;
-  private final HedgePolicy routeChecks;
   private final HedgePolicy validationPolicy;
   private final HedgePolicy refillPolicy;
+  private final List<Call> calls = new ArrayList<>();
   private List<Runnable> retries = new ArrayList<>();
 
   GroupCalls(Scheduler scheduler, RpcClient rpc, GroupDirectory directory) {
     this.scheduler = scheduler;
     this.rpc = rpc;
     this.directory = directory;
-    this.routeChecks = createPolicy(ROUTE_CHECK_MILLIS);
     this.validationPolicy = createPolicy(HedgePolicy.READ_HEDGE_MILLIS);
     this.refillPolicy = createPolicy(HedgePolicy.READ_HEDGE_MILLIS);
   }
@@ -71,7 +76,7 @@ final class GroupCalls {
     List<NodeRef> nodes = new ArrayList<>(relays);
     nodes.remove(target);
     nodes.addFirst(target);
-    nodes.sort(Comparator.comparing(routeChecks::isSuspected));
+    nodes.sort(Comparator.comparing(node -> rpc.getFailureDetector().isSuspected(node.address())));
     return nodes.subList(0, Math.min(2, nodes.size()));
   }
 
@@ -129,18 +134,28 @@ final class GroupCalls {
     }
     // A copy, so that an obsolete call's outcome still reaches the failure detector.
     CompletableFuture<R> result = rpc.call(node.address(), method, request, timeoutMillis).copy();
-    routeChecks.watchCall(
-        node,
-        result,
-        () -> {
-          if (isCurrent.test(getRecord(groupId))) {
-            directory.requestRefresh(groupId);
-          } else {
-            result.completeExceptionally(createObsoleteException(groupId));
-          }
-          return true;
-        });
+    if (calls.isEmpty()) {
+      scheduler.schedule(HedgePolicy.TICK_MILLIS, this::checkRoutes);
+    }
+    calls.add(new Call(groupId, isCurrent, scheduler.getMillis(), result));
     return result;
+  }
+
+  private void checkRoutes() {
+    for (Call call : List.copyOf(calls)) {
+      if (call.result().isDone()) {
+        continue;
+      }
+      if (!call.isCurrent().test(getRecord(call.groupId()))) {
+        call.result().completeExceptionally(createObsoleteException(call.groupId()));
+      } else if (scheduler.getMillis() - call.startMillis() >= SLOW_CALL_MILLIS) {
+        directory.requestRefresh(call.groupId());
+      }
+    }
+    calls.removeIf(call -> call.result().isDone());
+    if (!calls.isEmpty()) {
+      scheduler.schedule(HedgePolicy.TICK_MILLIS, this::checkRoutes);
+    }
   }
 
   private static RpcException createObsoleteException(int groupId) {
