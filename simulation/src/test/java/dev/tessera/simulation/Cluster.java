@@ -44,7 +44,8 @@ final class Cluster {
     }
     for (int index = 1; index <= 2; index++) {
       witnesses.add(new WitnessNode(this, "witness" + index));
-      gateways.add(new GatewayNode(this, "gateway" + index));
+      gateways.add(
+          new GatewayNode(this, "gateway" + index, /* busy= */ simulator.drawBoolean(0.5)));
     }
     Stream.of(storageNodes, witnesses, gateways).forEach(nodes::addAll);
     nodes.forEach(Node::start);

@@ -2,13 +2,11 @@ package dev.tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.metadata.PeerCatchUp;
 import dev.tessera.metadata.leader.MoveRpc;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.KeyRange;
-import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.rpc.Empty;
@@ -119,58 +117,6 @@ class DirectedFaultTest {
 
     simulator.runFor(1_500);
     assertThat(stop).isCompleted();
-  }
-
-  @ParameterizedTest
-  @MethodSource("generateSeeds")
-  void readsWithin100MillisWhileAllWitnessesFail(long seed) {
-    startCluster(seed);
-    selectOwnerOfReadKeys();
-    checkReadsDuringFailure(cluster.getWitnesses(), seed);
-  }
-
-  @ParameterizedTest
-  @MethodSource("generateSeeds")
-  void readsWithin100MillisWhileTheLeaderFails(long seed) {
-    startCluster(seed);
-    selectOwnerOfReadKeys();
-    checkReadsDuringFailure(List.of(group.getLeader().getNode()), seed);
-  }
-
-  private void selectOwnerOfReadKeys() {
-    group = cluster.getGroup(cluster.findOwnerId(ObjectKey.of(1, "key")));
-  }
-
-  /** {@code seed} selects a crash, a pause or a partition. Every read needs a refill. */
-  private void checkReadsDuringFailure(List<? extends Node> failedNodes, long seed) {
-    for (Node node : failedNodes) {
-      switch (Math.floorMod(seed, 4)) {
-        case 0 -> node.crash();
-        case 1 -> node.getProcess().pause();
-        case 2 -> cluster.getNodes().forEach(peer -> cluster.getNetwork().blockLink(node, peer));
-        default -> cluster.getNodes().forEach(peer -> cluster.getNetwork().blockLink(peer, node));
-      }
-    }
-    int epoch = group.getRecord().epoch();
-    List<CompletableFuture<Long>> latencies = new ArrayList<>();
-    for (int index = 0; index < 400; index++) {
-      ObjectKey key = ObjectKey.of(1, "key" + index);
-      long startMillis = simulator.getMillis();
-      assertThat(group.getRecord().ownsRange(KeyRange.ofKey(key))).isTrue();
-      latencies.add(
-          cluster
-              .getGateways()
-              .getFirst()
-              .sendRequest(client -> client.getObject(key, Requester.ALWAYS_WAITING))
-              .thenApply(_ -> simulator.getMillis() - startMillis));
-      simulator.runFor(5);
-    }
-    simulator.runFor(100);
-
-    assertThat(group.getRecord().epoch()).isGreaterThan(epoch);
-    assertThat(latencies)
-        .map(latency -> latency.getNow(Long.MAX_VALUE))
-        .allMatch(latencyMillis -> latencyMillis <= 100);
   }
 
   private static CompletableFuture<Empty> awaitPeers(SimulatedReplica replica) {

@@ -32,6 +32,8 @@ enum Fault {
   REFILL_AHEAD_OF_LEADER,
   /** A gateway reaches only the deposed leader, and possibly the witness of its epoch. */
   ISOLATE_GATEWAY_WITH_LEADER,
+  /** The leader loses its witness, while gateways learn of no new epoch or of no commit. */
+  HIDE_WITNESS_CHANGE,
   FAIL_REPLICA,
   CHANGE_REPLICAS,
   MOVE_RANGE,

@@ -1,8 +1,10 @@
 package dev.tessera.simulation;
 
+import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.rpc.Futures;
 import java.util.ArrayList;
@@ -105,6 +107,7 @@ final class FaultInjector {
         nodes.scheduleEnd(simulator.drawInt(500, 1_200), () -> leader.stallApplication(1_000));
       }
       case ISOLATE_GATEWAY_WITH_LEADER -> isolateWithLeader(group, gateway, witness);
+      case HIDE_WITNESS_CHANGE -> hideWitnessChange(group, gateway, witness);
       case DELETE_BUCKET -> bucketDeleter.startAttempt();
     }
   }
@@ -128,11 +131,48 @@ final class FaultInjector {
     List<Node> others = new ArrayList<>(cluster.getNodes());
     others.removeAll(isolated);
     isolated.forEach(node -> nodes.partitionNode(node, others, 1_000));
-    workload.raiseRate(1_000);
+    readAroundWrite(group, gateway, 300);
     group.getVotingReplicas().stream()
         .filter(replica -> others.contains(replica.getNode()))
         .findFirst()
         .ifPresent(group::electLeader);
+  }
+
+  private void hideWitnessChange(SimulatedGroup group, GatewayNode gateway, WitnessNode witness) {
+    boolean hidesEpoch = simulator.drawBoolean(0.5);
+    nodes.partitionNode(witness, List.of(group.getLeader().getNode()), 1_000);
+    nodes.scheduleEnd(
+        1_000,
+        cluster
+            .getNetwork()
+            .dropResponses(hidesEpoch ? MetadataRpc.DESCRIBE_GROUPS : MetadataRpc.WRITE));
+    readAroundWrite(group, gateway, hidesEpoch ? 600 : 0);
+  }
+
+  /**
+   * {@code gateway} caches a key, another one overwrites and reads it, and then {@code gateway}
+   * reads it.
+   */
+  private void readAroundWrite(SimulatedGroup group, GatewayNode gateway, int writeDelayMillis) {
+    GatewayNode other =
+        cluster.getGateways().stream()
+            .filter(node -> !node.equals(gateway))
+            .findFirst()
+            .orElseThrow();
+    KeySpace.KEYS.stream()
+        .filter(key -> group.getRecord().ownsRange(KeyRange.ofKey(key)))
+        .limit(2)
+        .forEach(key -> {
+          clients.getObject(gateway, key);
+          nodes.scheduleEnd(
+              writeDelayMillis,
+              () -> clients.write(other, workload.createPut(key, Condition.NONE)));
+          for (int delayMillis = 40; delayMillis <= 320; delayMillis *= 2) {
+            nodes.scheduleEnd(
+                writeDelayMillis + delayMillis,
+                () -> clients.getObject(other, key).thenRun(() -> clients.getObject(gateway, key)));
+          }
+        });
   }
 
   private void bufferWrite() {

@@ -22,14 +22,18 @@ final class GatewayNode extends Node {
 
   private record EventLoop(Scheduler scheduler, MetadataClient client) {}
 
+  /** A busy gateway leaves the confirmation of epochs to the witness. */
+  private final boolean busy;
+
   private final List<EventLoop> loops = new ArrayList<>();
   private final List<CompletableFuture<?>> pendingResponses = new ArrayList<>();
   private GroupDirectory directory;
   private int connectionGeneration;
   private boolean listening;
 
-  GatewayNode(Cluster cluster, String address) {
+  GatewayNode(Cluster cluster, String address, boolean busy) {
     super(cluster, address);
+    this.busy = busy;
   }
 
   @Override
@@ -41,8 +45,7 @@ final class GatewayNode extends Node {
     MetadataCache cache = new MetadataCache(CACHE_BYTES, Arena.ofAuto(), cluster.getMetrics());
     loops.clear();
     for (int index = 0; index < LOOP_COUNT; index++) {
-      // The first loop confirms epochs itself, and the paced one leaves that to the witness.
-      Scheduler loop = getProcess().createThread(/* pacingLevel= */ index);
+      Scheduler loop = getProcess().createThread(/* pacingLevel= */ busy ? 1 : 0);
       loops.add(
           new EventLoop(
               loop,

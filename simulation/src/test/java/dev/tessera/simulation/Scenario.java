@@ -10,6 +10,7 @@ import static dev.tessera.simulation.Fault.CRASH_WITNESS;
 import static dev.tessera.simulation.Fault.DELETE_BUCKET;
 import static dev.tessera.simulation.Fault.DEPOSE_LEADER;
 import static dev.tessera.simulation.Fault.FAIL_REPLICA;
+import static dev.tessera.simulation.Fault.HIDE_WITNESS_CHANGE;
 import static dev.tessera.simulation.Fault.ISOLATE_GATEWAY_WITH_LEADER;
 import static dev.tessera.simulation.Fault.JUMP_CLOCK;
 import static dev.tessera.simulation.Fault.MOVE_RANGE;
@@ -71,7 +72,8 @@ public enum Scenario {
       PARTITION_WITNESS_FROM_LEADER,
       CHANGE_PREFERRED_WITNESS,
       DEPOSE_LEADER,
-      ISOLATE_GATEWAY_WITH_LEADER),
+      ISOLATE_GATEWAY_WITH_LEADER,
+      HIDE_WITNESS_CHANGE),
   REPLICA_CHANGES(
       CHANGE_REPLICAS, CHANGE_REPLICAS, MOVE_RANGE, CRASH_LEADER, FAIL_REPLICA, PARTITION_NODES),
   /** The only fault is a marker table that loses every update. */

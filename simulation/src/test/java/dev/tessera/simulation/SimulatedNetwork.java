@@ -6,6 +6,7 @@ import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.Scheduler;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ final class SimulatedNetwork {
   private final Map<String, Node> nodesByAddress = new HashMap<>();
   private final int[][] partitionCounts = new int[MAX_NODE_COUNT][MAX_NODE_COUNT];
   private final Map<Node, Map<Integer, Deque<Runnable>>> retainedRequests = new HashMap<>();
+  private final List<Integer> silentMethodIds = new ArrayList<>();
   private double faultProbability;
   private List<RpcMethod<?, ?>> slowMethods = List.of();
 
@@ -61,6 +63,12 @@ final class SimulatedNetwork {
   Runnable blockLink(Node sender, Node receiver) {
     partitionCounts[sender.getIndex()][receiver.getIndex()]++;
     return () -> partitionCounts[sender.getIndex()][receiver.getIndex()]--;
+  }
+
+  /** Drops every response of {@code method}, until the returned action runs. */
+  Runnable dropResponses(RpcMethod<?, ?> method) {
+    silentMethodIds.add(method.id());
+    return () -> silentMethodIds.remove(Integer.valueOf(method.id()));
   }
 
   boolean canSend(Node sender, Node receiver) {
@@ -179,7 +187,9 @@ final class SimulatedNetwork {
     }
 
     private void sendReply(Runnable completion) {
-      sendMessage(server, client, slow, () -> scheduler.execute(completion));
+      if (!silentMethodIds.contains(method.id())) {
+        sendMessage(server, client, slow, () -> scheduler.execute(completion));
+      }
     }
   }
 }

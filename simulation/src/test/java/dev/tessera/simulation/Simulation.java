@@ -24,9 +24,11 @@ public final class Simulation {
           WitnessRpc.GRANT,
           WitnessRpc.ADVANCE,
           WitnessRpc.VALIDATE,
+          WitnessRpc.READ_MARKERS,
           MetadataRpc.CONFIRM,
           MetadataRpc.FENCE,
           MetadataRpc.READ,
+          MetadataRpc.READ_LINEARIZABLE,
           MetadataRpc.READ_CHANGE_LOG,
           MetadataRpc.WRITE,
           MetadataRpc.DESCRIBE_GROUPS,
@@ -172,6 +174,10 @@ public final class Simulation {
   }
 
   private void injectFaults() {
+    if (simulator.drawBoolean(0.5)) {
+      // Hedges would hide the defects of a late validation, for which reads beyond the budget wait.
+      cluster.getNetwork().dropResponses(MetadataRpc.READ_LINEARIZABLE);
+    }
     if (scenario == Scenario.WITNESS_FAILOVER) {
       clients.requireAvailability(Invariant.P4_FAILOVER);
     } else {

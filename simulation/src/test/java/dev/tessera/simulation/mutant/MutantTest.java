@@ -71,10 +71,7 @@ class MutantTest {
           new Mutant(Rule.ANCESTOR_PREFIX_HASHES, WITNESS_FAILOVER, P2_FRESHNESS),
           new Mutant(
               List.of(Rule.APPLY_TIME_EPOCH_CHECK, Rule.NO_PROPOSAL_AFTER_SEAL), MOVES, P5_FENCING),
-          new Mutant(
-              List.of(Rule.FIRST_HEARTBEAT_AT_ANY_CLOCK_ORIGIN, Rule.LATE_VALIDATION_HEDGED),
-              WITNESS_FAILOVER,
-              P4_FAILOVER),
+          new Mutant(Rule.FIRST_HEARTBEAT_AT_ANY_CLOCK_ORIGIN, WITNESS_FAILOVER, P4_FAILOVER),
           new Mutant(Rule.FENCE_BEFORE_OPEN, EPOCH_CHANGES, P5_FENCING),
           new Mutant(Rule.FENCE_MAJORITY, EPOCH_CHANGES, P5_FENCING),
           new Mutant(Rule.EPOCH_CONFIRMATION, EPOCH_CHANGES, P5_FENCING),

@@ -92,7 +92,6 @@ enum Rule {
           "ValidatedReads", "Math.min(marker, refilled.asOf()) <= appliedVersion", "true")),
   ONLY_LEADER_SKIPS_MARKER(
       replaceValue("MetadataService", "replica.leadsEpoch(request.epoch())", "true")),
-  LATE_VALIDATION_HEDGED(skipStatement("ValidatedReads", "hedges.hedgeRead(")),
   HEDGE_AWAITS_READ_INDEX(
       replaceValue(
           "MetadataService", "replica.awaitReadIndex()", "completedFuture(Empty.INSTANCE)")),
