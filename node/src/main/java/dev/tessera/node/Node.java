@@ -85,6 +85,8 @@ final class Node {
     serverLoops = EventLoops.createGroup("rpc", serverThreadCount);
     server = new NettyRpcServer(serverLoops, description.listenAddress(), credentials);
     server.setRoleName(description.role().name().toLowerCase(Locale.ROOT));
+    // A halting JVM keeps its sockets open for 300 ms, and peers would wait for a timeout.
+    lifecycle.addShutdownStep(server);
     meters.config().meterFilter(new MetricDescriptions());
     MonitoringServer.start(description.metricsAddress(), meters, lifecycle::isReady);
     Thread.ofPlatform().name("jvm-metrics").daemon().start(this::bindJvmMetrics);
@@ -146,6 +148,7 @@ final class Node {
     PrivateFiles.createDirectories(directory);
     NodeIdentity identity = NodeIdentity.open(directory);
     lifecycle.addShutdownStep(identity);
+    lifecycle.addShutdownStep(server); // No request may arrive after the directory is unlocked.
     DirectoryBinding.checkOrCreate(directory, description.role(), description.advertisedAddress());
     identity.verifyDisk(
         description.advertisedAddress(),

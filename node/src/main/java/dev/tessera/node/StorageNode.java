@@ -122,7 +122,7 @@ public final class StorageNode extends NodeCommand {
         Node.startBlockingThread("cluster-state"));
     coordinator.reportSlowDisk(disk.raftHost()::isDiskSlow);
     coordinator.setStartedWithGroups(!disk.raftHost().listGroups().isEmpty());
-    node.getLifecycle().addShutdownStep(node.getServer());
+
     // The replicas open on their own thread, while this one recovers the blob store.
     BooleanSupplier isCurrent =
         onlyService == Service.BLOBS
