@@ -34,7 +34,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
   private static final long CONTROL_PERIOD_MILLIS = 150;
 
   /** Bounds the log that a restart applies, and so the outage after a power loss. */
-  private static final long FLUSH_PERIOD_SECONDS = 10;
+  private static final long FLUSH_PERIOD_SECONDS = 5;
 
   private static final long MIN_FLUSH_ROW_COUNT = 10_000;
 
