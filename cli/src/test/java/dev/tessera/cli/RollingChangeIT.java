@@ -124,6 +124,17 @@ class RollingChangeIT {
         .untilAsserted(() ->
             assertThat(cluster.runCommand("status").errors())
                 .contains("the peer has " + version, "upgrade this node"));
+
+    // This JVM runs the old release too, so a node that has saved the new map rejects it.
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> cluster.getNode("storage-3").state().equals("unresponsive"));
+    LocalCluster.stopNodes("TERM", List.of(cluster.getNode("storage-3")));
+    assertThat(
+            cluster
+                .runCommand("cluster", "start", "--detach", "--cores=2", "--memory=4GiB")
+                .errors())
+        .contains("storage-3 exited", "the cluster uses " + version);
   }
 
   void upgradeMachine(NextRelease release, int number) {

@@ -209,7 +209,7 @@ final class Node {
   }
 
   /** Rejects the peers, or stops this node, if they cannot read the cluster's messages. */
-  private void followWireVersion(ClusterMap map) {
+  void followWireVersion(ClusterMap map) {
     if (map.groups().isEmpty()) {
       return;
     }

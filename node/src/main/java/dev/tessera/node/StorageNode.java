@@ -121,6 +121,7 @@ public final class StorageNode extends NodeCommand {
         new RecordFile<>(disk.dataDirectory().resolve("cluster-state-recovery"), StateDelta.class),
         Node.startBlockingThread("cluster-state"));
     coordinator.reportSlowDisk(disk.raftHost()::isDiskSlow);
+    node.followWireVersion(coordinator.getMap());
     coordinator.setStartedWithGroups(!disk.raftHost().listGroups().isEmpty());
 
     // The replicas open on their own thread, while this one recovers the blob store.
