@@ -140,7 +140,10 @@ final class FaultInjector {
 
   private void hideWitnessChange(SimulatedGroup group, GatewayNode gateway, WitnessNode witness) {
     boolean hidesEpoch = simulator.drawBoolean(0.5);
-    nodes.partitionNode(witness, List.of(group.getLeader().getNode()), 1_000);
+    nodes.partitionNode(
+        witness,
+        hidesEpoch ? cluster.getStorageNodes() : List.of(group.getLeader().getNode()),
+        1_000);
     nodes.scheduleEnd(
         1_000,
         cluster

@@ -18,6 +18,7 @@ import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ class WitnessServiceTest implements Scheduler, RpcClient, RpcServer {
 
   private final Map<RpcMethod<?, ?>, Function<?, ?>> handlers = new HashMap<>();
   private final MeterRegistry metrics = new SimpleMeterRegistry();
+  private final List<Runnable> timers = new ArrayList<>();
   private long nowMillis;
 
   @BeforeEach
@@ -89,6 +91,21 @@ class WitnessServiceTest implements Scheduler, RpcClient, RpcServer {
     assertThat(prepareStandby(6, LEADER, 1_000)).isEqualTo(StandbyState.REJECTED);
   }
 
+  @Test
+  void rejectsAHeldRequestForMarkersAfterTheTablePassedToTheNextEpoch() {
+    WitnessIdentity identity = callWitness(WitnessRpc.IDENTIFY, Empty.INSTANCE);
+    callWitness(WitnessRpc.GRANT, new GrantRequest(1, createRecord(identity), false));
+    CompletableFuture<?> held =
+        startCall(WitnessRpc.READ_MARKERS, new WitnessRpc.ValidateRequest(1, 1, new int[3]));
+    assertThat(held).isNotDone();
+
+    EpochRecord next = new EpochRecord(2, false, 1, LEADER, List.of(), identity, List.of(LEADER));
+    callWitness(WitnessRpc.GRANT, new GrantRequest(1, next, false));
+    List.copyOf(timers).forEach(Runnable::run);
+
+    assertThat(held.exceptionNow()).hasMessageContaining("has ended");
+  }
+
   @Override
   public long getMillis() {
     return nowMillis;
@@ -96,6 +113,7 @@ class WitnessServiceTest implements Scheduler, RpcClient, RpcServer {
 
   @Override
   public Timer schedule(long delayMillis, Runnable task) {
+    timers.add(task);
     return () -> {};
   }
 
@@ -115,9 +133,13 @@ class WitnessServiceTest implements Scheduler, RpcClient, RpcServer {
     handlers.put(method, handler);
   }
 
-  @SuppressWarnings("unchecked") // register stores each handler under its own method.
   private <Q, R> R callWitness(RpcMethod<Q, R> method, Q request) {
-    return ((Function<Q, CompletableFuture<R>>) handlers.get(method)).apply(request).join();
+    return startCall(method, request).join();
+  }
+
+  @SuppressWarnings("unchecked") // register stores each handler under its own method.
+  private <Q, R> CompletableFuture<R> startCall(RpcMethod<Q, R> method, Q request) {
+    return ((Function<Q, CompletableFuture<R>>) handlers.get(method)).apply(request);
   }
 
   private StandbyState prepareStandby(int groupId, NodeRef currentWitness, long atMillis) {

@@ -99,7 +99,6 @@ class MutantTest {
               P3_MONOTONIC_READS),
           new Mutant(Rule.GATEWAY_CONFIRMS_EPOCH, EPOCH_CHANGES, P2_FRESHNESS),
           new Mutant(Rule.GATEWAY_CONFIRMATION_MAJORITY, EPOCH_CHANGES, P2_FRESHNESS),
-          new Mutant(Rule.NO_MARKERS_FROM_ENDED_SHARD, MOVES, ACCURATE_AUDIT),
           new Mutant(Rule.ARRIVAL_VERSION, MOVES, P2_FRESHNESS),
           new Mutant(Rule.ARRIVAL_ENDS_ROW_CACHE, MOVES, P2_FRESHNESS),
           new Mutant(Rule.READ_KEYS_SAMPLED, Scenario.BALANCING, LIVENESS),

@@ -100,7 +100,6 @@ enum Rule {
   HEDGE_SENT_TO_LEADER(
       replaceValue(
           "ReadIndexHedges", "record.leader()", "record.getReplicasLeaderFirst().getLast()")),
-  NO_MARKERS_FROM_ENDED_SHARD(skipStatement("WitnessShard", "confirmation.checkNotEnded();")),
   GATEWAY_CONFIRMS_EPOCH(
       replaceValue(
           "EpochChannel",
