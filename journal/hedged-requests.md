@@ -1,0 +1,58 @@
+# Reads that waited for a failover
+
+**Problem.** A silent witness or leader held every read of its groups for 0.6 to 1.6 s, until a timeout fired or the next epoch opened. The gateway had
+five ways to avoid a node (`Reachability`, `NodeHealth`, `ZoneHealth`, adaptive timeouts, and the blob read queue's own), each with its own probes and backoffs, and only blob reads had hedges.
+
+## Options
+
+| Question | Option | Result |
+|---|---|---|
+| A silent replica | Shorter timeouts | Not built. A timeout discards the call, so a wrong guess under overload [delivers nothing](overload-collapse.md). |
+| | **A hedge, with a 5 s timeout behind it** | Chosen. The first call continues, so the timeout no longer needs to adapt. |
+| A follower that lacks a write | It waits for the version, as before | A batch has one bound, so a pending write held up the other recently written keys of its batch. |
+| | **It responds at once, and the gateway repeats that read alone** | Chosen. The gateway already checked the version. |
+| A silent witness | The leader computes markers | Not built. It would keep the cache in use, but needs a second current table on the write path. |
+| | The leader's state, with a confirmation by the fence set | Not built. It fails from the seal until the gateway knows the next epoch. |
+| | **ReadIndex at the leader that opened the epoch** | Chosen. A follower or a new leader could show a write that the epoch's leader still omits from its refills. |
+| The budget of those reads | **A tenth of the reads of about 10 s** | It covers about 1 s of all reads. With 10,000 reads/s and no witness for 3 s, storage got fewer than 5,000 of 30,000. |
+| A lost zone | **The failure detector probes the zone of a node that failed a write** | It passes the tests of the [sampling](zone-loss.md) that it replaces. At first 256 lost nodes cost 10,300 heartbeats in 10 s; suspected peers now share 40 a second. |
+| Three round trips for a cached read | **An idle gateway asks the fence set beside the witness** | Two round trips. It takes four calls for each batch instead of one, so it stops at 1,000 reads/s for the gateway. |
+
+## Results
+
+`HedgingTest`, in virtual milliseconds: the worst of 20 seeds, with crashes, pauses and one-way partitions, and up to 2 ms for each message. The later build also has the faster failover,
+which takes over 150 ms for a silent node, so it does not explain these figures.
+
+| | Before | After |
+|---|--:|--:|
+| Longest read while all witnesses fail | 706 | 62 |
+| Longest read while the leader fails | 460 | 60 |
+| From the commit of the next epoch until a waiting write reaches its leader | 58 | 18 |
+
+One `chaos` run with the hedges alone, and the old timeouts for failover. It had 15,000 requests/s of the main mix, three copies with fsync, and 16 cores that it shared with other
+work (load average 100). Each fault lasted 3 s, or about 42,000 reads. A *written key* had a write in flight during the read, or from 100 ms before the fault.
+
+| Fault | Longest write, ms | Longest read of other keys, ms | Such reads over 100 ms | Reads of written keys over 100 ms |
+|---|--:|--:|--:|--:|
+| None | 104 | 93 | 0 | 0 |
+| A witness killed | 103 | 65 | 0 | 0 |
+| A witness paused | 727 | 113 | 1 | 6 |
+| All witnesses paused | 743 | 92 | 0 | 5 |
+| The leader killed | 739 | 111 | 4 | 165 |
+| The leader paused | 821 | 103 | 2 | 115 |
+| The leader cut off | 958 | **319** | 715 | 514 |
+| The leader's fsync takes 450 ms | 280 | 66 | 0 | 0 |
+| A follower's fsync takes 450 ms | 307 | 70 | 0 | 0 |
+
+In the cut-off, one gateway stalled for 250 ms for all prefixes, while the other's metadata reads had a p90 under 40 ms. The cause was not found. A similar stall came while a storage node restarted.
+A second run, at a load average over 150, had reads of up to 700 ms between its faults as well, and shows nothing.
+
+A write that was acknowledged just before its leader failed also delays its readers until the next epoch, because the followers have not heard of the commit.
+
+## Wrong guesses
+
+- Markers without a confirmation looked harmless. But a held request could read a table that had passed to the next epoch. Its marker then exceeded `highWatermark`, and the
+  gateway reported a correct witness as corrupt. One of 400 simulated seeds found that. An ended shard now returns no markers.
+- Only calls older than 100 ms were compared with the latest epoch. A hedge is younger than its request, so a write reached the new leader 96 ms late.
+- Hedges hide defects. The mutants without a floor and without a first heartbeat almost stopped failing, because ReadIndex responded first. Half of the simulated runs now drop those responses.
+- The gateway's code did not shrink. It lost 870 lines and gained 1,071, which include the ReadIndex path and the parallel confirmation.
