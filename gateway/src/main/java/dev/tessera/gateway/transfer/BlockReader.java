@@ -92,6 +92,7 @@ final class BlockReader {
       return;
     }
     if (upload.isDone()) {
+      setFastBytes(0);
       chunks.forEach(ByteBuf::release);
       chunks.clear();
       releaseReservations(reservations);
@@ -122,7 +123,23 @@ final class BlockReader {
   /** The limit falls with the free memory, so uploads converge on equal shares and leave some. */
   private long computeBufferLimit(MemoryBudget budget) {
     double freeFraction = (fastBytes > 0 ? 1 : MAX_SLOW_UTILIZATION) - budget.getUtilization();
-    return (long) (MAX_BUFFERED_BYTES * Math.min(1, 2 * freeFraction));
+    return Math.min(
+        (long) (MAX_BUFFERED_BYTES * Math.min(1, 2 * freeFraction)),
+        Math.max(
+            resources.budgets().writeWindow().getReadAheadBytes(),
+            getMinBlockBytes() + MAX_UNRESERVED_BYTES));
+  }
+
+  private long getMinBlockBytes() {
+    return Math.min(
+        Math.max(source.getLength(), readBytes) / maxShortBlockCount, BlobRef.MAX_LENGTH);
+  }
+
+  private void setFastBytes(long byteCount) {
+    if ((byteCount > 0) != (fastBytes > 0)) {
+      resources.budgets().writeWindow().addFastUploads(byteCount > 0 ? 1 : -1);
+    }
+    fastBytes = byteCount;
   }
 
   private int limitChunkBytes(int byteCount) {
@@ -133,8 +150,7 @@ final class BlockReader {
   }
 
   private void endBlockEarly() {
-    long minBlockBytes =
-        Math.min(Math.max(source.getLength(), readBytes) / maxShortBlockCount, BlobRef.MAX_LENGTH);
+    long minBlockBytes = getMinBlockBytes();
     if (blockBytes >= minBlockBytes) {
       emitBlock();
       continueReading();
@@ -183,7 +199,7 @@ final class BlockReader {
             boolean fast =
                 nowMillis - startMillis
                     <= Math.max(length, MAX_UNRESERVED_BYTES) / MIN_FAST_BYTES_PER_MILLI;
-            fastBytes = fast ? fastBytes + length : 0;
+            setFastBytes(fast && !source.isFinished() ? fastBytes + length : 0);
           }
           finishRead(failure);
         });

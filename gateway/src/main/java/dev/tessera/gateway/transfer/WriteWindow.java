@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /**
@@ -17,11 +18,32 @@ public final class WriteWindow {
   static final long MIN_BYTES = 8L * BlobRef.MAX_LENGTH;
   private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Fast uploads together read this many windows ahead. */
+  private static final int READ_AHEAD_WINDOW_COUNT = 8;
+
+  private static final long MIN_READ_AHEAD_BYTES = 1 << 20;
+
+  private final AtomicInteger fastUploadCount = new AtomicInteger();
   private final MemoryBudget budget = new MemoryBudget(MIN_BYTES);
   private final long maxBytes;
 
   WriteWindow(long maxBytes) {
     this.maxBytes = Math.max(MIN_BYTES, maxBytes);
+  }
+
+  /** Counts the uploads whose clients could fill any buffer. {@code count} may be negative. */
+  void addFastUploads(int count) {
+    fastUploadCount.addAndGet(count);
+  }
+
+  /**
+   * Returns how far one upload may read ahead of storage. A write's deadline starts at its last
+   * byte, so a longer queue must stay in the clients.
+   */
+  long getReadAheadBytes() {
+    return Math.max(
+        MIN_READ_AHEAD_BYTES,
+        READ_AHEAD_WINDOW_COUNT * budget.getCapacityBytes() / Math.max(1, fastUploadCount.get()));
   }
 
   /**

@@ -50,6 +50,7 @@ class ConcurrentTransfersTest {
   @AfterEach
   void checkThatAllMemoryIsReleased() {
     assertThat(budgets.getReservedBytes()).isZero();
+    assertThat(budgets.writeWindow().getReadAheadBytes()).isGreaterThanOrEqualTo(256L * MIB);
     assertThat(buffers).allMatch(buffer -> buffer.refCnt() == 0);
   }
 
@@ -98,6 +99,23 @@ class ConcurrentTransfersTest {
     videos.forEach(upload -> checkContent(waitForResult(upload), 40 * MIB));
     assertThat(storage.peakInFlightBytes)
         .isBetween(WriteWindow.MIN_BYTES / 2, WriteWindow.MIN_BYTES);
+  }
+
+  @Test
+  void leavesTheEndsOfBodiesUnreadWhileStorageHasABacklog() {
+    budgets = TransferBudgets.create(8192L * MIB);
+    storage.latencyMillis = 1500;
+    var sources =
+        Stream.generate(() -> new Source(3 * MIB, FAST_BYTES_PER_MILLI, Integer.MAX_VALUE))
+            .limit(128)
+            .toList();
+    var uploads = sources.stream().map(source -> startUpload(source, Limits.ofPart(1))).toList();
+    advanceMillis(1000);
+
+    assertThat(sources).noneMatch(Source::isFinished);
+
+    storage.latencyMillis = 5;
+    uploads.forEach(upload -> checkContent(waitForResult(upload), 3 * MIB));
   }
 
   @Test
