@@ -124,8 +124,9 @@ public final class BlobService implements AutoCloseable {
     Executor smallPool = workers.createPool("read-small", SMALL_READ_THREAD_COUNT);
     Executor largePool = workers.createPool("read-large", LARGE_READ_THREAD_COUNT);
     server.register(
-        BlobRpc.READ_SMALL_BLOBS, new ReadHandler(store, cache, smallPool, metrics)::readBlobs);
-    ReadHandler largeReads = new ReadHandler(store, cache, largePool, metrics);
+        BlobRpc.READ_SMALL_BLOBS,
+        new ReadHandler(peers.scheduler(), store, cache, smallPool, metrics)::readBlobs);
+    ReadHandler largeReads = new ReadHandler(peers.scheduler(), store, cache, largePool, metrics);
     server.register(BlobRpc.READ_LARGE_BLOBS, largeReads::readBlobs);
     server.register(BlobRpc.READ_UNVERIFIED_RANGE, largeReads::readUnverifiedRange);
     Counter leaseCounter = metrics.counter("tessera.blob.lease.renewals");

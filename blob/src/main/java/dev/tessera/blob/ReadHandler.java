@@ -13,6 +13,7 @@ import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RawPayload;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -37,6 +39,10 @@ final class ReadHandler {
   /** Trades the cost of waking a thread against waiting for the disk in sequence. */
   private static final int RANGES_PER_TASK = 8;
 
+  /** Below the time after which a gateway hedges a read. */
+  private static final long MAX_DISK_WAIT_MILLIS = 15;
+
+  private final Scheduler scheduler;
   private final BlobStore store;
   private final BlobCache cache;
   private final Executor pool;
@@ -44,9 +50,13 @@ final class ReadHandler {
   private final Counter diskCounter;
   private final AtomicLong pendingBytes = new AtomicLong();
 
+  private final AtomicInteger overdueCount = new AtomicInteger();
+
   private record Miss(int index, BlobRange range, ByteBuffer output) {}
 
-  ReadHandler(BlobStore store, BlobCache cache, Executor pool, MeterRegistry metrics) {
+  ReadHandler(
+      Scheduler scheduler, BlobStore store, BlobCache cache, Executor pool, MeterRegistry metrics) {
+    this.scheduler = scheduler;
     this.store = store;
     this.cache = cache;
     this.pool = pool;
@@ -55,12 +65,55 @@ final class ReadHandler {
   }
 
   CompletableFuture<ReadResult> readBlobs(ReadBlobs request) {
+    List<Miss> misses = new ArrayList<>();
+    ReadResult result = readCache(request, misses);
+    cacheCounter.increment(request.ranges().size() - misses.size());
+    if (misses.isEmpty() || (!request.waitsForDisk() && overdueCount.get() > 0)) {
+      return completedFuture(skipMisses(result, misses));
+    }
+    CompletableFuture<ReadResult> diskRead = readDisk(result, misses);
+    return request.waitsForDisk() ? diskRead : limitDiskWait(request, diskRead);
+  }
+
+  /** Responds with only the cached ranges if {@code diskRead} is overdue. */
+  private CompletableFuture<ReadResult> limitDiskWait(
+      ReadBlobs request, CompletableFuture<ReadResult> diskRead) {
+    CompletableFuture<Boolean> timedOut = new CompletableFuture<>();
+    Scheduler.Timer timer = scheduler.schedule(MAX_DISK_WAIT_MILLIS, () -> timedOut.complete(true));
+    diskRead.whenComplete((_, _) -> timedOut.complete(false));
+    return timedOut.thenCompose(overdue -> {
+      if (!overdue) {
+        timer.cancel();
+        return diskRead;
+      }
+      overdueCount.incrementAndGet();
+      diskRead
+          .whenComplete((_, _) -> overdueCount.decrementAndGet())
+          .thenAccept(unused -> unused.payload().release());
+      // The pool still writes to the first payload.
+      List<Miss> misses = new ArrayList<>();
+      return completedFuture(skipMisses(readCache(request, misses), misses));
+    });
+  }
+
+  private static ReadResult skipMisses(ReadResult result, List<Miss> misses) {
+    misses.forEach(miss -> setStatus(result, miss, ReadStatus.DISK_BUSY));
+    return result;
+  }
+
+  private static void setStatus(ReadResult result, Miss miss, ReadStatus status) {
+    result.statuses().set(miss.index(), status);
+    if (status != ReadStatus.FOUND) {
+      MemorySegment.ofBuffer(miss.output()).fill((byte) 0);
+    }
+  }
+
+  /** Returns a result with the cached ranges, and adds the others to {@code misses}. */
+  private ReadResult readCache(ReadBlobs request, List<Miss> misses) {
     int length = computePayloadLength(request);
     ByteBuf payload = ByteBufAllocator.DEFAULT.directBuffer(length).writerIndex(length);
     ByteBuffer outputs = payload.nioBuffer();
     ReadStatus[] statuses = new ReadStatus[request.ranges().size()];
-    ReadResult result = new ReadResult(Arrays.asList(statuses), payload);
-    List<Miss> misses = new ArrayList<>();
     int offset = outputs.position();
     for (int index = 0; index < statuses.length; index++) {
       BlobRange range = request.ranges().get(index);
@@ -75,23 +128,24 @@ final class ReadHandler {
         misses.add(new Miss(index, range, output));
       }
     }
-    cacheCounter.increment(statuses.length - misses.size());
-    if (misses.isEmpty()) {
-      return completedFuture(result);
-    }
+    return new ReadResult(Arrays.asList(statuses), payload);
+  }
+
+  private CompletableFuture<ReadResult> readDisk(ReadResult result, List<Miss> misses) {
+    int length = result.payload().readableBytes();
     boolean admitted = pendingBytes.addAndGet(length) <= MAX_PENDING_BYTES;
-    return (admitted ? submitMisses(misses, statuses) : rejectRead())
+    return (admitted ? submitMisses(misses, result) : rejectRead())
         .whenComplete((_, failure) -> {
           pendingBytes.addAndGet(-length);
           if (failure != null) {
-            payload.release();
+            result.payload().release();
           }
         })
         .thenApply(_ -> result);
   }
 
   CompletableFuture<RawPayload> readUnverifiedRange(BlobRange range) {
-    int length = computePayloadLength(new ReadBlobs(List.of(range)));
+    int length = computePayloadLength(new ReadBlobs(List.of(range), true));
     boolean admitted = pendingBytes.addAndGet(length) <= MAX_PENDING_BYTES;
     CompletableFuture<RawPayload> result =
         admitted
@@ -115,12 +169,12 @@ final class ReadHandler {
     return length;
   }
 
-  private CompletableFuture<?> submitMisses(List<Miss> misses, ReadStatus[] statuses) {
+  private CompletableFuture<?> submitMisses(List<Miss> misses, ReadResult result) {
     List<CompletableFuture<?>> tasks = new ArrayList<>();
     for (int start = 0; start < misses.size(); start += RANGES_PER_TASK) {
       List<Miss> part = misses.subList(start, Math.min(misses.size(), start + RANGES_PER_TASK));
       try {
-        tasks.add(CompletableFuture.runAsync(() -> readMisses(part, statuses), pool));
+        tasks.add(CompletableFuture.runAsync(() -> readMisses(part, result), pool));
       } catch (RejectedExecutionException _) {
         tasks.add(rejectRead());
       }
@@ -128,12 +182,9 @@ final class ReadHandler {
     return CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
   }
 
-  private void readMisses(List<Miss> misses, ReadStatus[] statuses) {
+  private void readMisses(List<Miss> misses, ReadResult result) {
     for (Miss miss : misses) {
-      statuses[miss.index()] = store.readRange(miss.range(), miss.output());
-      if (statuses[miss.index()] != ReadStatus.FOUND) {
-        MemorySegment.ofBuffer(miss.output()).fill((byte) 0);
-      }
+      setStatus(result, miss, store.readRange(miss.range(), miss.output()));
     }
     diskCounter.increment(misses.size());
   }

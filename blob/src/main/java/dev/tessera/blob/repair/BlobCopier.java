@@ -79,7 +79,8 @@ final class BlobCopier {
         return outcome;
       }
       throttle.acquireBytes(byteCount);
-      ReadResult result = peers.callNode(peer, BlobRpc.READ_LARGE_BLOBS, new ReadBlobs(ranges));
+      ReadResult result =
+          peers.callNode(peer, BlobRpc.READ_LARGE_BLOBS, new ReadBlobs(ranges, true));
       try {
         storeBlobs(ranges, result, replacedLocations, outcome);
       } finally {

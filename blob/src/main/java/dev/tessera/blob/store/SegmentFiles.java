@@ -108,7 +108,7 @@ public class SegmentFiles {
   }
 
   /** Opens a segment for reads through the page cache. */
-  FileChannel openCached(int segmentId) throws IOException {
+  protected FileChannel openCached(int segmentId) throws IOException {
     return FileChannel.open(getPath(segmentId));
   }
 

@@ -83,7 +83,7 @@ class BlobStoreTest {
     }
 
     @Override
-    FileChannel openCached(int segmentId) throws IOException {
+    protected FileChannel openCached(int segmentId) throws IOException {
       FileChannel segment = super.openCached(segmentId);
       readChannels.add(segment);
       return segment;

@@ -88,6 +88,7 @@ final class BlobReader {
     private int roundCount;
     private boolean unanswered;
     private boolean deleted;
+    private boolean uncached;
     private boolean mapRefreshed;
 
     PendingRead(BlobRange range) {
@@ -97,6 +98,16 @@ final class BlobReader {
     @Override
     public BlobRange getRange() {
       return range;
+    }
+
+    @Override
+    public boolean isUncached() {
+      return uncached;
+    }
+
+    @Override
+    public void markUncached() {
+      uncached = true;
     }
 
     @Override

@@ -31,6 +31,12 @@ final class ReadQueue {
   interface Read {
     BlobRange getRange();
 
+    /** Returns whether {@link #markUncached} has been called. */
+    boolean isUncached();
+
+    /** Notes that a node with a slow disk does not have the blob in its cache. */
+    void markUncached();
+
     /** Receives the verified bytes of the range, and releases them. */
     void handleData(ByteBuf data);
 
@@ -56,7 +62,12 @@ final class ReadQueue {
   private final NodeRef node;
   private final RpcMethod<ReadBlobs, ReadResult> method;
   private final HedgePolicy policy;
-  private final BatchQueue<Read> queue;
+
+  /** Small blobs, which a node returns from its cache even while its disk is stalled. */
+  private final BatchQueue<Read> cacheQueue;
+
+  /** The reads that wait for the node's disk. */
+  private final BatchQueue<Read> diskQueue;
 
   ReadQueue(
       Scheduler scheduler,
@@ -68,22 +79,28 @@ final class ReadQueue {
     this.node = node;
     this.method = method;
     this.policy = policy;
-    queue =
-        new BatchQueue<>(
-            scheduler,
-            POLICY,
-            read -> Math.max(MIN_READ_WEIGHT, read.getRange().getEncodedLength()),
-            reads -> new Batch(reads).sendRequest());
+    cacheQueue = createQueue(scheduler, false);
+    diskQueue = createQueue(scheduler, true);
+  }
+
+  private BatchQueue<Read> createQueue(Scheduler scheduler, boolean waitsForDisk) {
+    return new BatchQueue<>(
+        scheduler,
+        POLICY,
+        read -> Math.max(MIN_READ_WEIGHT, read.getRange().getEncodedLength()),
+        reads -> new Batch(reads, waitsForDisk).sendRequest());
   }
 
   void addRead(Read read) {
-    queue.add(read);
+    (read.getRange().blob().isSmall() && !read.isUncached() ? cacheQueue : diskQueue).add(read);
   }
 
   private final class Batch {
     private final List<Read> reads;
+    private final boolean waitsForDisk;
 
-    Batch(List<Read> reads) {
+    Batch(List<Read> reads, boolean waitsForDisk) {
+      this.waitsForDisk = waitsForDisk;
       this.reads = reads;
     }
 
@@ -95,7 +112,9 @@ final class ReadQueue {
           call,
           () -> {
             boolean hedged = unhedgedReads.removeIf(Read::sendHedge);
-            queue.drain().forEach(read -> read.rerouteFromNode(node));
+            (waitsForDisk ? diskQueue : cacheQueue)
+                .drain()
+                .forEach(read -> read.rerouteFromNode(node));
             return hedged;
           });
       return call;
@@ -139,7 +158,10 @@ final class ReadQueue {
       reads.forEach(read -> ranges.add(read.getRange()));
       CompletableFuture<ReadResult> call =
           client.call(
-              node.address(), method, new ReadBlobs(ranges), HedgePolicy.CALL_TIMEOUT_MILLIS);
+              node.address(),
+              method,
+              new ReadBlobs(ranges, waitsForDisk),
+              HedgePolicy.CALL_TIMEOUT_MILLIS);
       Futures.onComplete(call, this::handleResult, _ -> failReads());
       return call;
     }
@@ -155,7 +177,10 @@ final class ReadQueue {
         BlobRange range = read.getRange();
         ByteBuf encoded = payload.readSlice(range.getEncodedLength());
         ReadStatus status = result.statuses().get(index);
-        if (status != ReadStatus.FOUND) {
+        if (status == ReadStatus.DISK_BUSY) {
+          read.markUncached();
+          addRead(read);
+        } else if (status != ReadStatus.FOUND) {
           read.handleMiss(status);
         } else if (range.verify(encoded.nioBuffer())) {
           read.handleData(encoded.retainedSlice(range.getChecksumsLength(), range.getDataLength()));

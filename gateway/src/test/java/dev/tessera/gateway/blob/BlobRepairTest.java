@@ -58,7 +58,9 @@ class BlobRepairTest extends BlobClusterFixture {
     for (BlobRef blob : blobs) {
       ReadResult result =
           client.callNode(
-              node, BlobRpc.READ_LARGE_BLOBS, new ReadBlobs(List.of(new BlobRange(blob, 0, 1))));
+              node,
+              BlobRpc.READ_LARGE_BLOBS,
+              new ReadBlobs(List.of(new BlobRange(blob, 0, 1)), true));
       result.payload().release();
       statuses.addAll(result.statuses());
     }

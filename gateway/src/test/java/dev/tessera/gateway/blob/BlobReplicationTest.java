@@ -12,6 +12,9 @@ import dev.tessera.protocol.blob.BlobRpc.ReadBlobs;
 import dev.tessera.protocol.blob.BlobRpc.WriteBlobs;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.rpc.NodeRef;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.time.Duration;
@@ -85,6 +88,47 @@ class BlobReplicationTest extends BlobClusterFixture {
           new AtomicReference<>(new ClusterMap(-1, List.of(), List.of(), volumes));
       cluster.new Client(map::get, () -> map.set(cluster.getMap())).assertReadable(contents);
     }
+  }
+
+  @Test
+  void readsCachedBlobsWhileEveryDiskIsStalled() throws IOException {
+    startCluster(3);
+    var uncached = client.writeBlobs(5000);
+    CompletableFuture<Boolean> readPermit = new CompletableFuture<>();
+    for (FaultyNode node : cluster.nodes) {
+      node.stop();
+      node.start();
+      node.readPermit = readPermit;
+    }
+    var cached = cluster.createClient().writeBlobs(6000);
+    BlobRef uncachedBlob = uncached.keySet().iterator().next();
+    BlobRef cachedBlob = cached.keySet().iterator().next();
+    List<NodeRef> replicas = cluster.getMap().volumes().getFirst().replicas();
+    NodeRef preferred =
+        replicas.get(VolumeDirectory.getPreferredIndex(cachedBlob.getBatchId(), replicas));
+    // With one replica in the map, both reads are in one batch.
+    ClusterMap map =
+        new ClusterMap(
+            1, List.of(), List.of(), List.of(new Volume(1, 1, List.of(preferred), false)));
+    BlobCluster.Client reader = cluster.new Client(() -> map);
+    AtomicReference<CompletableFuture<ByteBuf>> stalledRead = new AtomicReference<>();
+
+    try {
+      ByteBuf data =
+          reader.runOnLoop(blobs -> {
+            stalledRead.set(blobs.readBlob(uncachedBlob, 0, 5000));
+            return blobs.readBlob(cachedBlob, 0, 6000);
+          });
+
+      assertThat(ByteBufUtil.getBytes(data)).isEqualTo(cached.get(cachedBlob));
+      data.release();
+      assertThat(stalledRead.get()).isNotDone();
+    } finally {
+      readPermit.complete(true);
+    }
+    assertThat(ByteBufUtil.getBytes(stalledRead.get().join()))
+        .isEqualTo(uncached.get(uncachedBlob));
+    stalledRead.get().join().release();
   }
 
   @Test
@@ -207,8 +251,8 @@ class BlobReplicationTest extends BlobClusterFixture {
     }
     assertThatThrownBy(() -> writeZeros.accept(2, 10)).hasMessageContaining("reached nodeId=1");
     BlobRange range = new BlobRange(new BlobRef(1, 0, 7, 10), 0, 2);
-    assertThatThrownBy(
-            () -> client.callNode(node, BlobRpc.READ_SMALL_BLOBS, new ReadBlobs(List.of(range))))
+    assertThatThrownBy(() ->
+            client.callNode(node, BlobRpc.READ_SMALL_BLOBS, new ReadBlobs(List.of(range), true)))
         .hasMessageContaining("is invalid");
     assertThat(node.getLiveBytes()).isZero();
   }

@@ -33,6 +33,10 @@ final class FaultyNode {
   volatile MeterRegistry metrics;
   volatile long syncDelayMillis;
   volatile boolean diskFull;
+
+  /** Opening a segment for reads blocks until this completes. */
+  volatile CompletableFuture<?> readPermit = completedFuture(null);
+
   volatile Supplier<ClusterMap> mapSupplier;
   private volatile CompletableFuture<Void> resumed = completedFuture(null);
   private final BlobCluster cluster;
@@ -131,6 +135,12 @@ final class FaultyNode {
     protected void syncBlocks(FileChannel segment) throws IOException {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(syncDelayMillis));
       super.syncBlocks(segment);
+    }
+
+    @Override
+    protected FileChannel openCached(int segmentId) throws IOException {
+      readPermit.join();
+      return super.openCached(segmentId);
     }
 
     @Override

@@ -108,8 +108,13 @@ public final class BlobRpc {
   /** Lost blobs, and the last blob that was examined; null at the end of the list. */
   public record LostBlobPage(List<BlobRef> blobs, @Nullable BlobRef last) {}
 
-  /** Ranges to read. */
-  public record ReadBlobs(List<BlobRange> ranges) {}
+  /**
+   * Ranges to read.
+   *
+   * @param waitsForDisk if false, a slow disk yields {@link ReadStatus#DISK_BUSY} instead of
+   *     delaying the cached ranges
+   */
+  public record ReadBlobs(List<BlobRange> ranges, boolean waitsForDisk) {}
 
   /** The outcome of reading one range. The order is part of the wire format. */
   public enum ReadStatus {
@@ -117,7 +122,9 @@ public final class BlobRpc {
     /** This replica does not have the blob; another may. */
     ABSENT,
     DELETED,
-    CORRUPT
+    CORRUPT,
+    /** The blob is not cached, and the disk is slow. It says nothing about the blob's existence. */
+    DISK_BUSY
   }
 
   /**
