@@ -5,6 +5,7 @@ import dev.tessera.protocol.metadata.OwnedRange;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,20 @@ final class LoadHistory {
   /** Returns whether the share is measured, and no planned move is about to change it. */
   boolean isCurrent() {
     return !moving && !samples.isEmpty();
+  }
+
+  /** Returns the relative difference of the last two shares, if both exist and are not 0. */
+  OptionalDouble findLastChange() {
+    double[] shares =
+        samples.reversed().stream()
+            .limit(2)
+            .filter(sample -> sample.rates.getLeaderCost() > 0)
+            .mapToDouble(
+                sample -> sample.rates.getLeaderCost() / sample.clusterRates.getLeaderCost())
+            .toArray();
+    return shares.length < 2
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(2 * Math.abs(shares[0] - shares[1]) / (shares[0] + shares[1]));
   }
 
   int getSampleCount() {

@@ -26,6 +26,9 @@ public final class MovePlanner {
   /** Added to the margin for a share from one report, and less for more reports. */
   private static final double NOISE_MARGIN = 0.3;
 
+  /** A margin is at least this many standard errors of the share, or noise would cause moves. */
+  private static final double MIN_STANDARD_ERROR_COUNT = 5;
+
   /** Balancing continues toward the narrower margin for this many rounds after a move by load. */
   private static final int BALANCING_ROUND_COUNT = 10;
 
@@ -70,6 +73,10 @@ public final class MovePlanner {
   private final Map<Attempt, Long> retryRounds = new HashMap<>();
   private final Map<Integer, Integer> mergeAttemptCounts = new HashMap<>();
   private Load clusterRates = Load.ZERO;
+
+  /** About the standard deviation of one report's share, relative to that share. */
+  private double noise;
+
   private long roundIndex;
   private long balancingEndRound;
 
@@ -87,6 +94,7 @@ public final class MovePlanner {
     Load total = statuses.values().stream().map(LoadHistory::getRates).reduce(Load.ZERO, Load::add);
     clusterRates = clusterRates.multiply(1 - RATE_SMOOTHING).add(total.multiply(RATE_SMOOTHING));
     statuses.forEach((groupId, status) -> getHistory(groupId).addReport(status, total));
+    measureNoise();
     return new Round(placements, statuses, healthyGroupIds).planMoves();
   }
 
@@ -101,6 +109,18 @@ public final class MovePlanner {
     retryRounds.remove(attempt);
     if (move.reason() == Reason.LOAD) {
       balancingEndRound = roundIndex + BALANCING_ROUND_COUNT;
+    }
+  }
+
+  /** The median ignores the groups whose load has really shifted. */
+  private void measureNoise() {
+    double[] changes =
+        histories.values().stream()
+            .flatMapToDouble(history -> history.findLastChange().stream())
+            .sorted()
+            .toArray();
+    if (changes.length > 0) {
+      noise += RATE_SMOOTHING * (changes[changes.length / 2] - noise);
     }
   }
 
@@ -260,8 +280,11 @@ public final class MovePlanner {
 
     private double getMargin(Group group) {
       int sampleCount = group.history.getSampleCount();
-      return (roundIndex < balancingEndRound ? MoveEffect.BALANCED_MARGIN : UNBALANCED_MARGIN)
-          + NOISE_MARGIN / (sampleCount * sampleCount);
+      double margin =
+          roundIndex < balancingEndRound ? MoveEffect.BALANCED_MARGIN : UNBALANCED_MARGIN;
+      return Math.max(
+          margin + NOISE_MARGIN / (sampleCount * sampleCount),
+          MIN_STANDARD_ERROR_COUNT * noise / Math.sqrt(sampleCount));
     }
 
     private MoveEffect predictEffect(Group source, Group destination) {

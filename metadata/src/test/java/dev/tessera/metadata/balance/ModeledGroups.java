@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -84,6 +85,9 @@ final class ModeledGroups {
   private final MovePlanner planner = new MovePlanner();
   private final TestGroup objects = new TestGroup();
   private long nowMillis;
+
+  /** Draws the factor by which a group's rates of one second differ from their mean. */
+  DoubleSupplier burstFactor = () -> 1;
 
   ModeledGroups(int cellCount) {
     IntStream.range(0, cellCount).forEach(_ -> addCell());
@@ -175,6 +179,7 @@ final class ModeledGroups {
         owner.rates = owner.rates.add(new Load(0, weight.writes()));
       }
     }
+    groups.forEach(group -> group.rates = group.rates.multiply(burstFactor.getAsDouble()));
   }
 
   private boolean runMove(PlannedMove move) {

@@ -46,6 +46,18 @@ class MovePlannerTest {
   }
 
   @Test
+  void stopsMovingAlthoughEachGroupsRateFluctuates() {
+    ModeledGroups cluster = new ModeledGroups(16);
+    cluster.burstFactor = () -> random.nextGaussian(1, 0.15);
+    cluster.runWorkload(mainWorkload, 90);
+
+    Outcome outcome = cluster.runWorkload(mainWorkload, 60);
+
+    assertThat(outcome.maxNodeLoad()).isLessThan(1.25);
+    assertThat(outcome.moveCount()).isLessThan(10);
+  }
+
+  @Test
   void mergesTheRangesOfAnEmptyBucket() {
     ModeledGroups cluster = new ModeledGroups(4);
     assertThat(cluster.runWorkload(mainWorkload, 30).moveCount()).isGreaterThan(10);
