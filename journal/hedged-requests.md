@@ -47,6 +47,22 @@ work (load average 100). Each fault lasted 3 s, or about 42,000 reads. A *writte
 In the cut-off, one gateway stalled for 250 ms for all prefixes, while the other's metadata reads had a p90 under 40 ms. The cause was not found. A similar stall came while a storage node restarted.
 A second run, at a load average over 150, had reads of up to 700 ms between its faults as well, and shows nothing.
 
+A third run had the faster failover as well, and ended at a load average of 38:
+
+| Fault | Longest write, ms | Longest read of other keys, ms | Such reads over 100 ms | Reads of written keys over 100 ms |
+|---|--:|--:|--:|--:|
+| None | 43 | 38 | 0 | 0 |
+| A witness cut off | 197 | 31 | 0 | 0 |
+| All witnesses paused | 214 | 33 | 0 | 0 |
+| A witness loses packets | 90 | **111** | 20 | 20 |
+| The leader loses packets | 266 | 52 | 0 | 0 |
+| The leader killed | 219 | 87 | 0 | 3 |
+| The leader paused | 247 | 88 | 0 | 29 |
+| The leader cut off, twice | 276; 298 | **147**; 53 | 223; 0 | 116; 21 |
+| The leader's fsync takes 450 ms | **440** | 37 | 0 | 0 |
+
+The 147 ms were a stall of both gateways and all prefixes, 0.7 s after the cut and so after the failover. Its cause was not found either.
+
 A write that was acknowledged just before its leader failed also delays its readers until the next epoch, because the followers have not heard of the commit.
 
 ## Wrong guesses
