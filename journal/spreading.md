@@ -1,0 +1,56 @@
+# Spreading one bucket
+
+## Problem
+A bucket started in one group and split only at 50,000 writes/s or 1 GiB. Reads did not count, and a range without sampled writes was merged back after a minute.
+With 12 storage nodes, 3 did the metadata work. The goal: within 60 s, no node or witness above 1.25 times the mean, and then no more moves.
+
+## Decisions
+
+| Question | Chosen | Alternatives |
+|---|---|---|
+| Who plans | The leader of the first group, with one call per storage node and second | Each leader for itself, as before: 48 times the calls, and sources compete for a destination. The coordinator has the reports already, but moves would stop with it. Neither was built. |
+| Keys of cache hits | 1 in 13 reads, attached to the next refill or audit, so no message is added | The audits alone are at most 20 a second per event loop, for all groups. Refills alone miss the hot keys. The witness has only hashes. |
+| Objective | The sum of the squared loads of leaders and witnesses. Each move lowers it, so moves end. | One figure per group cannot balance both roles if reads and writes go to different prefixes. |
+| A node's load | The reads and 10 times the writes of the groups that it leads. The factor is an estimate. | **Counting 6 for each write on a follower failed:** during a bulk load, one of 12 nodes kept leading 1.55 times the mean. Refills are not counted, because a move raises them. |
+| Merges | Only empty ranges, or beyond 16 ranges in a group | Merging idle ranges undoes the spread every night. Never merging makes DeleteBucket visit every range that the bucket ever had. |
+| Gateway entries of a moved range | One refill each | Keeping them needs a second validation at the source's witness, which costs a message as a refill does. Not built. |
+| Row cache on storage | Ends when a range or a bucket fence arrives | It ended at every imported chunk and at the handoff. The gain was not measured. |
+| Cells | Derived from the current replica sets, so the planner keeps no state | |
+| Volumes on a cell | 3 of 12, and later at most a tenth of a node's | **3 of every 12 failed** the test with 1,000 nodes: under 90% of a node's repairs could start at once, because a cell's volumes share two sources. |
+
+## Measurements
+One machine with 32 cores, of which a run could use 16. Other work kept its load average between 55 and 200, so only ratios mean something. Objects have
+100 bytes and three replicas, on tmpfs. Each line is one run; figures are the busiest process over the mean, in 5 s windows. No completed run had a checker violation.
+
+| Storage nodes, witnesses | Load | Balanced after | Leaders' reads | Witnesses | Moves |
+|---|---|---|---|---|---|
+| 9, 3 | Bulk load, then 12,000/s, 97% reads | 10 s of reads | 1.08 to 1.25 | 1.02 to 1.11 | 20 |
+| The same, grown to 12, 4 | The same | Last move within 45 s of the new nodes' start | 1.09 to 1.16 | 1.04 to 1.06 | 25, then none for 70 s |
+| 12, 4 | 15,000 GETs/s shift from three prefixes to one | 15 s | 1.03 to 1.18 | 1.02 to 1.06 | 14, then none for 45 s |
+| 48, 16, scaled, without the noise margin | Bulk load, then 5,000/s, 97% reads | Witnesses: 20 s after the first write | 1.09 to 1.18 | 1.05 to 1.20 | 244, about one a second without end |
+| The same with it | Only about 1,500/s were served, below the minimum load | Not balanced | 2.1 to 3.1, any failovers included | 1.13 to 1.59 | 64, then none for 50 s |
+
+The machine served only about 7,000 requests/s with 48 storage nodes, at which the load is meant to stay in a third of the groups. The *scaled* runs therefore divided the
+minimum load and the sampling interval by 13. Two more attempts with 48 nodes were starved into continuous elections.
+
+**The leaders' figures leave out failovers.** In each of the balanced runs the starved machine caused some, and a node then led two groups, at twice the mean,
+until the leadership returned 60 s later. The planner follows the placement, so it moved nothing for that.
+
+**Noise caused endless moves.** A group's rate in the scaled runs varied by an estimated 15% from second to second, and each needless move kept the narrow margin in force.
+The margin is now at least five standard errors of the measured noise. In the planner's model with that noise, the moves of a steady minute fell from 71 to 1,
+and the busiest node rose from 1.05 to 1.12.
+
+**Read latency during moves is not shown to stay within twice its usual value.** Each move seals both groups, for 15 to 124 ms on this machine, and their reads wait.
+After the shift, the p99 of single seconds was 16 to 142 ms during the moves and 8 to 94 ms after them, apart from the generator's first two seconds. The hit rate fell from 94% to 87% and was back after 15 s.
+
+### Three storage nodes
+Three default clusters ran at the same time on the same cores, each offered 12,000 requests/s of the main mix on 10,000 objects for 40 s. Server CPU per request, in µs:
+
+| Build | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before (6124455) | 254 | 233 | 176 |
+| With sampling and the planner, one active group (3bdf774) | 255 | 235 | 177 |
+| The same, spread over all three groups | 368 | 338 | 220 |
+
+Only in run 3 did all three sustain the rate. Spreading lowered the busiest storage node from 1.27 to 1.02 times the mean CPU there, by raising all three above it. A cluster of one cell
+therefore splits only near a group's capacity. Larger clusters pay that price for even leaders; `--groups 1` avoids it. It should shrink as batches grow, which was not measured.
