@@ -2,6 +2,7 @@ package dev.tessera.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.gateway.admission.Admission;
 import dev.tessera.gateway.operation.Backends;
 import dev.tessera.gateway.operation.Dispatcher;
 import dev.tessera.gateway.operation.RequestRecorder;
@@ -9,18 +10,23 @@ import dev.tessera.gateway.transfer.TransferBudgets;
 import dev.tessera.gateway.transfer.TransferResources;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.rpc.netty.EventLoops;
-import dev.tessera.s3.server.RequestHandler;
+import dev.tessera.rpc.netty.NettyScheduler;
 import dev.tessera.s3.server.S3Server;
+import dev.tessera.s3.server.ServerSettings;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The S3 endpoint of a gateway process. */
@@ -31,6 +37,7 @@ public final class Gateway implements AutoCloseable {
   private final Function<EventLoop, Backends> backendFactory;
   private final Function<String, @Nullable AccessKey> accessKeys;
   private final MeterRegistry metrics;
+  private final Map<EventLoop, Backends> backendsByLoop = new ConcurrentHashMap<>();
 
   // Transfer buffers are direct memory, whose default limit is the maximum heap size.
   private final TransferBudgets budgets = TransferBudgets.create(Runtime.getRuntime().maxMemory());
@@ -38,6 +45,7 @@ public final class Gateway implements AutoCloseable {
       Executors.newFixedThreadPool(
           Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
           Thread.ofPlatform().name("digest-", 0).daemon().factory());
+  private Function<EventLoop, Admission> admissionFactory;
   private volatile @Nullable S3Server server;
   private RequestRecorder.@Nullable Sampler sampler;
 
@@ -59,6 +67,13 @@ public final class Gateway implements AutoCloseable {
     this.backendFactory = backendFactory;
     this.accessKeys = accessKeys;
     this.metrics = metrics;
+    Admission.GatewayLoad load = new Admission.GatewayLoad();
+    this.admissionFactory = loop -> new Admission(new NettyScheduler(loop), load, metrics);
+  }
+
+  /** For tests. Call it before {@link #start}. */
+  void setAdmissionFactory(Function<EventLoop, Admission> factory) {
+    admissionFactory = factory;
   }
 
   /**
@@ -73,8 +88,11 @@ public final class Gateway implements AutoCloseable {
   /** Starts listening and returns the bound address. It blocks, so do not call it on a loop. */
   public InetSocketAddress start() {
     S3Server started =
-        new S3Server(
-            settings.server(), loops, EventLoops.getServerChannelType(), this::createDispatcher);
+        startServer(
+            settings.server(),
+            UnaryOperator.identity(),
+            accessKeys,
+            () -> new RequestRecorder(metrics, settings.accessLog(), sampler));
     server = started;
     Gauge.builder("tessera.s3.connections", started::getConnectionCount).register(metrics);
     Gauge.builder("tessera.s3.transfer.buffer.bytes", budgets::getReservedBytes).register(metrics);
@@ -111,13 +129,28 @@ public final class Gateway implements AutoCloseable {
     workers.shutdown();
   }
 
-  private RequestHandler createDispatcher(EventLoop loop) {
-    Backends backends = backendFactory.apply(loop);
-    return new Dispatcher(
-        settings.operations(),
-        backends,
-        new TransferResources(loop, backends.blobs(), budgets, workers),
-        accessKeys,
-        new RequestRecorder(metrics, settings.accessLog(), sampler));
+  private Backends getBackends(EventLoop loop) {
+    return backendsByLoop.computeIfAbsent(loop, backendFactory);
+  }
+
+  private S3Server startServer(
+      ServerSettings serverSettings,
+      UnaryOperator<Backends> decorator,
+      Function<String, @Nullable AccessKey> keys,
+      Supplier<RequestRecorder> recorderFactory) {
+    return new S3Server(
+        serverSettings,
+        loops,
+        EventLoops.getServerChannelType(),
+        loop -> {
+          Backends backends = decorator.apply(getBackends(loop));
+          return new Dispatcher(
+              settings.operations(),
+              backends,
+              new TransferResources(loop, backends.blobs(), budgets, workers),
+              admissionFactory.apply(loop),
+              keys,
+              recorderFactory.get());
+        });
   }
 }

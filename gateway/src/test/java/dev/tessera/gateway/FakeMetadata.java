@@ -4,11 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.disk.InMemoryKeyValueStore;
+import dev.tessera.gateway.admission.Admission;
+import dev.tessera.gateway.admission.WritePermit;
 import dev.tessera.gateway.metadata.BucketClosedException;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteDeadline;
-import dev.tessera.gateway.metadata.WritePermit;
 import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
@@ -33,6 +34,8 @@ import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.netty.NettyScheduler;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoop;
 import java.lang.foreign.Arena;
 import java.util.Collections;
@@ -157,22 +160,6 @@ final class FakeMetadata {
       }
 
       @Override
-      public WritePermit admitWrite(ObjectKey key) {
-        return !admitting
-            ? null
-            : new WritePermit() {
-              @Override
-              public void beginWait() {
-                beforeWait.run();
-                waitCount.incrementAndGet();
-              }
-
-              @Override
-              public void release() {}
-            };
-      }
-
-      @Override
       public long correctTime(long localMillis) {
         return localMillis;
       }
@@ -283,5 +270,27 @@ final class FakeMetadata {
 
     @Override
     public void onLeaderStop() {}
+  }
+
+  /** Returns an admission that follows {@code admitting}, and reports to {@code beforeWait}. */
+  Admission createAdmission(EventLoop loop) {
+    return new Admission(
+        new NettyScheduler(loop), new Admission.GatewayLoad(), new SimpleMeterRegistry()) {
+      @Override
+      public WritePermit admitWrite(ObjectKey key) {
+        return !admitting
+            ? null
+            : new WritePermit() {
+              @Override
+              public void beginWait() {
+                beforeWait.run();
+                waitCount.incrementAndGet();
+              }
+
+              @Override
+              public void release(boolean succeeded) {}
+            };
+      }
+    };
   }
 }

@@ -104,6 +104,7 @@ abstract class GatewayFixture {
               return accessKeys.get(id);
             },
             metrics);
+    gateway.setAdmissionFactory(metadata::createAdmission);
     address = gateway.start();
     s3 = createClient(ADMIN).build();
   }

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Linearizable access to object metadata from one event loop. Futures complete on that loop. Calls
@@ -52,9 +51,6 @@ public interface MetadataClient {
 
   /** Returns the wall clock reading {@code localMillis}, or the storage nodes' if it is wrong. */
   long correctTime(long localMillis);
-
-  /** Returns null if a write to {@code key} is shed. Ask before storing any of its bytes. */
-  @Nullable WritePermit admitWrite(ObjectKey key);
 
   /**
    * Fixes a write's deadline. Call it as soon as the request's last byte has been read, and once.

@@ -18,7 +18,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** The {@link MetadataClient} of one event loop. */
 public final class ValidatingMetadataClient implements MetadataClient {
@@ -28,7 +27,6 @@ public final class ValidatingMetadataClient implements MetadataClient {
   private final ValidatedReads reads;
   private final Listings listings;
   private final RoutedWrites writes;
-  private final WriteAdmission admission;
 
   /**
    * {@code rpc} is a client on {@code scheduler}. {@code random} makes request IDs unique, and
@@ -44,7 +42,6 @@ public final class ValidatingMetadataClient implements MetadataClient {
     GroupCalls calls = new GroupCalls(scheduler, rpc, directory);
     this.directory = directory;
     this.cache = cache;
-    this.admission = new WriteAdmission(scheduler, metrics);
     this.reads = new ValidatedReads(calls, cache, random, metrics);
     this.listings = new Listings(reads);
     this.writes = new RoutedWrites(calls, random, this::cacheWrite);
@@ -73,11 +70,6 @@ public final class ValidatingMetadataClient implements MetadataClient {
   public CompletableFuture<List<Upload>> listUploads(
       ObjectKey prefix, ObjectKey start, String afterUploadId, int maxEntries) {
     return listings.listUploads(prefix, start, afterUploadId, maxEntries);
-  }
-
-  @Override
-  public @Nullable WritePermit admitWrite(ObjectKey key) {
-    return admission.admitWrite(key);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tessera.gateway.operation;
 
+import dev.tessera.gateway.admission.Admission;
 import dev.tessera.gateway.session.SessionTokens;
 import dev.tessera.gateway.transfer.TransferResources;
 import dev.tessera.protocol.cluster.AccessKey;
@@ -65,6 +66,7 @@ public final class Dispatcher implements RequestHandler {
       Settings settings,
       Backends backends,
       TransferResources transfers,
+      Admission admission,
       Function<String, @Nullable AccessKey> accessKeys,
       RequestRecorder recorder) {
     this.domain = settings.domain;
@@ -74,6 +76,7 @@ public final class Dispatcher implements RequestHandler {
             backends.metadata(),
             new BucketResolver(backends.buckets(), backends.metadata()),
             transfers,
+            admission,
             new ChangeAuditor(backends.appendAuditEvents()));
     authenticator = new Authenticator(accessKeys, backends.refreshAccessKeys());
     bucketSettings = new BucketSettingsOperations(store);

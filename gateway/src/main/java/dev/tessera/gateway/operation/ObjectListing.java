@@ -88,8 +88,12 @@ record ObjectListing(Store store) {
   private CompletableFuture<ObjectPage> listFrom(
       Request request, ObjectKey prefix, ObjectKey start, ListingQuery query) {
     return store
-        .metadata()
-        .listObjects(prefix, start, query.delimiter().getBytes(UTF_8), query.maxEntries(), request)
+        .admission()
+        .runRead(() ->
+            store
+                .metadata()
+                .listObjects(
+                    prefix, start, query.delimiter().getBytes(UTF_8), query.maxEntries(), request))
         .thenCompose(page ->
             page.entries().isEmpty() && page.next() != null
                 ? listFrom(request, prefix, page.next(), query)

@@ -1,20 +1,28 @@
 package dev.tessera.gateway.operation;
 
+import dev.tessera.gateway.admission.Admission;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.VersionClient;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.s3.S3Request;
+import io.netty.handler.codec.http.HttpMethod;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the record of an object or of one of its versions. */
-record ObjectLookup(MetadataClient metadata, BucketResolver buckets) {
+record ObjectLookup(MetadataClient metadata, BucketResolver buckets, Admission admission) {
   /** Returns the object or the version that the request's URI names. */
   CompletableFuture<ObjectRecord> getObject(Request request) {
     S3Request head = request.head;
-    return getObject(request, head.bucket(), head.key(), VersionHeaders.findVersionId(head));
+    Supplier<CompletableFuture<ObjectRecord>> read =
+        () -> getObject(request, head.bucket(), head.key(), VersionHeaders.findVersionId(head));
+    // A write is shed only by its own admission, because SlowDown promises that it did not apply.
+    return head.method().equals(HttpMethod.GET) || head.method().equals(HttpMethod.HEAD)
+        ? admission.runRead(read)
+        : read.get();
   }
 
   /**

@@ -2,8 +2,9 @@ package dev.tessera.gateway.operation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.gateway.admission.Admission;
+import dev.tessera.gateway.admission.WritePermit;
 import dev.tessera.gateway.metadata.MetadataClient;
-import dev.tessera.gateway.metadata.WritePermit;
 import dev.tessera.gateway.transfer.ContentWriter;
 import dev.tessera.gateway.transfer.StoredContent;
 import dev.tessera.gateway.transfer.TransferResources;
@@ -23,6 +24,7 @@ record Store(
     MetadataClient metadata,
     BucketResolver buckets,
     TransferResources transfers,
+    Admission admission,
     ChangeAuditor auditor) {
   /** An object up to this size is stored in its metadata record, without a blob. */
   static final int MAX_INLINE_BYTES = 1024;
@@ -32,7 +34,7 @@ record Store(
   }
 
   ObjectLookup objects() {
-    return new ObjectLookup(metadata, buckets);
+    return new ObjectLookup(metadata, buckets, admission);
   }
 
   /** Returns the time for a stored timestamp. One wrong clock does not affect it. */
@@ -60,13 +62,13 @@ record Store(
     return buckets
         .resolveBucket(request.head.bucket())
         .thenCompose(bucket -> {
-          WritePermit permit = metadata.admitWrite(ObjectKey.of(bucket.id(), name));
+          WritePermit permit = admission.admitWrite(ObjectKey.of(bucket.id(), name));
           if (permit == null) {
             throw Failures.createSlowDown();
           }
           return completedFuture(permit)
               .thenCompose(write)
-              .whenComplete((_, _) -> permit.release());
+              .whenComplete((_, failure) -> permit.release(failure == null));
         });
   }
 

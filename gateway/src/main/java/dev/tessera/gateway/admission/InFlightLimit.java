@@ -1,4 +1,4 @@
-package dev.tessera.gateway.metadata;
+package dev.tessera.gateway.admission;
 
 /**
  * A limit on operations in flight that follows their latency. It falls while three quarters of them
@@ -7,12 +7,16 @@ package dev.tessera.gateway.metadata;
 final class InFlightLimit {
   private static final int MIN_SLOW_WINDOW_COUNT = 3;
 
+  /** A backlog that would be gone after this many windows is left alone. */
+  private static final int DRAIN_WINDOW_COUNT = 50;
+
   private final long targetLatencyMillis;
   private final int minLimit;
   private final int maxLimit;
   private int limit;
   private int peakInFlightCount;
   private int slowWindowCount;
+  private int initialBacklogCount;
   private int finishedCount;
   private int quickCount;
 
@@ -47,7 +51,10 @@ final class InFlightLimit {
       limit = maxLimit;
     } else if (4 * quickCount < finishedCount) {
       // The quickest operation alone would not do: a DELETE passes a queue of blob writes.
-      if (++slowWindowCount >= MIN_SLOW_WINDOW_COUNT) {
+      if (++slowWindowCount == 1) {
+        initialBacklogCount = peakInFlightCount;
+      }
+      if (slowWindowCount >= MIN_SLOW_WINDOW_COUNT && !isBacklogDraining()) {
         limit = Math.max(minLimit, Math.min(limit, peakInFlightCount) * 3 / 4);
       }
     } else if (finishedCount > 0) {
@@ -57,5 +64,13 @@ final class InFlightLimit {
     peakInFlightCount = 0;
     finishedCount = 0;
     quickCount = 0;
+  }
+
+  /** Returns whether the queue shrinks without shedding, as it does after a failover. */
+  private boolean isBacklogDraining() {
+    return limit == maxLimit
+        && peakInFlightCount * DRAIN_WINDOW_COUNT
+            < initialBacklogCount
+                * (DRAIN_WINDOW_COUNT - (slowWindowCount - MIN_SLOW_WINDOW_COUNT));
   }
 }

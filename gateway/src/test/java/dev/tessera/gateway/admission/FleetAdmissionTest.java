@@ -1,4 +1,4 @@
-package dev.tessera.gateway.metadata;
+package dev.tessera.gateway.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,7 +24,7 @@ class FleetAdmissionTest {
   private final VirtualScheduler scheduler = new VirtualScheduler();
   private final SplittableRandom random = new SplittableRandom(1);
   private final Queue<Runnable> backlog = new ArrayDeque<>();
-  private List<WriteAdmission> loops;
+  private List<Admission> loops;
   private long longestMillis;
 
   @ParameterizedTest
@@ -56,7 +56,8 @@ class FleetAdmissionTest {
 
   private void createLoops(int count) {
     loops =
-        Stream.generate(() -> new WriteAdmission(scheduler, new SimpleMeterRegistry()))
+        Stream.generate(() ->
+                new Admission(scheduler, new Admission.GatewayLoad(), new SimpleMeterRegistry()))
             .limit(count)
             .toList();
   }
@@ -79,7 +80,7 @@ class FleetAdmissionTest {
     return acceptedCount;
   }
 
-  private boolean offerWrite(WriteAdmission loop) {
+  private boolean offerWrite(Admission loop) {
     WritePermit permit = loop.admitWrite(HOT);
     if (permit == null) {
       return false;
@@ -87,7 +88,7 @@ class FleetAdmissionTest {
     permit.beginWait();
     long startMillis = scheduler.getMillis();
     backlog.add(() -> {
-      permit.release();
+      permit.release(true);
       longestMillis = Math.max(longestMillis, scheduler.getMillis() - startMillis);
     });
     return true;

@@ -1,4 +1,4 @@
-package dev.tessera.gateway.metadata;
+package dev.tessera.gateway.admission;
 
 /** The admission of one write, until {@link #release}. Confined to the write's event loop. */
 public interface WritePermit {
@@ -8,6 +8,6 @@ public interface WritePermit {
    */
   void beginWait();
 
-  /** Ends the write, whatever its outcome. Call it once. */
-  void release();
+  /** Ends the write. Call it once. */
+  void release(boolean succeeded);
 }

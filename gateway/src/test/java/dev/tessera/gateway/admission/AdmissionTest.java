@@ -1,4 +1,4 @@
-package dev.tessera.gateway.metadata;
+package dev.tessera.gateway.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,15 +10,15 @@ import java.util.Optional;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
-class WriteAdmissionTest {
+class AdmissionTest {
   private static final ObjectKey HOT = ObjectKey.of(1, "viral/IMG_1.jpg");
   private static final ObjectKey OTHER = ObjectKey.of(1, "album/IMG_1.jpg");
   private static final int CAPACITY_PER_MILLI = 4;
 
   private long nowMillis;
   private final Queue<WritePermit> backlog = new ArrayDeque<>();
-  private final WriteAdmission admission =
-      new WriteAdmission(
+  private final Admission admission =
+      new Admission(
           new Scheduler() {
             @Override
             public long getMillis() {
@@ -35,6 +35,7 @@ class WriteAdmissionTest {
               throw new AssertionError("unexpected task");
             }
           },
+          new Admission.GatewayLoad(),
           new SimpleMeterRegistry());
 
   @Test
@@ -62,10 +63,10 @@ class WriteAdmissionTest {
   void detectsAQueueThatSomeWritesBypass() {
     for (int step = 0; step < 200; step++) {
       offerWrites(10, 3 * CAPACITY_PER_MILLI, CAPACITY_PER_MILLI);
-      backlog.remove().release();
-      Optional.ofNullable(admission.admitWrite(HOT)).ifPresent(WritePermit::release);
+      backlog.remove().release(true);
+      Optional.ofNullable(admission.admitWrite(HOT)).ifPresent(permit -> permit.release(true));
     }
-    assertThat(backlog.size()).isLessThan(WriteAdmission.MAX_WRITE_LIMIT / 2);
+    assertThat(backlog.size()).isLessThan(Admission.MAX_WRITE_LIMIT / 2);
   }
 
   @Test
@@ -85,12 +86,12 @@ class WriteAdmissionTest {
 
   @Test
   void holdsWritesThroughAStallUpToTheBound() {
-    assertThat(offerWrites(2_000, 1, 0)).isEqualTo(WriteAdmission.MAX_WRITE_LIMIT);
+    assertThat(offerWrites(2_000, 1, 0)).isEqualTo(Admission.MAX_WRITE_LIMIT);
   }
 
   @Test
   void neverShedsSlowUploadsAtALowRate() {
-    for (int count = 0; count < 2 * WriteAdmission.MAX_WRITE_LIMIT; count++) {
+    for (int count = 0; count < 2 * Admission.MAX_WRITE_LIMIT; count++) {
       nowMillis += 10;
       assertThat(admission.admitWrite(HOT)).isNotNull();
     }
@@ -104,7 +105,7 @@ class WriteAdmissionTest {
     for (int step = 0; step < durationMillis; step++) {
       nowMillis++;
       for (int count = 0; count < finishedPerMilli && !backlog.isEmpty(); count++) {
-        backlog.remove().release();
+        backlog.remove().release(true);
       }
       for (int count = 0; count < offeredPerMilli; count++) {
         WritePermit permit = admission.admitWrite(HOT);

@@ -1,0 +1,149 @@
+package dev.tessera.gateway.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.gateway.VirtualScheduler;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.rpc.RpcException;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * One gateway sends requests for many prefixes to a first-in, first-out cluster, in virtual time.
+ */
+class ClusterOverloadTest {
+  private static final int LOOP_COUNT = 8;
+  private static final int CAPACITY_PER_MILLI = 12;
+
+  enum RequestType {
+    READ,
+    WRITE
+  }
+
+  private final VirtualScheduler scheduler = new VirtualScheduler();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Queue<CompletableFuture<Boolean>> backlog = new ArrayDeque<>();
+  private final Admission.GatewayLoad gatewayLoad = new Admission.GatewayLoad();
+  private final List<Admission> loops =
+      Stream.generate(() -> new Admission(scheduler, gatewayLoad, new SimpleMeterRegistry()))
+          .limit(LOOP_COUNT)
+          .toList();
+  private int activeLoopCount = LOOP_COUNT;
+  private int shedCount;
+  private int finishedCount;
+  private long longestMillis;
+
+  @ParameterizedTest
+  @EnumSource
+  void boundsTheQueueAtTwiceTheCapacityAndRecovers(RequestType type) {
+    runLoad(type, 5_000, () -> 2 * CAPACITY_PER_MILLI, CAPACITY_PER_MILLI);
+
+    runLoad(type, 10_000, () -> 2 * CAPACITY_PER_MILLI, CAPACITY_PER_MILLI);
+
+    assertThat(finishedCount).isEqualTo(10_000 * CAPACITY_PER_MILLI);
+    assertThat(longestMillis).isLessThan(400);
+    runLoad(type, 2_000, () -> CAPACITY_PER_MILLI * 2 / 3, CAPACITY_PER_MILLI);
+    runLoad(type, 1_000, () -> CAPACITY_PER_MILLI * 2 / 3, CAPACITY_PER_MILLI);
+    assertThat(shedCount).isZero();
+    assertThat(longestMillis).isLessThan(10);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shedsNothingWhileTheBacklogOfAFailoverDrains(RequestType type) {
+    runLoad(type, 1_000, () -> CAPACITY_PER_MILLI * 2 / 3, CAPACITY_PER_MILLI);
+    runLoad(type, 1_000, () -> CAPACITY_PER_MILLI * 2 / 3, 0);
+    assertThat(backlog).hasSizeGreaterThan(Admission.MIN_GATEWAY_LIMIT);
+    assertThat(shedCount).isZero();
+
+    runLoad(type, 3_000, () -> CAPACITY_PER_MILLI * 2 / 3, CAPACITY_PER_MILLI);
+
+    assertThat(shedCount).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shedsNothingOfAClosedLoopOnASlowCluster(RequestType type) {
+    activeLoopCount = 2;
+
+    runLoad(type, 20_000, () -> Admission.MIN_GATEWAY_LIMIT - backlog.size(), 2);
+
+    assertThat(longestMillis).isGreaterThan(1_000);
+    assertThat(shedCount).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shedsNothingWhileAnUnavailableGroupTimesOut(RequestType type) {
+    runLoad(type, 1_000, () -> CAPACITY_PER_MILLI, 0);
+    for (int count = 0; count < 2_000 * CAPACITY_PER_MILLI; count++) {
+      scheduler.advanceClock(count % CAPACITY_PER_MILLI == 0 ? 1 : 0);
+      backlog
+          .remove()
+          .completeExceptionally(new RpcException(RpcException.Code.UNAVAILABLE, "no leader"));
+      assertThat(offerRequest(type, "album-" + count)).isTrue();
+    }
+  }
+
+  @Test
+  void shedsNoOtherPrefixDuringAFloodOfOne() {
+    runLoad(
+        RequestType.WRITE,
+        10_000,
+        () -> {
+          for (int count = 0; count < 60; count++) {
+            offerRequest(RequestType.WRITE, "viral");
+          }
+          return 1;
+        },
+        CAPACITY_PER_MILLI);
+
+    assertThat(shedCount).isZero();
+  }
+
+  private void runLoad(
+      RequestType type, int durationMillis, IntSupplier offeredPerMilli, int finishedPerMilli) {
+    shedCount = 0;
+    finishedCount = 0;
+    longestMillis = 0;
+    for (int step = 0; step < durationMillis; step++) {
+      scheduler.advanceClock(1);
+      for (int count = 0; count < finishedPerMilli && !backlog.isEmpty(); count++) {
+        backlog.remove().complete(true);
+      }
+      for (int count = offeredPerMilli.getAsInt(); count > 0; count--) {
+        shedCount += offerRequest(type, "album-" + random.nextInt(100_000)) ? 0 : 1;
+      }
+    }
+  }
+
+  private boolean offerRequest(RequestType type, String prefix) {
+    Admission loop = loops.get(random.nextInt(activeLoopCount));
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    if (type == RequestType.WRITE) {
+      WritePermit permit = loop.admitWrite(ObjectKey.of(1, prefix + "/IMG_1.jpg"));
+      if (permit == null) {
+        return false;
+      }
+      permit.beginWait();
+      result.whenComplete((_, failure) -> permit.release(failure == null));
+    } else if (loop.runRead(() -> result).isCompletedExceptionally()) {
+      return false;
+    }
+    long startMillis = scheduler.getMillis();
+    result.thenRun(() -> {
+      finishedCount++;
+      longestMillis = Math.max(longestMillis, scheduler.getMillis() - startMillis);
+    });
+    return backlog.add(result);
+  }
+}
