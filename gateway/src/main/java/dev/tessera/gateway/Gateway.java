@@ -8,6 +8,7 @@ import dev.tessera.gateway.operation.Dispatcher;
 import dev.tessera.gateway.operation.RequestRecorder;
 import dev.tessera.gateway.transfer.TransferBudgets;
 import dev.tessera.gateway.transfer.TransferResources;
+import dev.tessera.gateway.warmup.WarmUp;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.rpc.netty.EventLoops;
 import dev.tessera.rpc.netty.NettyScheduler;
@@ -15,8 +16,11 @@ import dev.tessera.s3.server.S3Server;
 import dev.tessera.s3.server.ServerSettings;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -83,6 +88,33 @@ public final class Gateway implements AutoCloseable {
    */
   public void sampleRequests(int period, BiConsumer<String, String> consumer) {
     sampler = new RequestRecorder.Sampler(period, consumer);
+  }
+
+  /**
+   * Serves synthetic requests on a temporary loopback port while {@code shouldContinue}, and
+   * returns their number. It blocks. Call it before {@link #start}.
+   */
+  public int warmUp(BooleanSupplier shouldContinue) throws IOException {
+    WarmUp warmUp = new WarmUp();
+    ServerSettings loopbackSettings =
+        new ServerSettings(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            null,
+            settings.server().maxConnections(),
+            settings.server().idleTimeoutMillis());
+    MeterRegistry discardedMetrics = new SimpleMeterRegistry();
+    try (S3Server temporary =
+        startServer(
+            loopbackSettings,
+            warmUp::isolateBackends,
+            warmUp::findAccessKey,
+            () -> new RequestRecorder(discardedMetrics, false, null))) {
+      int requestCount = 0;
+      while (shouldContinue.getAsBoolean()) {
+        requestCount += warmUp.sendRequests(temporary.getAddress());
+      }
+      return requestCount;
+    }
   }
 
   /** Starts listening and returns the bound address. It blocks, so do not call it on a loop. */

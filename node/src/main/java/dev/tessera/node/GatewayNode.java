@@ -28,6 +28,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -36,6 +38,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -46,6 +50,7 @@ import picocli.CommandLine.Option;
     name = "gateway",
     description = "Run a gateway, which serves the S3 API from its cache and from storage nodes.")
 public final class GatewayNode extends NodeCommand {
+  private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
   private static final Duration MAX_LISTEN_DELAY = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
@@ -134,7 +139,13 @@ public final class GatewayNode extends NodeCommand {
     directory.start();
     BooleanSupplier canServe =
         () -> coordinator.isFormed() && coordinator.isKeySetCurrent() && directory.isReady();
-    listenWhenReady(gateway, canServe);
+    waitUntilReady(canServe);
+    warmUpGateway(
+        gateway,
+        () ->
+            canServe.getAsBoolean()
+                && TrafficReporter.hasBusyPeer(controlLoop, coordinator.getMap(), self));
+    startListening(gateway);
     node.getLifecycle().addShutdownStep(() -> gateway.drainConnections().join());
     node.getLifecycle().setReadiness(canServe);
   }
@@ -143,12 +154,31 @@ public final class GatewayNode extends NodeCommand {
    * A rejected connection goes to another gateway at once, whereas an accepted request would wait.
    * The wait is bounded, because one unavailable group must not keep the others' keys from clients.
    */
-  private void listenWhenReady(Gateway gateway, BooleanSupplier canServe)
-      throws IOException, InterruptedException {
+  private static void waitUntilReady(BooleanSupplier canServe) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + MAX_LISTEN_DELAY.toNanos();
     while (!canServe.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(POLL_INTERVAL);
     }
+  }
+
+  private static void warmUpGateway(Gateway gateway, BooleanSupplier hasBusyPeer) {
+    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+    if (compiler == null) {
+      return;
+    }
+    WarmUpPolicy policy =
+        new WarmUpPolicy(
+            () -> System.nanoTime() / 1_000_000, compiler::getTotalCompilationTime, hasBusyPeer);
+    try {
+      if (policy.shouldContinue()) {
+        LOG.info("Warmed up with requestCount={}", gateway.warmUp(policy::shouldContinue));
+      }
+    } catch (IOException exception) {
+      LOG.info("The warm-up ended early: {}", exception.toString());
+    }
+  }
+
+  private void startListening(Gateway gateway) throws IOException {
     try {
       gateway.start();
     } catch (Exception exception) {

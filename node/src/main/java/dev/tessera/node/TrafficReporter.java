@@ -3,7 +3,10 @@ package dev.tessera.node;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.RpcServer;
@@ -15,7 +18,9 @@ import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Serves a gateway's traffic to the status page. This is an RPC and not a metric, because prefixes
@@ -24,6 +29,11 @@ import java.util.concurrent.TimeUnit;
 public final class TrafficReporter {
   /** One in this many requests is passed to {@link #recordSample}. */
   public static final int SAMPLE_PERIOD = 32;
+
+  private static final int BUSY_REQUESTS_PER_SECOND = 2_000;
+  private static final int MAX_PROBED_PEER_COUNT = 8;
+  private static final long PROBE_MILLIS = 50;
+  private static final long PROBE_TIMEOUT_MILLIS = 500;
 
   public static final RpcMethod<Empty, Report> GET_TRAFFIC =
       RpcMethod.of(106, "gateway.getTraffic", Empty.class, Report.class);
@@ -56,6 +66,36 @@ public final class TrafficReporter {
   /** Callable from any thread. */
   public void recordSample(String bucket, String key) {
     hotPrefixes.recordSample(bucket, key);
+  }
+
+  /** Returns whether one of a few gateways other than {@code self} is busy now. It blocks. */
+  static boolean hasBusyPeer(RpcLoop loop, ClusterMap map, NodeRef self) {
+    List<CompletableFuture<Long>> requestCounts =
+        map.nodes().stream()
+            .filter(node -> node.role() == NodeInfo.Role.GATEWAY && node.live())
+            .map(node -> node.ref().address())
+            .filter(address -> !address.equals(self.address()))
+            .limit(MAX_PROBED_PEER_COUNT)
+            .map(address -> countRecentRequests(loop, address))
+            .toList();
+    return Futures.collectSuccesses(requestCounts).join().stream()
+        .anyMatch(count -> count * 1000 / PROBE_MILLIS >= BUSY_REQUESTS_PER_SECOND);
+  }
+
+  private static CompletableFuture<Long> countRecentRequests(RpcLoop loop, String address) {
+    Supplier<CompletableFuture<Long>> fetchCount =
+        () ->
+            loop.call(address, GET_TRAFFIC, Empty.INSTANCE, PROBE_TIMEOUT_MILLIS)
+                .thenApply(Report::requestCount);
+    return fetchCount
+        .get()
+        .thenCompose(firstCount ->
+            firstCount < BUSY_REQUESTS_PER_SECOND
+                ? completedFuture(0L) // It has just started too, or is idle.
+                : Futures.composeAsync(
+                        fetchCount,
+                        CompletableFuture.delayedExecutor(PROBE_MILLIS, TimeUnit.MILLISECONDS))
+                    .thenApply(count -> count - firstCount));
   }
 
   private Report buildReport(int nodeId) {

@@ -33,9 +33,13 @@ public final class SigningKey {
     }
   }
 
+  public String computeSignature(String stringToSign) {
+    return HexFormat.of().formatHex(mac.doFinal(stringToSign.getBytes(ISO_8859_1)));
+  }
+
   /** Returns, in constant time, whether {@code signature} is that of {@code stringToSign}. */
   public boolean matchesSignature(String stringToSign, String signature) {
-    String expected = HexFormat.of().formatHex(mac.doFinal(stringToSign.getBytes(ISO_8859_1)));
+    String expected = computeSignature(stringToSign);
     return MessageDigest.isEqual(expected.getBytes(ISO_8859_1), signature.getBytes(ISO_8859_1));
   }
 
@@ -47,7 +51,7 @@ public final class SigningKey {
     }
   }
 
-  String getScope() {
+  public String getScope() {
     return scope;
   }
 
