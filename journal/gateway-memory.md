@@ -54,3 +54,16 @@ With a cache of 64 MiB and a heap of 384 MiB, both full within seconds, one gate
 ```
 
 The heap held 260,000, 261,000 and 254,000 live objects at 40, 90 and 140 s (17, 22 and 24 MB). A leak of 35 MiB a minute at 87,000 requests/s would have added 14 MiB in the last 50 s. The 30 minutes were not run again.
+
+**It is the caches, not the old generation.** A later 30 minutes ended at 12.2 GiB and 25 MiB a minute. That gateway had 4.7 GiB of heap and JVM, and a `--cache-size` of 7.9 GiB, so it was 0.4 GiB short of full.
+`tessera_cache_bytes` now separates the two. With `--cache-size=768MiB`, 200,000 objects of up to 4 KiB and 20,000 requests/s on a shared machine, in MiB:
+
+| Minute | 1 | 3 | 5 | 7 | 10 | 15 | 20 | 25 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Resident | 5,267 | 5,522 | 5,562 | 5,590 | 5,590 | 5,600 | 5,604 | 5,604 |
+| Blob cache | 320 | 512 | 512 | 512 | 512 | 512 | 512 | 512 |
+| Metadata caches | 110 | 160 | 200 | 224 | 224 | 224 | 224 | 224 |
+| The rest | 4,837 | 4,850 | 4,850 | 4,854 | 4,854 | 4,864 | 4,868 | 4,868 |
+
+Metadata entries are small, so their ring fills long after that of the blobs, which looks like a slow leak. The old generation used at most 77 of its 512 pre-touched MiB.
+Allocating the caches at the start would flatten the curve, but an idle local cluster would then take 16 GiB more, so they still grow on demand.

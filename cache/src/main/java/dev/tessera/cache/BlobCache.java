@@ -38,6 +38,11 @@ public final class BlobCache implements AutoCloseable {
         != null;
   }
 
+  /** See {@link RingCache#getAllocatedBytes}. */
+  public long getAllocatedBytes() {
+    return entries.getAllocatedBytes();
+  }
+
   /** Frees the memory. The cache must not be used afterwards. */
   @Override
   public void close() {

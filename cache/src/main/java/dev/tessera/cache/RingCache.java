@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
@@ -33,6 +34,7 @@ public final class RingCache {
   private final Arena arena;
   private final int chunkLength;
   private final Shard[] shards;
+  private final AtomicLong allocatedBytes = new AtomicLong();
 
   /**
    * Creates an empty cache. It does not keep an entry above 2 MiB or an eighth of {@code
@@ -79,6 +81,11 @@ public final class RingCache {
   public boolean isProbablyPresent(byte[] key) {
     long hash = computeHash(key);
     return getShard(hash).hasHash(hash);
+  }
+
+  /** Returns the memory outside the heap, which grows up to the capacity and never shrinks. */
+  public long getAllocatedBytes() {
+    return allocatedBytes.get();
   }
 
   /** Waits until no thread allocates from the arena any more, so that it can be closed. */
@@ -234,6 +241,7 @@ public final class RingCache {
     }
 
     private CompletableFuture<ByteBuffer> allocateChunk() {
+      allocatedBytes.addAndGet(chunkLength);
       return CompletableFuture.supplyAsync(
           () ->
               (chunkLength == MAX_CHUNK_LENGTH

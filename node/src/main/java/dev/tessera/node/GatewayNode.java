@@ -24,6 +24,7 @@ import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.netty.Addresses;
 import dev.tessera.rpc.netty.EventLoops;
 import dev.tessera.rpc.netty.NettyScheduler;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -197,6 +198,9 @@ public final class GatewayNode extends NodeCommand {
     MetadataCache metadataCache =
         new MetadataCache(capacity.cacheBytes / 3, Arena.global(), meters);
     BlobCache blobCache = new BlobCache(capacity.cacheBytes / 3 * 2);
+    Gauge.builder("tessera.cache.bytes", blobCache::getAllocatedBytes)
+        .tag("cache", "blobs")
+        .register(meters);
     return eventLoop -> {
       RpcLoop loop = node.wrapLoop(new NettyScheduler(eventLoop, pacingLevel));
       return new Backends(

@@ -6,6 +6,7 @@ import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.rpc.Codec;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -43,6 +44,12 @@ public final class MetadataCache {
     this.pages = new RingCache(maxBytes / 4, PAGE_BYTES_PER_INDEX_SLOT, arena);
     this.hits = metrics.counter("tessera.cache.hits");
     this.misses = metrics.counter("tessera.cache.misses");
+    Gauge.builder("tessera.cache.bytes", objects::getAllocatedBytes)
+        .tag("cache", "objects")
+        .register(metrics);
+    Gauge.builder("tessera.cache.bytes", pages::getAllocatedBytes)
+        .tag("cache", "pages")
+        .register(metrics);
   }
 
   /**
