@@ -8,6 +8,7 @@ import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.rpc.Codec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The results on recent write requests, which make a retry harmless. Each batch stores one row, and
- * the row goes when every deadline in it has passed.
+ * the row goes when every deadline in it has passed. An ID is in at most one row, so the index in
+ * memory depends only on the stored rows.
  */
 public final class RequestHistory {
   private static final Codec<Row> CODEC = Codec.of(Row.class);
@@ -25,18 +27,22 @@ public final class RequestHistory {
    * The results of the mutations of a request.
    *
    * @param statuses stands for {@code results} if those have nothing but a status
+   * @param deadlineMillis on the group's clock; relative to that clock in a range move
    */
   public record RequestResult(
-      WriteRequest.Id id, List<MutationStatus> statuses, List<MutationResult> results) {
-    static RequestResult of(WriteRequest.Id id, List<MutationResult> results) {
+      WriteRequest.Id id,
+      List<MutationStatus> statuses,
+      List<MutationResult> results,
+      long deadlineMillis) {
+    static RequestResult of(WriteRequest.Id id, List<MutationResult> results, long deadlineMillis) {
       List<MutationStatus> statuses = new ArrayList<>(results.size());
       for (MutationResult result : results) {
         if (result.version() != null) {
-          return new RequestResult(id, List.of(), results);
+          return new RequestResult(id, List.of(), results, deadlineMillis);
         }
         statuses.add(result.status());
       }
-      return new RequestResult(id, statuses, List.of());
+      return new RequestResult(id, statuses, List.of(), deadlineMillis);
     }
 
     List<MutationResult> getResults() {
@@ -74,14 +80,29 @@ public final class RequestHistory {
     return result == null ? null : result.getResults();
   }
 
-  List<RequestResult> listNewestResults(int maxCount) {
-    List<RequestResult> results = rows.stream().flatMap(row -> row.results().stream()).toList();
+  /** Returns unexpired results, with deadlines relative to {@code clockMillis}. */
+  List<RequestResult> listNewestResults(int maxCount, long clockMillis) {
+    List<RequestResult> results =
+        rows.stream()
+            .flatMap(row -> row.results().stream())
+            .filter(result -> result.deadlineMillis() >= clockMillis)
+            .map(result ->
+                new RequestResult(
+                    result.id(),
+                    result.statuses(),
+                    result.results(),
+                    result.deadlineMillis() - clockMillis))
+            .sorted(Comparator.comparingLong(RequestResult::deadlineMillis))
+            .toList();
     return results.subList(Math.max(0, results.size() - maxCount), results.size());
   }
 
+  /** Does nothing if {@code id} already has a result. */
   void addResult(WriteRequest.Id id, List<MutationResult> results, long deadlineMillis) {
-    RequestResult result = RequestResult.of(id, results);
-    resultsById.put(id, result);
+    RequestResult result = RequestResult.of(id, results, deadlineMillis);
+    if (resultsById.putIfAbsent(id, result) != null) {
+      return;
+    }
     unsavedResults.add(result);
     unsavedDeadlineMillis = Math.max(unsavedDeadlineMillis, deadlineMillis);
   }

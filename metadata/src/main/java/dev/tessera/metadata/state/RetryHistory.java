@@ -33,7 +33,8 @@ public final class RetryHistory {
   public static List<RequestHistory.RequestResult> readNewestResults(KeyValueView view) {
     RetryHistory history = new RetryHistory();
     history.restore(view);
-    return history.results.listNewestResults(MAX_MOVED_RESULT_COUNT);
+    return history.results.listNewestResults(
+        MAX_MOVED_RESULT_COUNT, GroupState.readFrom(view).clockMillis());
   }
 
   void restore(KeyValueView view) {
@@ -67,7 +68,7 @@ public final class RetryHistory {
 
   void addMovedResults(List<RequestHistory.RequestResult> moved, long clockMillis) {
     moved.forEach(result ->
-        results.addResult(result.id(), result.getResults(), clockMillis + RETENTION_MILLIS));
+        results.addResult(result.id(), result.getResults(), clockMillis + result.deadlineMillis()));
   }
 
   void saveBatch(long version, long clockMillis, WriteSet changes) {

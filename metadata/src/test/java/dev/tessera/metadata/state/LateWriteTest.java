@@ -23,7 +23,7 @@ class LateWriteTest {
   private static final Mutation DELETE =
       new Mutation.DeleteObject(createKey("key"), Condition.NONE);
 
-  private final TestGroup group = new TestGroup();
+  private final TestGroup group = new TestGroup(KeyRange.ofBucket(TestGroup.BUCKET_ID));
 
   @ParameterizedTest
   @CsvSource({"2, 1", "5, 3", "0, 0"})
@@ -61,6 +61,25 @@ class LateWriteTest {
 
     assertThat(sendAttempt(destination, 1).getStatuses()).containsExactly(MutationStatus.OK);
     assertThat(destination.findEtag("key")).isNull();
+  }
+
+  @Test
+  void movesNeitherMultiplyResultsNorExtendTheirRetention() {
+    TestGroup other = new TestGroup(new KeyRange[0]);
+    sendAttempt(group, 2);
+    for (int second = 10; second <= 100; second += 10) {
+      group.apply(new GroupCommand.Tick(second * 1000L));
+      other.apply(new GroupCommand.Tick(500_000 + second * 1000L));
+      if (second == 50) {
+        sendAttempt(group, 3);
+      }
+      other.adoptRetries(group);
+      group.adoptRetries(other);
+
+      assertThat(RetryHistory.readNewestResults(group.store))
+          .as("second=%d", second)
+          .hasSize(second == 50 || second == 60 ? 2 : 1);
+    }
   }
 
   @Test

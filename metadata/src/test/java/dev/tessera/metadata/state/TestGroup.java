@@ -117,6 +117,22 @@ public final class TestGroup implements GroupStateMachine.Listener {
     assertThat(apply(createOpen(getState().record().epoch() + 1, change)).accepted()).isTrue();
   }
 
+  /** Adopts the range of an unused bucket, with the retry history of {@code source}. */
+  void adoptRetries(TestGroup source) {
+    MoveState.MoveId id = new MoveState.MoveId(2, logIndex);
+    apply(new GroupCommand.BeginImport(id, KeyRange.ofBucket(BUCKET_ID + logIndex)));
+    assertThat(getState().moves().isImporting(id)).isTrue();
+    changeEpoch(new RangeChange.Adopt(id, 0, RetryHistory.readNewestResults(source.store)));
+  }
+
+  /** Compares every field of the state machines by reflection, except for the row cache. */
+  void assertSameMemory(TestGroup expected) {
+    assertThat(machine)
+        .usingRecursiveComparison()
+        .ignoringFields("listener", "store", "rowCache", "cachedRows")
+        .isEqualTo(expected.machine);
+  }
+
   WriteRequest createRequest(Mutation... mutations) {
     return new WriteRequest(
         1,
