@@ -54,6 +54,7 @@ final class Invocations {
                 "\n",
                 request.getAccessKey().id(),
                 invocationId,
+                request.head.bucket(),
                 request.exchange.getRequest().uri(),
                 mutation.getClass().getSimpleName(),
                 content)
