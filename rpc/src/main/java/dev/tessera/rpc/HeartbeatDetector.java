@@ -44,6 +44,14 @@ public final class HeartbeatDetector implements FailureDetector {
   /** Halves a recorded delay in 10 s. */
   private static final double DELAY_DECAY_PER_TICK = Math.pow(0.5, TICK_MILLIS / 10_000.0);
 
+  /** The weight of one tick in the mean lateness of ticks: a time constant of 5 s. */
+  private static final double LATENESS_SMOOTHING = TICK_MILLIS / 5_000.0;
+
+  /** A higher mean lateness shows that threads wait for cores, which prolongs every pause. */
+  private static final double NORMAL_LATENESS_MILLIS = 1;
+
+  private static final int TIMEOUT_TO_LATENESS_RATIO = 200;
+
   private static final int SILENCE_TO_HEARTBEAT_PERIOD_RATIO = 4;
   private static final long MAX_HEARTBEAT_PERIOD_MILLIS = 250;
   private static final Logger LOG = LoggerFactory.getLogger(HeartbeatDetector.class);
@@ -58,6 +66,7 @@ public final class HeartbeatDetector implements FailureDetector {
 
   private long lastTickMillis;
   private double localDelayMillis;
+  private double meanLatenessMillis;
 
   /** The suspected peers share one heartbeat per tick, however large a lost zone is. */
   private long lastReservedTickMillis;
@@ -141,7 +150,10 @@ public final class HeartbeatDetector implements FailureDetector {
 
   private void runTick() {
     long nowMillis = scheduler.getMillis();
-    localDelayMillis = updateDelay(localDelayMillis, nowMillis - lastTickMillis - TICK_MILLIS);
+    long latenessMillis = nowMillis - lastTickMillis - TICK_MILLIS;
+    localDelayMillis = updateDelay(localDelayMillis, latenessMillis);
+    meanLatenessMillis +=
+        LATENESS_SMOOTHING * (Math.min(latenessMillis, TICK_MILLIS) - meanLatenessMillis);
     lastTickMillis = nowMillis;
     long previousMillis = tickClockMillis;
     tickClockMillis = previousMillis + TICK_MILLIS;
@@ -241,12 +253,16 @@ public final class HeartbeatDetector implements FailureDetector {
 
     /** The first response also needs a handshake, possibly between two cold processes. */
     private double getTimeoutMillis() {
-      return lastResponseMillis != NEVER
-          ? Math.clamp(
-              TIMEOUT_TO_DELAY_RATIO * Math.max(delayMillis, localDelayMillis),
-              (double) MIN_TIMEOUT_MILLIS,
-              (double) MAX_TIMEOUT_MILLIS)
-          : (double) MAX_TIMEOUT_MILLIS;
+      if (lastResponseMillis == NEVER) {
+        return (double) MAX_TIMEOUT_MILLIS;
+      }
+      double starvationMillis =
+          TIMEOUT_TO_LATENESS_RATIO * Math.max(0, meanLatenessMillis - NORMAL_LATENESS_MILLIS);
+      return Math.min(
+          (double) MAX_TIMEOUT_MILLIS,
+          Math.max(
+              MIN_TIMEOUT_MILLIS + starvationMillis,
+              TIMEOUT_TO_DELAY_RATIO * Math.max(delayMillis, localDelayMillis)));
     }
 
     void sendHeartbeat() {
@@ -282,11 +298,12 @@ public final class HeartbeatDetector implements FailureDetector {
         isSuspected = suspected;
         listeners.forEach(listener -> listener.accept(address));
         LOG.info(
-            "Peer address={} has suspected={} after silenceMillis={}, disconnected={}",
+            "Peer address={} has suspected={} after silenceMillis={}, disconnected={}, meanTickLatenessMicros={}",
             address,
             suspected,
             silenceMillis,
-            wasDisconnected);
+            wasDisconnected,
+            Math.round(1_000 * meanLatenessMillis));
       }
     }
   }

@@ -24,6 +24,7 @@ class HeartbeatDetectorTest implements Scheduler, RpcClient {
   private long nowMillis;
   private long peerResumeMillis;
   private long workMillis;
+  private long timerLatenessMillis;
   private boolean isPeerKilled;
   private int heartbeatCount;
 
@@ -107,6 +108,19 @@ class HeartbeatDetectorTest implements Scheduler, RpcClient {
   }
 
   @Test
+  void toleratesLongerSilenceWhileTimersAreLate() {
+    timerLatenessMillis = 4;
+    sendRequests(10_000);
+    peerResumeMillis = nowMillis + 400;
+    sendRequests(1_000);
+    assertThat(notifications).isEmpty();
+
+    peerResumeMillis = nowMillis + 5_000;
+    sendRequests(1_200);
+    assertThat(notifications).containsExactly(true);
+  }
+
+  @Test
   void forgetsUnusedPeer() {
     isPeerKilled = true;
     sendRequests(10);
@@ -179,7 +193,9 @@ class HeartbeatDetectorTest implements Scheduler, RpcClient {
 
   @Override
   public Timer schedule(long delayMillis, Runnable task) {
-    List<Runnable> tasks = timers.computeIfAbsent(nowMillis + delayMillis, _ -> new ArrayList<>());
+    List<Runnable> tasks =
+        timers.computeIfAbsent(
+            nowMillis + delayMillis + timerLatenessMillis, _ -> new ArrayList<>());
     tasks.add(task);
     return () -> tasks.remove(task);
   }
