@@ -26,6 +26,10 @@ back off, merely answering twice the peak takes all of it. Waiting in the socket
 **The goal was not confirmed at the real peak.** With 16,000 connections to two gateways the generator ran out of file descriptors after 2 s, in all six runs. A second client's read p99 was 116 to 254 ms
 meanwhile (126 to 622 ms before the change), and 5 to 6 ms in the following second.
 
+**With storage as the limit, a real cluster missed the goal.** One gateway, three storage nodes pinned to one core of a busy machine, 90% writes of about 1 KiB, one run. A closed loop of 4,000 connections
+completed 9,217/s with no 503. Offered twice that on 14,000 connections, the cluster completed about 5,000/s for 15 s, and then nearly stalled for 10 s. The longest request took 14 s, and there was no violation.
+An earlier build without these limits stalled for 10 s in the closed loop already, at 1,014/s, so the runs cannot be compared. The stall was not traced. The lowest limit of 4,096 is probably too high for so slow a cluster.
+
 ## One flooded prefix beside 100,000 requests/s
 
 [The figures](../docs/performance.md#a-viral-prefix) miss both goals. The other prefixes' PUTs were slow too (p50 117 to 176 ms), so the queue is in a shared stage. We suspect the one disk: the flood, the preload
