@@ -1,0 +1,56 @@
+# Cells or direct access
+
+## Problem
+
+With one bucket behind an ordinary load balancer, every gateway talks to every metadata node, blob node and witness. Its batches shrink as the cluster grows,
+and each cache sees less of a key's traffic. [Spreading the bucket](spreading.md) fixes neither.
+
+## Options
+
+| Option | What a busy gateway does |
+|---|---|
+| Plain | Nothing new: each event loop validates, refills and writes by itself. |
+| Cells | It forwards each read, small blob write and metadata write to the gateway of its zone that owns the key's cell. The owner returns the object with its bytes, and writes to volumes on that cell. An owner gets at most 1.5 times an equal share, so a hot key spills to the next ones. After 50 ms of silence the sender runs the operation itself. About 700 lines. |
+| Direct access | It hands those operations to one shared event loop, which has one connection to each process. A refill brings blobs of up to 16 KiB. There are fewer witnesses: 2 instead of 4, and 6 instead of 16. About 130 lines, on top of the hand-off from cells. |
+
+Both new options flush a connection at most every 2 or 4 ms, by pacing level. Each operation stays an RPC of its own, so a slow one delays no other.
+
+## Method
+
+A unit is 3 storage nodes and 3 gateways on 8 cores each, a witness on 4, and 3 generators on 4. All are virtual machines with a 2 ms round trip through a user-space tunnel,
+internal TLS and three fsynced copies. Every generator runs the main mix below its own prefix of **one bucket, through all gateways**. It preloads 50,000 objects (100,000 in the runs marked *)
+and grows to 1 GiB; a gateway's cache has 768 MiB. A peak is a closed loop of 1,536 connections per generator, measured for 15 or 20 s after 40 or 50 s. The build is `75cb5c7` with both prototypes.
+
+**The machines were noisy.** In every run, some 8-core server lost 1.5 to 4.4 cores to the hypervisor. The two runs of one option differ by more than the options do.
+
+## Results
+
+| Units | Option | Peak, requests/s | CPU per request, µs | Metadata hit rate | At 25,000/s per unit: GET p50 and p99, ms | CPU, µs |
+|---|---|---|---|---|---|---|
+| 1 | Any (nothing is forwarded) | 87,000, 88,000, 103,000, 104,000 | 80 to 95 | 77% | 17 to 22; 48 to 279 | 130 to 180 |
+| 4 | Plain | 257,000 | 137 | 53% | 23; 91 | 263 |
+| 4 | Cells | 139,000*, 207,000 | 185*, 157 | 65%*, 70% | 35*, 35; 188*, 127 | 241*, 236 |
+| 4 | Direct access | 327,000*, 171,000 | 125*, 162 | 49%*, 53% | 21*, 24; 110*, 87 | 263*, 268 |
+| 16 | Cells | 211,000 | 323 | 66% | Collapsed to 171,000/s | |
+| 16 | Direct access | 219,000 | 282 | 29% | Collapsed to 172,000/s | |
+
+Percentiles are those of the median generator. The first run of direct access had half the flush interval.
+
+- **Cells keep the hit rate and lose the gain.** Storage nodes send about half as many TCP segments, but the extra hop added 12 ms to the median read. At 4 units and a fixed rate it saves 10% of the CPU time. I had expected cells to win.
+- **Direct access saves no CPU time** at a fixed rate. It cut the gateways' blob misses from 0.26 to 0.07 per request, but storage then fetches the blobs, also for HEAD.
+- **I looked in the wrong process.** From 1 to 4 units at a fixed rate, the gateways' cost rises from about 72 to 97 µs, and that of storage from about 75 to 152. One unit keeps the bucket in one group,
+  whereas balance needs three active groups in each cell, each with its own Raft batches and fsyncs. The next things to try are one active group per cell, and one log fsync for all of a node's groups.
+- **At 16 units, two to four gateways set the rate.** They collected 14,000 to 16,600 connections, against a median of about 5,000, and retransmitted up to 71,000 segments in 16 s, against a median of about 100.
+  The generator picks gateways at random, so its connections collect at a slow one, up to that gateway's limit of 16,384. TCP's backoff would explain waits of many seconds without a fault.
+  Whether the tunnel or the gateway's kernel dropped the packets is not known.
+
+## Late writes at 16 units
+
+The four 16-unit runs reported **333 late writes** (53, 141, 126 and 13), and no other kind of violation. In each, an attempt that the generator had abandoned after 15 s undid a later write. The generator sends no invocation ID.
+The likely cause is that the packet loss above delivered the request before its FIN, which is the [documented limit](../docs/guarantees.md). That was not traced, and the plain option was not run under this overload.
+No run with 1 or 4 units had a violation.
+
+## Decision
+
+Keep the plain path. Neither option showed a gain beyond the noise that pays for its code, and cells cost latency. Both are in the history, in the commits
+"Forward a busy gateway's requests to the owner of their cell" and "Add direct access as an alternative to cells". Neither was simulated, and a gateway's death was not measured.
