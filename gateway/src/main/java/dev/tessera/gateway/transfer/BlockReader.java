@@ -160,7 +160,7 @@ final class BlockReader {
     resources
         .budgets()
         .minimumBlocks()
-        .reserveBytes(limitChunkBytes((int) minBlockBytes - blockBytes), false, resources.loop())
+        .reserveBytes(limitChunkBytes((int) minBlockBytes - blockBytes), null, resources.loop())
         .whenComplete((reservation, failure) -> {
           if (failure == null) {
             readChunk(reservation);

@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,8 @@ public final class ContentWriter {
 
   private byte[] inlineBytes = NO_BYTES;
   private long size;
+  private @Nullable Long urgentSinceNanos;
+  private long urgentOffset;
   private int blocksInFlight;
 
   /**
@@ -179,13 +182,23 @@ public final class ContentWriter {
     if (reader.isFinished() && size <= BlobRef.MAX_SMALL_LENGTH) {
       return resources.blobs().writeBlob(block);
     }
-    // Only a wait near the end counts toward the ReadDelay and the write's deadline.
-    boolean urgent =
-        source.getLength() - offset <= ReadDelay.MAX_BUFFERED_BYTES + 2L * BlobRef.MAX_LENGTH;
+    // Waits near the end count toward the ReadDelay and the deadline, so ends are stored in turn.
+    // Content of unknown length may end anywhere, and takes a new turn for each such span.
+    if ((urgentSinceNanos == null || offset - urgentOffset > 2 * ReadDelay.MAX_BUFFERED_BYTES)
+        && source.getLength() - size <= ReadDelay.MAX_BUFFERED_BYTES + BlobRef.MAX_LENGTH / 2) {
+      urgentSinceNanos = resources.loop().ticker().nanoTime();
+      urgentOffset = offset;
+    }
+    if (reader.isFinished()) {
+      // The deadline is running, so this passes every block that can still meet its ReadDelay.
+      urgentSinceNanos =
+          resources.loop().ticker().nanoTime()
+              - TimeUnit.MILLISECONDS.toNanos(ReadDelay.MAX_DELAY_MILLIS);
+    }
     return resources
         .budgets()
         .writeWindow()
-        .submitWrite(block, urgent, resources.loop(), resources.blobs()::writeBlob);
+        .submitWrite(block, urgentSinceNanos, resources.loop(), resources.blobs()::writeBlob);
   }
 
   private void finishBlock(BlockReader.Block block, @Nullable Throwable failure) {

@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.s3.S3Error;
 import io.netty.util.concurrent.EventExecutor;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -15,13 +17,15 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryBudget {
   private static final long MAX_WAIT_MILLIS = 20_000;
 
-  /** Other waiters wait this many times as long as urgent ones, so they cannot starve. */
-  private static final int URGENT_WEIGHT = 8;
+  /** An ordinary waiter goes first once it has waited this many times as long as any urgent one. */
+  private static final int URGENT_WEIGHT = 2;
 
-  private final SequencedSet<Waiter> urgentWaiters = new LinkedHashSet<>();
+  private final SequencedSet<Waiter> urgentWaiters =
+      new TreeSet<>(Comparator.comparingLong(Waiter::startNanos).thenComparingLong(Waiter::id));
   private final SequencedSet<Waiter> otherWaiters = new LinkedHashSet<>();
   private volatile long capacityBytes;
   private volatile long reservedBytes;
+  private long nextWaiterId;
 
   /** Reserved bytes, of no budget if it is null. The holder calls {@link #release} exactly once. */
   public record Reservation(@Nullable MemoryBudget budget, int byteCount) {
@@ -33,7 +37,11 @@ public final class MemoryBudget {
   }
 
   private record Waiter(
-      int byteCount, long startNanos, EventExecutor loop, CompletableFuture<Reservation> result) {}
+      long id,
+      int byteCount,
+      long startNanos,
+      EventExecutor loop,
+      CompletableFuture<Reservation> result) {}
 
   public MemoryBudget(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -62,17 +70,20 @@ public final class MemoryBudget {
   }
 
   /**
-   * Reserves {@code byteCount} bytes. Waiters of equal urgency are served in arrival order. The
-   * future completes on {@code loop}, the calling thread.
+   * Reserves {@code byteCount} bytes. The future completes on {@code loop}, the calling thread.
+   *
+   * @param urgentSinceNanos the time by which urgent waiters are ordered, or null for arrival order
    */
-  CompletableFuture<Reservation> reserveBytes(int byteCount, boolean urgent, EventExecutor loop) {
+  CompletableFuture<Reservation> reserveBytes(
+      int byteCount, @Nullable Long urgentSinceNanos, EventExecutor loop) {
     Waiter waiter;
     synchronized (this) {
       if (!hasWaiters() && tryReserveBytes(byteCount)) {
         return completedFuture(new Reservation(this, byteCount));
       }
-      waiter = new Waiter(byteCount, loop.ticker().nanoTime(), loop, new CompletableFuture<>());
-      (urgent ? urgentWaiters : otherWaiters).add(waiter);
+      long startNanos = urgentSinceNanos != null ? urgentSinceNanos : loop.ticker().nanoTime();
+      waiter = new Waiter(nextWaiterId++, byteCount, startNanos, loop, new CompletableFuture<>());
+      (urgentSinceNanos != null ? urgentWaiters : otherWaiters).add(waiter);
     }
     Future<?> timeout =
         loop.schedule(() -> expireWaiter(waiter), MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS);

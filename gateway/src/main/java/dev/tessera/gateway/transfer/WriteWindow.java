@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the bytes of large uploads that a gateway has in flight to storage nodes. The limit
@@ -52,12 +53,12 @@ public final class WriteWindow {
    */
   <T> CompletableFuture<T> submitWrite(
       ByteBuf block,
-      boolean urgent,
+      @Nullable Long urgentSinceNanos,
       EventExecutor loop,
       Function<ByteBuf, CompletableFuture<T>> write) {
     int byteCount = block.readableBytes();
     return budget
-        .reserveBytes(byteCount, urgent, loop)
+        .reserveBytes(byteCount, urgentSinceNanos, loop)
         .whenComplete((_, failure) -> {
           if (failure != null) {
             block.release();

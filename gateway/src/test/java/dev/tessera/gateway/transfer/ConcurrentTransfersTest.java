@@ -71,7 +71,7 @@ class ConcurrentTransfersTest {
   @Test
   void limitsTheBlobsOfAPartWhileMemoryIsExhausted() {
     var reservation =
-        budgets.uploads().reserveBytes(32 * MIB, false, channel.eventLoop()).resultNow();
+        budgets.uploads().reserveBytes(32 * MIB, null, channel.eventLoop()).resultNow();
 
     Content first =
         waitForResult(startUpload(new Source(5 * MIB, MIB, Integer.MAX_VALUE), Limits.ofPart(1)));
@@ -113,6 +113,10 @@ class ConcurrentTransfersTest {
     advanceMillis(1000);
 
     assertThat(sources).noneMatch(Source::isFinished);
+
+    var shortUpload = startUpload(512 << 10, FAST_BYTES_PER_MILLI);
+    advanceMillis(2100);
+    assertThat(shortUpload).as("a fully read body passes the backlog").isCompleted();
 
     storage.latencyMillis = 5;
     uploads.forEach(upload -> checkContent(waitForResult(upload), 3 * MIB));

@@ -15,9 +15,9 @@ class MemoryBudgetTest {
   void servesWaitersInOrderWithinTheCapacity() {
     EventExecutor loop = new DefaultEventExecutor();
     MemoryBudget budget = new MemoryBudget(100);
-    var first = budget.reserveBytes(60, false, loop).resultNow();
-    var large = budget.reserveBytes(95, false, loop);
-    var small = budget.reserveBytes(10, false, loop);
+    var first = budget.reserveBytes(60, null, loop).resultNow();
+    var large = budget.reserveBytes(95, null, loop);
+    var small = budget.reserveBytes(10, null, loop);
     assertThat(budget.getReservedBytes()).isEqualTo(60);
     first.release();
     assertThat(budget.getReservedBytes()).isEqualTo(95);
@@ -29,16 +29,17 @@ class MemoryBudgetTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"6, true", "8, false"})
-  void prefersAnUrgentWaiterUnlessAnotherHasWaitedEightTimesAsLong(
+  @CsvSource({"0, true", "2, false"})
+  void prefersAnUrgentWaiterUnlessAnotherHasWaitedTwiceAsLong(
       int delaySeconds, boolean urgentIsFirst) {
     EmbeddedChannel channel = new EmbeddedChannel();
     channel.freezeTime();
     MemoryBudget budget = new MemoryBudget(100);
-    var holder = budget.reserveBytes(100, false, channel.eventLoop()).resultNow();
-    var other = budget.reserveBytes(100, false, channel.eventLoop());
+    var holder = budget.reserveBytes(100, null, channel.eventLoop()).resultNow();
+    var other = budget.reserveBytes(100, null, channel.eventLoop());
     channel.advanceTimeBy(delaySeconds, TimeUnit.SECONDS);
-    var urgent = budget.reserveBytes(100, true, channel.eventLoop());
+    var urgent =
+        budget.reserveBytes(100, channel.eventLoop().ticker().nanoTime(), channel.eventLoop());
     channel.advanceTimeBy(1, TimeUnit.SECONDS);
 
     holder.release();
