@@ -59,6 +59,6 @@ Parsing GET and HEAD in place, which would address the second row, was not built
 ## What is not solved
 
 - **Stalls still reach cached reads.** In 30 minutes at 120,000/s there were five episodes of 3 to 35 s with requests of up to 2.2 s, HEAD and LIST included. The reads' wait in the generator had a p99 of 224 ms, so they lacked connections.
-  We suspect that GETs of uncached blobs wait for the stalled disk and fill the pool, also because one miss delays its whole batch. That was not traced, and the machine ran some builds meanwhile.
+  GETs of uncached blobs wait for a stalled disk and fill the pool, as [an injected stall](slow-clients.md#stalled-disks-and-cached-reads) later showed.
 - A storage node once logged an exception from `readSmallBlobs`, in a run with io_uring whose logs were not kept. It did not recur in the 30 minutes.
 - **Writes set the rate within the limits.** At 120,000/s the reads held their limit in two runs of three, but in one of those, three slow seconds raised the write p99 to 59 ms. They were not traced.
