@@ -330,13 +330,15 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
       voters = entry.voterChange().apply(voters.isEmpty() ? group.getInitialVoters() : voters);
     } else if (entry.command() != null) {
       result = stateMachine.apply(appliedIndex, entry.term(), entry.command());
+    } else if (voters.isEmpty()) {
+      // In JRaft, the first entry of a term carries the configuration to every replica.
+      voters = group.getInitialVoters();
     }
     if (equals(entry.proposer())) {
       entry.result().complete(result);
       pendingProposals.removeIf(CompletableFuture::isDone);
     }
     if (appliedIndex == termStartIndex) {
-      voters = voters.isEmpty() ? group.getInitialVoters() : voters;
       stopLeading();
       startLeadingIfCaughtUp();
     }
