@@ -26,6 +26,8 @@ import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.raft.jraft.RaftSettings;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.netty.EventLoops;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
@@ -89,8 +91,8 @@ public final class StorageNode extends NodeCommand {
   }
 
   @Override
-  int getServerThreadCount() {
-    return capacity.threadCount;
+  EventLoopGroup createServerLoops() {
+    return EventLoops.createGroup("rpc", capacity.threadCount);
   }
 
   @Override

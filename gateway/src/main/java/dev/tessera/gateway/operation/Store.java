@@ -1,7 +1,5 @@
 package dev.tessera.gateway.operation;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.tessera.gateway.admission.Admission;
 import dev.tessera.gateway.admission.WritePermit;
 import dev.tessera.gateway.metadata.MetadataClient;
@@ -12,10 +10,12 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.AuditEvent;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
+import dev.tessera.rpc.Futures;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.payload.ByteSource;
 import dev.tessera.s3.payload.PayloadDigests;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -51,23 +51,25 @@ record Store(
     return withPermit(
         request,
         name,
-        permit -> {
+        (_, permit) -> {
           permit.beginWait();
           return write.get();
         });
   }
 
   private <T> CompletableFuture<T> withPermit(
-      Request request, String name, Function<WritePermit, CompletableFuture<T>> write) {
+      Request request,
+      String name,
+      BiFunction<ObjectKey, WritePermit, CompletableFuture<T>> write) {
     return buckets
         .resolveBucket(request.head.bucket())
         .thenCompose(bucket -> {
-          WritePermit permit = admission.admitWrite(ObjectKey.of(bucket.id(), name));
+          ObjectKey key = ObjectKey.of(bucket.id(), name);
+          WritePermit permit = admission.admitWrite(key);
           if (permit == null) {
             throw Failures.createSlowDown();
           }
-          return completedFuture(permit)
-              .thenCompose(write)
+          return Futures.startOperation(() -> write.apply(key, permit))
               .whenComplete((_, failure) -> permit.release(failure == null));
         });
   }
@@ -130,10 +132,10 @@ record Store(
     return withPermit(
         request,
         name,
-        permit -> {
+        (key, permit) -> {
           Runnable endUpload = transfers.blobs().beginUpload();
           return ContentWriter.writeContent(
-                  transfers,
+                  transfers.bindToObject(key, source.getLength()),
                   source,
                   digests,
                   request.exchange.getBody()::getTrailers,

@@ -128,6 +128,7 @@ final class ClientConnection extends FrameReader {
               + " and queuedBytes="
               + writer.getQueuedBytes());
     }
+    writer.setLane(method.lane());
     writer.write(++lastCallId, method.id(), method.requestCodec(), request);
     return calls.add(lastCallId, method, timeoutMillis);
   }

@@ -1,5 +1,6 @@
 package dev.tessera.rpc.netty;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -15,7 +16,7 @@ public final class EventLoops {
 
   /** Returns {@code threadCount} event loops on daemon threads. */
   public static EventLoopGroup createGroup(String name, int threadCount) {
-    return createGroup(name, threadCount, EpollIoHandler.newFactory());
+    return new PacedGroup(name, threadCount, EpollIoHandler.newFactory(), () -> 0);
   }
 
   /**
@@ -30,16 +31,24 @@ public final class EventLoops {
   public static EventLoopGroup createPollingGroup(
       String name, int threadCount, IntSupplier pacingLevel) {
     IoHandlerFactory factory = EpollIoHandler.newFactory();
-    return createGroup(
+    return new PacedGroup(
         name,
         threadCount,
-        executor -> new PollingIoHandler(factory.newHandler(executor), pacingLevel));
+        executor -> new PollingIoHandler(factory.newHandler(executor), pacingLevel),
+        pacingLevel);
   }
 
-  private static EventLoopGroup createGroup(
-      String name, int threadCount, IoHandlerFactory factory) {
-    return new MultiThreadIoEventLoopGroup(
-        threadCount, new DefaultThreadFactory(name, true), factory);
+  static IntSupplier getPacingLevel(EventLoop loop) {
+    return loop.parent() instanceof PacedGroup group ? group.pacingLevel : () -> 0;
+  }
+
+  private static final class PacedGroup extends MultiThreadIoEventLoopGroup {
+    private final IntSupplier pacingLevel;
+
+    PacedGroup(String name, int threadCount, IoHandlerFactory factory, IntSupplier pacingLevel) {
+      super(threadCount, new DefaultThreadFactory(name, true), factory);
+      this.pacingLevel = pacingLevel;
+    }
   }
 
   public static Class<? extends ServerChannel> getServerChannelType() {
