@@ -3,6 +3,7 @@ package dev.tessera.node;
 import dev.tessera.cache.BlobCache;
 import dev.tessera.coordinator.client.CoordinatorClient;
 import dev.tessera.gateway.blob.ReplicatedBlobClient;
+import dev.tessera.gateway.forward.DirectAccess;
 import dev.tessera.gateway.forward.Forwarder;
 import dev.tessera.gateway.forward.ForwardingClients;
 import dev.tessera.gateway.forward.OwnerService;
@@ -80,7 +81,14 @@ final class GatewayBackends {
         events -> coordinator.appendAuditEvents(loop.scheduler(), events));
   }
 
-  private OwnerService startOwnerService(RpcLoop loop) {
+  private OwnerService startOwnerService(RpcLoop plain) {
+    RpcLoop loop =
+        DirectAccess.ENABLED
+            ? new RpcLoop(
+                plain.scheduler(),
+                DirectAccess.decorateClient(plain.client(), blobCache),
+                plain.random())
+            : plain;
     Supplier<Ownership> ownerships = followOwnership();
     ReplicatedBlobClient blobs = createBlobClient(loop);
     blobs.preferNodes(() -> ownerships.get().getOwnedNodes());

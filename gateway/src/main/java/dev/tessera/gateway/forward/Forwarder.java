@@ -90,7 +90,9 @@ public final class Forwarder {
                 groupFinder.applyAsInt(call.key()), KeyHashes.hashParent(call.key())),
             ownership.getOwnerCount(),
             index -> ownership.isLive(index) && isResponsive(ownership.getAddress(index)));
-    if (ownerIndex == OwnerSelector.NO_OWNER || ownership.isSelf(ownerIndex)) {
+    if (DirectAccess.ENABLED
+        || ownerIndex == OwnerSelector.NO_OWNER
+        || ownership.isSelf(ownerIndex)) {
       Futures.onComplete(
           call.handler().apply(localService, call.request()),
           call.onResult(),
