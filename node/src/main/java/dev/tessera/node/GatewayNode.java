@@ -2,12 +2,17 @@ package dev.tessera.node;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.cache.BlobCache;
 import dev.tessera.command.config.Converters;
 import dev.tessera.command.config.Settings;
 import dev.tessera.coordinator.client.CoordinatorClient;
 import dev.tessera.gateway.Gateway;
 import dev.tessera.gateway.GatewaySettings;
+import dev.tessera.gateway.blob.ReplicatedBlobClient;
 import dev.tessera.gateway.metadata.GroupDirectory;
+import dev.tessera.gateway.metadata.MetadataCache;
+import dev.tessera.gateway.metadata.ValidatingMetadataClient;
+import dev.tessera.gateway.operation.Backends;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
@@ -18,8 +23,12 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.netty.Addresses;
 import dev.tessera.rpc.netty.EventLoops;
-import io.netty.channel.EventLoopGroup;
+import dev.tessera.rpc.netty.NettyScheduler;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -27,6 +36,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,14 +46,13 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 
-/** Assembles a gateway. */
+/** Assembles a gateway. Each event loop has its own clients, and all share the caches. */
 @Command(
     name = "gateway",
     description = "Run a gateway, which serves the S3 API from its cache and from storage nodes.")
 public final class GatewayNode extends NodeCommand {
   private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
   private static final Duration MAX_LISTEN_DELAY = Duration.ofSeconds(5);
-  private static final int S3_LOOPS_PER_RPC_LOOP = 4;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   @Option(
@@ -83,8 +93,6 @@ public final class GatewayNode extends NodeCommand {
 
   @Mixin CapacityOptions capacity = new CapacityOptions();
 
-  private final CompletableFuture<Gateway> createdGateway = new CompletableFuture<>();
-
   GatewayNode() {
     super(NodeInfo.Role.GATEWAY, 7400);
   }
@@ -104,36 +112,24 @@ public final class GatewayNode extends NodeCommand {
   }
 
   @Override
-  EventLoopGroup createServerLoops() {
-    return EventLoops.createPollingGroup(
-        "rpc", Math.ceilDiv(capacity.threadCount, S3_LOOPS_PER_RPC_LOOP), this::getPacingLevel);
-  }
-
-  private int getPacingLevel() {
-    return createdGateway.isDone() ? createdGateway.resultNow().getPacingLevel() : 0;
-  }
-
-  @Override
   void startRole(Node node) throws IOException, InterruptedException {
     RpcLoop controlLoop = node.shareServerLoop();
     NodeRef self = node.drawIdentity();
     CoordinatorClient coordinator = node.createCoordinatorClient(controlLoop, self);
-
+    CompletableFuture<Gateway> createdGateway = new CompletableFuture<>();
     GroupDirectory directory =
         new GroupDirectory(
             controlLoop.scheduler(),
             controlLoop.client(),
             coordinator::getMap,
             () -> createdGateway.thenCompose(Gateway::closeAllConnections));
-
-    EventLoopGroup s3Loops =
-        EventLoops.createPollingGroup("s3", capacity.threadCount, this::getPacingLevel);
+    IntSupplier pacingLevel =
+        () -> createdGateway.isDone() ? createdGateway.resultNow().getPacingLevel() : 0;
     Gateway gateway =
         new Gateway(
             createSettings(),
-            s3Loops,
-            new GatewayBackends(node, coordinator, directory, s3Loops, capacity.cacheBytes)
-                ::createBackends,
+            EventLoops.createPollingGroup("s3", capacity.threadCount, pacingLevel),
+            createBackendFactory(node, coordinator, directory, pacingLevel),
             id -> findAccessKey(coordinator, id),
             node.getMeters());
     createdGateway.complete(gateway);
@@ -194,6 +190,34 @@ public final class GatewayNode extends NodeCommand {
       }
       throw exception;
     }
+  }
+
+  private Function<EventLoop, Backends> createBackendFactory(
+      Node node, CoordinatorClient coordinator, GroupDirectory directory, IntSupplier pacingLevel) {
+    MeterRegistry meters = node.getMeters();
+    MetadataCache metadataCache =
+        new MetadataCache(capacity.cacheBytes / 3, Arena.global(), meters);
+    BlobCache blobCache = new BlobCache(capacity.cacheBytes / 3 * 2);
+    Gauge.builder("tessera.cache.bytes", blobCache::getAllocatedBytes)
+        .tag("cache", "blobs")
+        .register(meters);
+    return eventLoop -> {
+      RpcLoop loop = node.wrapLoop(new NettyScheduler(eventLoop, pacingLevel));
+      return new Backends(
+          new ValidatingMetadataClient(
+              loop.scheduler(), loop.client(), directory, metadataCache, loop.random(), meters),
+          new ReplicatedBlobClient(
+              loop.scheduler(),
+              loop.client(),
+              loop.random(),
+              coordinator::getMap,
+              () -> coordinator.refreshState(loop.scheduler()),
+              blobCache,
+              meters),
+          coordinator.createBucketRegistry(loop.scheduler()),
+          () -> coordinator.refreshState(loop.scheduler()),
+          events -> coordinator.appendAuditEvents(loop.scheduler(), events));
+    };
   }
 
   private static @Nullable AccessKey findAccessKey(CoordinatorClient coordinator, String id) {

@@ -15,6 +15,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.WireVersions;
 import dev.tessera.rpc.netty.Addresses;
 import dev.tessera.rpc.netty.ClusterCredentials;
+import dev.tessera.rpc.netty.EventLoops;
 import dev.tessera.rpc.netty.NettyRpcServer;
 import dev.tessera.rpc.netty.NettyScheduler;
 import dev.tessera.witness.WitnessService;
@@ -27,13 +28,11 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
@@ -75,7 +74,7 @@ final class Node {
   private final HeartbeatDetector detector;
   private volatile @Nullable NodeIdentity diskIdentity;
 
-  Node(Description description, ClusterCredentials credentials, EventLoopGroup serverLoops)
+  Node(Description description, ClusterCredentials credentials, int serverThreadCount)
       throws IOException {
     this.description = description;
     this.credentials = credentials;
@@ -83,7 +82,7 @@ final class Node {
     RpcLoop detectorLoop = RpcLoop.start("failure-detector", credentials);
     detector = new HeartbeatDetector(detectorLoop.scheduler(), detectorLoop.client());
     detector.start();
-    this.serverLoops = serverLoops;
+    serverLoops = EventLoops.createGroup("rpc", serverThreadCount);
     server = new NettyRpcServer(serverLoops, description.listenAddress(), credentials);
     server.setRoleName(description.role().name().toLowerCase(Locale.ROOT));
     // A halting JVM keeps its sockets open for 300 ms, and peers would wait for a timeout.
@@ -122,12 +121,6 @@ final class Node {
   /** Returns one of the loops that serve incoming connections. */
   RpcLoop shareServerLoop() {
     return wrapLoop(new NettyScheduler(serverLoops.next()));
-  }
-
-  List<RpcLoop> shareAllServerLoops() {
-    List<RpcLoop> loops = new ArrayList<>();
-    serverLoops.forEach(loop -> loops.add(wrapLoop(new NettyScheduler((EventLoop) loop))));
-    return loops;
   }
 
   RpcLoop wrapLoop(NettyScheduler scheduler) {

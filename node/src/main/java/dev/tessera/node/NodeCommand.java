@@ -9,8 +9,6 @@ import dev.tessera.command.logging.Logging;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.rpc.netty.Addresses;
 import dev.tessera.rpc.netty.ClusterCredentials;
-import dev.tessera.rpc.netty.EventLoops;
-import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -87,9 +85,9 @@ public abstract class NodeCommand implements Callable<Integer> {
   /** Checks the role's own settings, before anything is opened. */
   void validateSettings(CommandSpec commandSpec, Node.Description description) {}
 
-  /** Returns the event loops that serve incoming RPC connections. */
-  EventLoopGroup createServerLoops() {
-    return EventLoops.createGroup("rpc", 1);
+  /** Returns the number of event loops that serve incoming RPC connections. */
+  int getServerThreadCount() {
+    return 1;
   }
 
   /** Returns the role's classes that have slow static initializers. */
@@ -107,7 +105,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     Logging.configureNode(logFormat, logLevel);
     Thread.setDefaultUncaughtExceptionHandler(Lifecycle::haltOnDefect);
     ClassPreloader.startInitializers(listPreloadedClasses());
-    Node node = new Node(description, credentials, createServerLoops());
+    Node node = new Node(description, credentials, getServerThreadCount());
     new CredentialsReloader(membership.getCredentialsFile(commandSpec), credentials).start();
     startRole(node);
     LOG.info(

@@ -4,15 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tessera.blob.BlobService;
-import dev.tessera.cache.BlobCache;
 import dev.tessera.command.config.Converters;
 import dev.tessera.command.config.Settings;
 import dev.tessera.coordinator.RecordFile;
 import dev.tessera.coordinator.client.CoordinatorClient;
 import dev.tessera.disk.store.StoreOptions;
-import dev.tessera.gateway.blob.BlobClient;
-import dev.tessera.gateway.blob.ReplicatedBlobClient;
-import dev.tessera.gateway.forward.DirectAccess;
 import dev.tessera.metadata.GroupHost;
 import dev.tessera.metadata.MetadataService;
 import dev.tessera.metadata.PeerCatchUp;
@@ -30,11 +26,6 @@ import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.raft.jraft.RaftSettings;
 import dev.tessera.rpc.NodeRef;
-import dev.tessera.rpc.netty.EventLoops;
-import dev.tessera.rpc.netty.NettyScheduler;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.util.internal.ThreadExecutorMap;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
@@ -98,8 +89,8 @@ public final class StorageNode extends NodeCommand {
   }
 
   @Override
-  EventLoopGroup createServerLoops() {
-    return EventLoops.createGroup("rpc", capacity.threadCount);
+  int getServerThreadCount() {
+    return capacity.threadCount;
   }
 
   @Override
@@ -178,21 +169,7 @@ public final class StorageNode extends NodeCommand {
                 InstantSource.system(),
                 loop.random(),
                 node.getMeters()));
-    BlobCache cache = new BlobCache(capacity.cacheBytes / 4);
-    ThreadLocal<BlobClient> blobs =
-        ThreadLocal.withInitial(() -> {
-          RpcLoop current =
-              node.wrapLoop(new NettyScheduler((EventLoop) ThreadExecutorMap.currentExecutor()));
-          return new ReplicatedBlobClient(
-              current.scheduler(),
-              current.client(),
-              current.random(),
-              coordinator::getMap,
-              () -> coordinator.refreshState(current.scheduler()),
-              cache,
-              node.getMeters());
-        });
-    metadata.start(DirectAccess.decorateServer(node.getServer(), blobs::get));
+    metadata.start(node.getServer());
     new RestartService(metadata, disk.raftHost()).start(node.getServer());
     GroupHost groups =
         new GroupHost(metadata, disk.raftHost(), Node.startBlockingThread("group-host"));

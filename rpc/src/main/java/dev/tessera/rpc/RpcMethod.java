@@ -4,7 +4,7 @@ package dev.tessera.rpc;
  * One remote procedure.
  *
  * @param id the number on the wire: 1-19 Raft, 20-39 witness, 40-69 metadata, 70-99 blob, 100-139
- *     coordinator, 140-159 node administration, 160-169 gateway
+ *     coordinator, 140 and above node administration
  * @param lane the connection class; messages of different lanes never queue behind each other
  */
 public record RpcMethod<Q, R>(
@@ -14,20 +14,13 @@ public record RpcMethod<Q, R>(
     /** Small, latency-sensitive messages. */
     INTERACTIVE,
     /** Messages that can be megabytes long. */
-    BULK,
-    /** Small messages that a busy sender holds briefly, so that they share a packet. */
-    PACED
+    BULK
   }
 
   public static <Q, R> RpcMethod<Q, R> of(
       int id, String name, Class<Q> requestType, Class<R> responseType) {
     return new RpcMethod<>(
         id, name, Lane.INTERACTIVE, Codec.of(requestType), Codec.of(responseType));
-  }
-
-  /** Returns the same procedure on the {@link Lane#PACED} lane. */
-  public RpcMethod<Q, R> onPacedLane() {
-    return new RpcMethod<>(id, name, Lane.PACED, requestCodec, responseCodec);
   }
 
   /** Returns the same procedure on the {@link Lane#BULK} lane. */

@@ -1,6 +1,5 @@
 package dev.tessera.gateway.blob;
 
-import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -16,11 +15,6 @@ public interface BlobClient {
    * data}.
    */
   CompletableFuture<BlobRef> writeBlob(ByteBuf data);
-
-  /** Returns the client that writes the blobs of {@code key}, whose {@code size} may be unknown. */
-  default BlobClient bindToObject(ObjectKey key, long size) {
-    return this;
-  }
 
   /** Reads verified bytes of a blob, from the cache if possible. The caller releases the buffer. */
   CompletableFuture<ByteBuf> readBlob(BlobRef blob, int offset, int length);

@@ -9,7 +9,6 @@ import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
-import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.Counter;
@@ -22,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -36,7 +34,6 @@ public final class ReplicatedBlobClient implements BlobClient {
   private final BlobReader smallReader;
   private final BlobReader largeReader;
   private final LeaseRenewer leases;
-  private final VolumeSelector selector;
   private final Counter hitCounter;
   private final Counter missCounter;
 
@@ -63,7 +60,7 @@ public final class ReplicatedBlobClient implements BlobClient {
     this.cache = cache;
     VolumeDirectory directory = new VolumeDirectory(mapSupplier, mapRefresher);
     WriteTargets health = new WriteTargets(scheduler, client, directory);
-    selector = new VolumeSelector(scheduler, directory, health, random);
+    VolumeSelector selector = new VolumeSelector(scheduler, directory, health, random);
     WriteContext context = new WriteContext(scheduler, client, health, selector, generations);
     smallWriter = new BlobWriter(context, cache, BlobRef.SLOTS_PER_BATCH, random, metrics);
     largeWriter = new BlobWriter(context, cache, 1, random, metrics);
@@ -73,11 +70,6 @@ public final class ReplicatedBlobClient implements BlobClient {
     hitCounter = metrics.counter("tessera.blob.cache.hits");
     missCounter = metrics.counter("tessera.blob.cache.misses");
     scheduler.scheduleRepeating(BlobRpc.LEASE_RENEWAL_MILLIS, leases::renewLeases);
-  }
-
-  /** See {@link VolumeSelector#preferNodes}. */
-  public void preferNodes(Supplier<Set<NodeRef>> nodes) {
-    selector.preferNodes(nodes);
   }
 
   @Override

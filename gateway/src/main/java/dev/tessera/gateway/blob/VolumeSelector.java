@@ -9,10 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +44,6 @@ final class VolumeSelector {
   private Map<NodeRef, PeerState> unhealthyNodes = Map.of();
 
   private List<Target> targets = List.of();
-  private Supplier<Set<NodeRef>> preferredNodes = Set::of;
   private boolean full;
   private long mapVersion = -1;
   private long nextStateCheckMillis = Long.MIN_VALUE;
@@ -74,13 +70,6 @@ final class VolumeSelector {
     nextStateCheckMillis = Long.MIN_VALUE;
     refreshTargets();
     return drawTarget();
-  }
-
-  /**
-   * Among equally healthy volumes, prefers those on {@code nodes}, which follow the cluster map.
-   */
-  void preferNodes(Supplier<Set<NodeRef>> nodes) {
-    preferredNodes = nodes;
   }
 
   /** Returns whether every writable volume has a replica with a full disk. */
@@ -175,11 +164,6 @@ final class VolumeSelector {
         int skippedNodeId = worst == second ? 0 : nodes.removeLast().id();
         best.add(new Target(volume, nodes, skippedNodeId));
       }
-    }
-    Predicate<Target> isPreferred =
-        target -> preferredNodes.get().containsAll(target.volume().replicas());
-    if (best.stream().anyMatch(isPreferred)) {
-      best.removeIf(isPreferred.negate());
     }
     long multiplier = new SplittableRandom(seed + rotation).nextLong() | 1;
     best.sort(Comparator.comparingLong(target -> target.volume().id() * multiplier));

@@ -1,6 +1,5 @@
 package dev.tessera.gateway.metadata;
 
-import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.metadata.GroupStatus;
@@ -89,12 +88,6 @@ public final class GroupDirectory {
     return table.isComplete()
         && clusterMap.get().groups().stream()
             .allMatch(group -> clocks.getCurrent().groupClocks().containsKey(group.id()));
-  }
-
-  /** Returns the group that owns {@code key}, or 0 during its move. Callable from any thread. */
-  public int findGroupId(ObjectKey key) {
-    RoutingTable.Route route = table.findRoute(key);
-    return route == null ? 0 : route.groupId();
   }
 
   RoutingTable getTable() {

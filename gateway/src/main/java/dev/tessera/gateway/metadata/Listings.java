@@ -18,9 +18,9 @@ import java.util.stream.Stream;
  * Joins the segments of a listing that spans ranges. Each is validated, and they tile the interval.
  */
 final class Listings {
-  private final QueryReader reads;
+  private final ValidatedReads reads;
 
-  Listings(QueryReader reads) {
+  Listings(ValidatedReads reads) {
     this.reads = reads;
   }
 

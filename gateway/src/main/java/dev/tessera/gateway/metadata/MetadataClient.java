@@ -6,6 +6,8 @@ import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.ObjectPage;
+import dev.tessera.protocol.metadata.Query;
+import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.ObjectRecord;
 import java.util.List;
@@ -19,9 +21,12 @@ import java.util.function.Function;
  * ReadAbandonedException}, or with {@link RpcException}: {@code OVERLOADED} if load is shed,
  * otherwise {@code UNAVAILABLE}, after which a write may or may not have taken effect.
  */
-public interface MetadataClient extends QueryReader {
+public interface MetadataClient {
   /** Returns the latest version, which may be a delete marker. */
   CompletableFuture<Optional<ObjectRecord>> getObject(ObjectKey key, Requester requester);
+
+  /** Answers {@code query} for the part of its range that the owner of its first position holds. */
+  CompletableFuture<QueryResult> readQuery(Query query, Requester requester);
 
   /**
    * Lists up to {@code maxEntries} (at least 1) objects and common prefixes.

@@ -7,9 +7,4 @@ public interface Requester {
 
   /** Returns false once the result is no longer needed. Called on the request's event loop. */
   boolean isWaiting();
-
-  /** Returns whether the requester downloads the object, and accepts inline bytes for its blob. */
-  default boolean needsContent() {
-    return false;
-  }
 }

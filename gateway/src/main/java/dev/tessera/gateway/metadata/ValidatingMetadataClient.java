@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** The {@link MetadataClient} of one event loop. */
@@ -25,8 +24,7 @@ public final class ValidatingMetadataClient implements MetadataClient {
 
   private final GroupDirectory directory;
   private final MetadataCache cache;
-  private final ValidatedReads validatedReads;
-  private final QueryReader reads;
+  private final ValidatedReads reads;
   private final Listings listings;
   private final RoutedWrites writes;
 
@@ -41,23 +39,10 @@ public final class ValidatingMetadataClient implements MetadataClient {
       MetadataCache cache,
       RandomGenerator random,
       MeterRegistry metrics) {
-    this(scheduler, rpc, directory, cache, random, metrics, UnaryOperator.identity());
-  }
-
-  /** Like the above, with every query passing through the result of {@code readDecorator}. */
-  public ValidatingMetadataClient(
-      Scheduler scheduler,
-      RpcClient rpc,
-      GroupDirectory directory,
-      MetadataCache cache,
-      RandomGenerator random,
-      MeterRegistry metrics,
-      UnaryOperator<QueryReader> readDecorator) {
     GroupCalls calls = new GroupCalls(scheduler, rpc, directory);
     this.directory = directory;
     this.cache = cache;
-    this.validatedReads = new ValidatedReads(calls, cache, random, metrics);
-    this.reads = readDecorator.apply(validatedReads::readQuery);
+    this.reads = new ValidatedReads(calls, cache, random, metrics);
     this.listings = new Listings(reads);
     this.writes = new RoutedWrites(calls, random, this::cacheWrite);
   }
@@ -115,7 +100,7 @@ public final class ValidatingMetadataClient implements MetadataClient {
 
   /** Saves the refill when a client reads back what it wrote. */
   private void cacheWrite(int groupId, long version, Mutation mutation, MutationResult result) {
-    validatedReads.observeCommit(groupId, version);
+    reads.observeCommit(groupId, version);
     if (mutation instanceof Mutation.PutObject put) {
       cache.putEntry(
           new Query.GetObject(put.key()),

@@ -13,7 +13,6 @@ import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
 import dev.tessera.s3.auth.PayloadSigning;
 import dev.tessera.s3.server.Exchange;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,13 +46,6 @@ final class Request implements Requester {
   @Override
   public boolean isWaiting() {
     return exchange.isConnected();
-  }
-
-  @Override
-  public boolean needsContent() {
-    return operation == Operation.GET_OBJECT
-        && !head.headers().contains(HttpHeaderNames.IF_NONE_MATCH)
-        && !head.headers().contains(HttpHeaderNames.IF_MODIFIED_SINCE);
   }
 
   WriteSource createWriteSource(@Nullable Invocation invocation) {

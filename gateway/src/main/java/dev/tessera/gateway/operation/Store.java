@@ -1,5 +1,7 @@
 package dev.tessera.gateway.operation;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.tessera.gateway.admission.Admission;
 import dev.tessera.gateway.admission.WritePermit;
 import dev.tessera.gateway.metadata.MetadataClient;
@@ -10,12 +12,10 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.AuditEvent;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
-import dev.tessera.rpc.Futures;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.payload.ByteSource;
 import dev.tessera.s3.payload.PayloadDigests;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -51,25 +51,23 @@ record Store(
     return withPermit(
         request,
         name,
-        (_, permit) -> {
+        permit -> {
           permit.beginWait();
           return write.get();
         });
   }
 
   private <T> CompletableFuture<T> withPermit(
-      Request request,
-      String name,
-      BiFunction<ObjectKey, WritePermit, CompletableFuture<T>> write) {
+      Request request, String name, Function<WritePermit, CompletableFuture<T>> write) {
     return buckets
         .resolveBucket(request.head.bucket())
         .thenCompose(bucket -> {
-          ObjectKey key = ObjectKey.of(bucket.id(), name);
-          WritePermit permit = admission.admitWrite(key);
+          WritePermit permit = admission.admitWrite(ObjectKey.of(bucket.id(), name));
           if (permit == null) {
             throw Failures.createSlowDown();
           }
-          return Futures.startOperation(() -> write.apply(key, permit))
+          return completedFuture(permit)
+              .thenCompose(write)
               .whenComplete((_, failure) -> permit.release(failure == null));
         });
   }
@@ -132,10 +130,10 @@ record Store(
     return withPermit(
         request,
         name,
-        (key, permit) -> {
+        permit -> {
           Runnable endUpload = transfers.blobs().beginUpload();
           return ContentWriter.writeContent(
-                  transfers.bindToObject(key, source.getLength()),
+                  transfers,
                   source,
                   digests,
                   request.exchange.getBody()::getTrailers,

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.blob.BlobClient;
 import dev.tessera.gateway.transfer.MemoryBudget.Reservation;
-import dev.tessera.protocol.ObjectKey;
 import dev.tessera.s3.server.S3Response;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
@@ -32,11 +31,6 @@ public record TransferResources(
     return byteCount <= TransferBudgets.MAX_UNRESERVED_BYTES
         ? completedFuture(new Reservation(null, byteCount))
         : budgets.requestDocuments().reserveBytes(byteCount, null, loop);
-  }
-
-  /** See {@link BlobClient#bindToObject}. */
-  public TransferResources bindToObject(ObjectKey key, long size) {
-    return new TransferResources(loop, blobs.bindToObject(key, size), budgets, workers);
   }
 
   /** Accounts for the XML body of {@code response} until it is sent. Returns whether it fits. */

@@ -59,10 +59,6 @@ public record ObjectRecord(
     return new ObjectRecord(newSummary, content, headers, tags, checksum, multipart, version, lock);
   }
 
-  public ObjectRecord withContent(Content newContent) {
-    return new ObjectRecord(summary, newContent, headers, tags, checksum, multipart, version, lock);
-  }
-
   public ObjectRecord withTags(List<Attribute> newTags) {
     return new ObjectRecord(summary, content, headers, newTags, checksum, multipart, version, lock);
   }

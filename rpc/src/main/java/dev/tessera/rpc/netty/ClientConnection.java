@@ -128,7 +128,6 @@ final class ClientConnection extends FrameReader {
               + " and queuedBytes="
               + writer.getQueuedBytes());
     }
-    writer.setLane(method.lane());
     writer.write(++lastCallId, method.id(), method.requestCodec(), request);
     return calls.add(lastCallId, method, timeoutMillis);
   }

@@ -1,6 +1,5 @@
 package dev.tessera.rpc.netty;
 
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -16,7 +15,7 @@ public final class EventLoops {
 
   /** Returns {@code threadCount} event loops on daemon threads. */
   public static EventLoopGroup createGroup(String name, int threadCount) {
-    return new PacedGroup(name, threadCount, EpollIoHandler.newFactory(), () -> 0);
+    return createGroup(name, threadCount, EpollIoHandler.newFactory());
   }
 
   /**
@@ -31,24 +30,16 @@ public final class EventLoops {
   public static EventLoopGroup createPollingGroup(
       String name, int threadCount, IntSupplier pacingLevel) {
     IoHandlerFactory factory = EpollIoHandler.newFactory();
-    return new PacedGroup(
+    return createGroup(
         name,
         threadCount,
-        executor -> new PollingIoHandler(factory.newHandler(executor), pacingLevel),
-        pacingLevel);
+        executor -> new PollingIoHandler(factory.newHandler(executor), pacingLevel));
   }
 
-  static IntSupplier getPacingLevel(EventLoop loop) {
-    return loop.parent() instanceof PacedGroup group ? group.pacingLevel : () -> 0;
-  }
-
-  private static final class PacedGroup extends MultiThreadIoEventLoopGroup {
-    private final IntSupplier pacingLevel;
-
-    PacedGroup(String name, int threadCount, IoHandlerFactory factory, IntSupplier pacingLevel) {
-      super(threadCount, new DefaultThreadFactory(name, true), factory);
-      this.pacingLevel = pacingLevel;
-    }
+  private static EventLoopGroup createGroup(
+      String name, int threadCount, IoHandlerFactory factory) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, new DefaultThreadFactory(name, true), factory);
   }
 
   public static Class<? extends ServerChannel> getServerChannelType() {

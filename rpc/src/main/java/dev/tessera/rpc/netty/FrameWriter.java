@@ -4,7 +4,6 @@ import dev.tessera.rpc.Codec;
 import dev.tessera.rpc.FileRange;
 import dev.tessera.rpc.RawPayload;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.RpcMethod;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -42,9 +41,6 @@ final class FrameWriter {
   /** A fuller buffer goes to the channel, so that growing it never copies much. */
   private static final int BATCH_BYTES = 32 << 10;
 
-  /** The least time between two flushes of a paced connection, for each pacing level. */
-  private static final long FLUSH_INTERVAL_MILLIS = Long.getLong("tessera.flushMillis", 2);
-
   private final NettyScheduler scheduler;
   private final Runnable flushTask = this::flush;
   private final ArrayDeque<ReferenceCounted> batches = new ArrayDeque<>();
@@ -52,8 +48,6 @@ final class FrameWriter {
   private long queuedBytes;
   private boolean isFlushScheduled;
   private boolean isClosed;
-  private boolean isPaced;
-  private long nextFlushMillis = Long.MIN_VALUE;
 
   FrameWriter(NettyScheduler scheduler) {
     this.scheduler = scheduler;
@@ -63,10 +57,6 @@ final class FrameWriter {
   void attach(Channel authenticatedChannel) {
     channel = authenticatedChannel;
     flush();
-  }
-
-  void setLane(RpcMethod.Lane lane) {
-    isPaced = lane == RpcMethod.Lane.PACED;
   }
 
   /** Returns the number of bytes that the socket has not accepted yet. */
@@ -93,11 +83,7 @@ final class FrameWriter {
     batches.add(frame);
     if (!isFlushScheduled) {
       isFlushScheduled = true;
-      if (isPaced && scheduler.getMillis() < nextFlushMillis) {
-        scheduler.schedule(nextFlushMillis - scheduler.getMillis(), flushTask);
-      } else {
-        scheduler.execute(flushTask);
-      }
+      scheduler.execute(flushTask);
     }
   }
 
@@ -193,9 +179,6 @@ final class FrameWriter {
       channel.write(batch).addListener(_ -> queuedBytes -= batchBytes);
     }
     channel.flush();
-    if (isPaced) {
-      nextFlushMillis = scheduler.getMillis() + FLUSH_INTERVAL_MILLIS * scheduler.getPacingLevel();
-    }
   }
 
   void close() {

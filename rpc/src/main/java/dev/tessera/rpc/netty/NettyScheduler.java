@@ -18,7 +18,11 @@ public final class NettyScheduler implements Scheduler {
   private final IntSupplier pacingLevel;
 
   public NettyScheduler(EventLoop eventLoop) {
-    this.pacingLevel = EventLoops.getPacingLevel(eventLoop);
+    this(eventLoop, () -> 0);
+  }
+
+  public NettyScheduler(EventLoop eventLoop, IntSupplier pacingLevel) {
+    this.pacingLevel = pacingLevel;
     this.eventLoop = eventLoop;
   }
 

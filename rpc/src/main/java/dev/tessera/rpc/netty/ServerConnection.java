@@ -117,7 +117,6 @@ final class ServerConnection extends FrameReader {
 
   private <Q, R> void runRequest(long callId, Registration<Q, R> registration, ByteBuf payload) {
     RpcMethod<Q, R> method = registration.method();
-    writer.setLane(method.lane());
     int requestBytes = payload.readableBytes();
     Q request;
     try {

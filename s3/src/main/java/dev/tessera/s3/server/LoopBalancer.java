@@ -16,10 +16,6 @@ final class LoopBalancer {
 
   private static final int PEAK_PERIOD_COUNT = 60;
   private static final double MAX_PENDING_SHARE = 0.4;
-
-  /** This many requests wait for a saturated part of the cluster, which larger batches relieve. */
-  private static final int MAX_LATENCY_BOUND_PENDING_COUNT = 256;
-
   private static final long MIN_BUSY_REQUESTS_PER_SECOND = 4_000;
   private static final double TARGET_UTILIZATION = 0.65;
   private static final double MAX_MEAN_UTILIZATION = 0.78;
@@ -75,9 +71,7 @@ final class LoopBalancer {
             : Math.min(periodsSincePeak + 1, PEAK_PERIOD_COUNT);
     boolean isLatencyBound =
         periodsSincePeak == PEAK_PERIOD_COUNT
-            || (pendingShare > MAX_PENDING_SHARE
-                && pendingShare * sample.connectionCount() < MAX_LATENCY_BOUND_PENDING_COUNT
-                && total < TARGET_UTILIZATION * loopCount);
+            || (pendingShare > MAX_PENDING_SHARE && total < TARGET_UTILIZATION * loopCount);
     long minRate = busy ? MIN_BUSY_REQUESTS_PER_SECOND / 2 : MIN_BUSY_REQUESTS_PER_SECOND;
     busy = !isLatencyBound && sample.requestsPerSecond() >= minRate;
     int count = activeCount;
