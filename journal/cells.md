@@ -53,4 +53,4 @@ No run with 1 or 4 units had a violation.
 ## Decision
 
 Keep the plain path. Neither option showed a gain beyond the noise that pays for its code, and cells cost latency. Both are in the history, in the commits
-"Forward a busy gateway's requests to the owner of their cell" and "Add direct access as an alternative to cells". Neither was simulated, and a gateway's death was not measured.
+`7af7a22` (cells) and `d0c9aa1` (direct access); `4415fe4` removes them. Neither was simulated, and a gateway's death was not measured.
