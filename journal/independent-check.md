@@ -505,3 +505,53 @@ Not checked: power loss, separate machines, F1, F2, high request rates, partitio
 
 - **`DisklessObserverTest` (`d3cd4e0`) is as strict.** Its old case required a node to serve while its only observer is silent, which is finding 26. It now has a second, responsive observer and the same assertion, and a new case requires the wait.
   Neither has an observer that has restarted, which is finding 27.
+
+## Round 9
+
+Round 8's model repeated its series on **`11bcd78`**, which has the failure detector, hedged ReadIndex reads, parallel epoch confirmation and load-driven range moves. Load shedding and the fixes of findings 30 to 32 came later,
+so some scenarios were repeated on **`691440c`**. The machine was shared again, with a load average of 20 to 370.
+
+| Build | Runs | Recorded requests | Writes with an unknown outcome | Planted stale reads reported |
+|---|--:|--:|--:|--:|
+| Earlier commits, and drafts of forwarding and shedding | 21 | 1,621,123 | 9,440 | 370 of 370 |
+| `11bcd78` | 28 | 1,736,620 | 7,521 | 448 of 448 |
+| `691440c` | 6 | 478,203 | 835 | 96 of 96 |
+
+**Check of the series.** Three scratch builds each lacked one rule, and got six partitions. The checker reported 20 violations without the gateway's epoch confirmation, 225 without the hedge's ReadIndex, and 39 without the check that a writer is still connected.
+
+**Busy cluster.** 6 storage nodes, and 6 gateways in two zones, got `bench --rate 28000` beside the clients, about one forced range move a second, and random faults.
+
+| Promise | Tried | Verdict |
+|---|---|---|
+| P1 to P3, P5, F3, no late write | Round 8's 32 faults, without and with range moves (the latter with a 1 GiB heap, because of finding 31); 24 faults behind HAProxy | Held |
+| The same on the busy cluster; `SlowDown` means not applied | `11bcd78`, 1 GiB heaps: 23 faults, 182 moves, 262,279 hedged reads. `691440c`: 19 faults, 273 moves, 123,182 hedged reads, 68,418 `SlowDown` answers. | Held. The first run served only 22,137 requests/s, so `bench` fell 81 s behind; the second kept up. |
+| The same with forwarding between gateways | One busy run of a draft: 10 faults, 81 moves, a million forwarded operations | Held. `4415fe4` has since removed forwarding. |
+| P4 | All these runs | Held: a bucket served no read or no write for at most 2.6 s in a fault that includes a witness, and 2.8 s in any single fault |
+| The rest of round 8's table | As there | Held, except for findings 27 to 32 |
+| Transfers return the uploaded bytes | Bodies of up to 9 MiB that stall for up to 13 s, and are overwritten during the download, with 6 faults in each of 3 runs | No wrong byte in 437 downloads. In a run on `44945e3`, 3 ended early; a paused gateway had closed its connections there, as documented. |
+| Restarts and key rotation | 12 kills of every node in a row; a kill after each step of `credentials rotate` | Held |
+
+Reading the read and confirmation paths of `1defe81`, the elections of `faae31a`, the row cache of `27c620f`, and drafts of shedding and forwarding found no stale read or lost write. There is no new finding.
+
+| Finding | State on `691440c` |
+|---|---|
+| 27 | **Open.** `11bcd78` lost 239 of 974 acknowledged versions, and that code has not changed. |
+| 28, 29 | **Open.** 10 of 24 and 6 of 6 late attempts applied. |
+| 30 | Fixed by `4ce667f`: all 9 buckets have their object. |
+| 31 | Fixed by `a024ed4`: under 100 MB of live heap after 169 moves. The scenario first passed on `11bcd78` too, presumably because no retry had been stored. It now begins with 30 retries, and all three nodes of that build run out of heap. |
+| 32 | Fixed by `a024ed4`: both scenarios fail on `11bcd78` and pass here. |
+
+Not checked: the whole series on any commit after `11bcd78`; forwarding as committed in `7af7a22`, and direct access; moves that only load triggers, apart from any in the busy runs; whether the new gateway-wide limits, rather than those of a prefix,
+shed any request; lossy links; wire version upgrades; and round 8's list. The repository's own tests were read, not run.
+
+### Changed tests
+
+Every existing test that changed between `5754c8d` and `44945e3` was read. Those not named here keep their assertions.
+
+- **`DirectedFaultTest` (`1defe81`) is slightly weaker.** Its test of a read that waits for a version went with that wait. Range scans and change log reads still use `VersionWaiters`, whose timeout now has no direct test.
+- **`MutantTest` was weaker in `1defe81`, and is as strict again since `a74f14f`.** The first heartbeat's mutant failed only with hedges disabled too. Half of the seeds now drop the hedges' responses.
+  `b874a45` replaces a new mutant by a unit test of the same rule.
+- **`MessageChecker` exempts `READ_MARKERS` from its P5 check, rightly:** markers alone validate nothing, and two new mutants cover the gateway's confirmation.
+- **`ReachabilityTest`, and one assertion each of `EpochChannelTest` and `CachedPageTest`, went with their mechanisms.** `HedgePolicyTest` and `HeartbeatDetectorTest` cover the replacements.
+- **`MovePlannerTest`, `SyncScheduleTest`, `MemoryBudgetTest` and `ConnectionTest` are as strict for changed rules.** A suspected peer's own request no longer starts a comparison, and a cold range with objects is no longer merged at once.
+- **`SimulatedReplica` (`70224f7`) corrects the model,** whose followers did not learn the voters. It changes no invariant.
