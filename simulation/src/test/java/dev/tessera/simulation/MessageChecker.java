@@ -1,18 +1,30 @@
 package dev.tessera.simulation;
 
 import dev.tessera.metadata.leader.MoveRpc;
+import dev.tessera.metadata.state.ApplyResult;
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.GroupState;
 import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.MetadataRpc.GroupEpoch;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.rpc.RpcMethod;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Checks P5 and blob deletions on the wire, and counts the rare responses. */
-final class MessageChecker implements SimulatedNetwork.Observer {
+final class MessageChecker implements SimulatedNetwork.Observer, SimulatedGroup.Observer {
   private final Simulator simulator;
   private final Cluster cluster;
   private final WriteChecker writes;
+  private final Map<GroupEpoch, EpochRecord> records = new HashMap<>();
+  private final Map<GroupEpoch, Set<Integer>> lateConfirmingNodeIds = new HashMap<>();
 
   MessageChecker(Cluster cluster, WriteChecker writes) {
     this.simulator = cluster.getSimulator();
@@ -21,18 +33,53 @@ final class MessageChecker implements SimulatedNetwork.Observer {
   }
 
   @Override
+  public void onCommitted(
+      SimulatedGroup group, GroupCommand command, GroupState before, ApplyResult result) {
+    records.put(new GroupEpoch(group.getId(), group.getRecord().epoch()), group.getRecord());
+  }
+
+  @Override
   public Consumer<Object> observeRequest(Node server, RpcMethod<?, ?> method, Object request) {
     if (request instanceof BlobRpc.DeleteBlobs deletion) {
       simulator.countPath(RarePath.BLOB_DELETED, deletion.blobs().size());
       writes.checkBlobDeletion(deletion.blobs());
     }
-    // Markers alone validate nothing. ReadChecker covers the gateway that confirms their epoch.
+    if (request instanceof MetadataRpc.ConfirmRequest confirmation) {
+      List<GroupEpoch> oldEpochs =
+          confirmation.epochs().stream()
+              .filter(epoch -> isOldEpoch(epoch.groupId(), epoch.epoch()))
+              .toList();
+      return response -> {
+        countResponse(method, response);
+        oldEpochs.forEach(epoch -> checkOldEpochConfirmation(epoch, confirmation, response));
+      };
+    }
+    // READ_MARKERS validates a read only together with a majority of confirmations.
     if (request instanceof WitnessRpc.ValidateRequest validation
         && method.id() != WitnessRpc.READ_MARKERS.id()
-        && validation.epoch() < cluster.getGroup(validation.groupId()).getRecord().epoch()) {
+        && isOldEpoch(validation.groupId(), validation.epoch())) {
       return response -> checkOldEpochValidation(server, validation, response);
     }
     return response -> countResponse(method, response);
+  }
+
+  private boolean isOldEpoch(int groupId, int epoch) {
+    return epoch < cluster.getGroup(groupId).getRecord().epoch();
+  }
+
+  private void checkOldEpochConfirmation(
+      GroupEpoch epoch, MetadataRpc.ConfirmRequest request, Object response) {
+    if (response instanceof MetadataRpc.ConfirmResponse(var results)
+        && results.get(request.epochs().indexOf(epoch)) == MetadataRpc.EpochStatus.OPEN) {
+      Set<Integer> nodeIds = lateConfirmingNodeIds.computeIfAbsent(epoch, _ -> new HashSet<>());
+      nodeIds.add(request.nodeId());
+      if (nodeIds.size() >= records.get(epoch).getMajority()) {
+        simulator.reportViolation(
+            Invariant.P5_FENCING,
+            "nodeIds=%s confirmed %s for requests that arrived after the next epoch opened"
+                .formatted(nodeIds, epoch));
+      }
+    }
   }
 
   private void checkOldEpochValidation(

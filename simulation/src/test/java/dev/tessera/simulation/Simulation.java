@@ -125,7 +125,7 @@ public final class Simulation {
   private void run(long seed) {
     cluster.start();
     for (SimulatedGroup group : cluster.getGroups()) {
-      List.of(groups, versioning, writes, commitFaults).forEach(group::addObserver);
+      List.of(groups, versioning, writes, messages, commitFaults).forEach(group::addObserver);
     }
     awaitConvergence();
     if (scenario == Scenario.BALANCING) {

@@ -12,6 +12,7 @@ import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.foreign.Arena;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -34,6 +35,19 @@ class ValidatedReadsTest extends MockGroup {
   private boolean witnessAvailable = true;
   private boolean clientsWaiting = true;
   private int refilledQueryCount;
+  private long marker;
+
+  /** Otherwise a key that every batch writes is unreadable while commits are slow. */
+  @Test
+  void completesAReadWhoseMarkerIsAnUncommittedVersion() {
+    marker = 2;
+
+    CompletableFuture<QueryResult> read = reads.readQuery(createQuery(0), Requester.ALWAYS_WAITING);
+    scheduler.advanceClock(2 * REFILL_MILLIS);
+
+    assertThat(read).isCompletedWithValue(new QueryResult.Absent());
+    assertThat(refilledQueryCount).isOne();
+  }
 
   @Test
   void dropsQueuedRefillsWhoseClientsHaveDisconnected() {
@@ -100,7 +114,9 @@ class ValidatedReadsTest extends MockGroup {
     } else if (witnessAvailable) {
       long[] markers =
           new long[((ValidateRequest) request).hashes().length / ValidateRequest.HASHES_PER_READ];
-      scheduler.schedule(1, () -> response.complete(new ValidateResponse(1, markers, 0, 1)));
+      Arrays.fill(markers, marker);
+      scheduler.schedule(
+          1, () -> response.complete(new ValidateResponse(Math.max(1, marker), markers, 0, 1)));
     } else {
       rejectRequest(response);
     }
