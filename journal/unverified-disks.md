@@ -45,6 +45,17 @@ It never carries an old disk past a later major generation.
 Both scenarios then had no wrong read (one run without coordinators, two with restored ones; the latter had 416 and 298 wrong object reads before).
 With restored coordinators, `status` stayed unhealthy before and after the change: in both later runs only two of the three were recognized as old, so none led (finding 22 of that check).
 
+## An observer that has forgotten
+Any response ended the wait, even that of a restarted observer while the four others were paused: 242 of 810 acknowledged versions were lost (finding 27).
+
+| The wait ends with | Result |
+|---|---|
+| A response that has an entry for the node | Every response has one, because the report itself is recorded first. |
+| Responses from all observers | A restart with one dead machine stops for good. |
+| A response from one that saw a generation below the disk's, or else one response and no timeout | Chosen. An old disk's generation stands still, so restarting it does not create such an observer. |
+
+The connection to a paused process is closed after 5 or 10 s, which fails a call like a dead machine does. So after a timeout, 11 rounds must pass without one.
+
 ## What remains
 - Observers know generations, not log positions. A copy from the node's last second passes, and so does an older one if every observer that saw more is unreachable or has forgotten it.
   Both states equal an ordinary restart with one dead machine.

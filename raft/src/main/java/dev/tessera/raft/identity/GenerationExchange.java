@@ -9,10 +9,12 @@ import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +33,11 @@ final class GenerationExchange {
    *
    * @param responder null for a {@link DisklessObserver}
    * @param ofCaller what the responder has recorded about the caller
+   * @param sawEarlierGeneration whether this run of the responder has seen a generation below the
+   *     one at which the caller started
    */
-  record Response(@Nullable Report responder, @Nullable Observation ofCaller) {}
+  record Response(
+      @Nullable Report responder, @Nullable Observation ofCaller, boolean sawEarlierGeneration) {}
 
   private static final RpcMethod<Report, Response> EXCHANGE =
       RpcMethod.of(10, "raft.exchangeGeneration", Report.class, Response.class);
@@ -68,14 +73,24 @@ final class GenerationExchange {
   /** Records each report that {@code server} receives in {@code ledger}, and answers it. */
   static void registerHandler(
       RpcServer server, PeerLedger ledger, Supplier<? extends @Nullable Report> ownReport) {
+    Map<Integer, Long> firstGenerations = new ConcurrentHashMap<>();
     server.register(
         EXCHANGE,
         report -> {
           ledger.recordProgress(report.sender(), PeerLedger.NODE_SCOPE, report.progress());
+          long firstGeneration =
+              firstGenerations.merge(
+                  report.sender().id(), report.progress().current().sequence(), Math::min);
+          if (firstGenerations.size() > 2 * PeerLedger.MAX_ENTRIES) {
+            firstGenerations
+                .keySet()
+                .removeIf(id -> ledger.getObservation(id, PeerLedger.NODE_SCOPE) == null);
+          }
           return completedFuture(
               new Response(
                   ownReport.get(),
-                  ledger.getObservation(report.sender().id(), PeerLedger.NODE_SCOPE)));
+                  ledger.getObservation(report.sender().id(), PeerLedger.NODE_SCOPE),
+                  firstGeneration < report.progress().start().sequence()));
         });
   }
 
@@ -112,39 +127,44 @@ final class GenerationExchange {
 
   /** Completes when each of {@code addresses} has answered, failed or timed out. */
   CompletableFuture<ExchangeResult> sendReports(Set<String> addresses) {
-    return sendReports(addresses, TIMEOUT_MILLIS, () -> {});
+    return sendReports(addresses, TIMEOUT_MILLIS, (_, _) -> {});
   }
 
-  /** Asks until one observer responds. A newer cluster map may name others meanwhile. */
+  /** Asks until {@link ObserverWait} ends. A newer cluster map may name others meanwhile. */
   private CompletableFuture<ExchangeResult> askObservers(Supplier<Set<String>> observers) {
     CompletableFuture<ExchangeResult> result = new CompletableFuture<>();
-    askObservers(observers, result);
+    askObservers(observers, new ObserverWait(), result);
     return result;
   }
 
   private void askObservers(
-      Supplier<Set<String>> observers, CompletableFuture<ExchangeResult> result) {
+      Supplier<Set<String>> observers,
+      ObserverWait wait,
+      CompletableFuture<ExchangeResult> result) {
     Set<String> addresses = observers.get();
-    AtomicBoolean responded = new AtomicBoolean(addresses.isEmpty());
-    sendReports(addresses, DISKLESS_OBSERVER_TIMEOUT_MILLIS, () -> responded.set(true))
+    sendReports(addresses, DISKLESS_OBSERVER_TIMEOUT_MILLIS, wait::recordOutcome)
         .thenAccept(roundResult -> {
-          if (responded.get()) {
+          if (addresses.isEmpty()
+              || roundResult == ExchangeResult.ROLLED_BACK
+              || wait.finishRound()) {
             result.complete(roundResult);
           } else {
-            scheduler.schedule(OBSERVER_RETRY_MILLIS, () -> askObservers(observers, result));
+            scheduler.schedule(OBSERVER_RETRY_MILLIS, () -> askObservers(observers, wait, result));
           }
         });
   }
 
   private CompletableFuture<ExchangeResult> sendReports(
-      Set<String> addresses, long timeoutMillis, Runnable onResponse) {
+      Set<String> addresses,
+      long timeoutMillis,
+      BiConsumer<@Nullable Response, @Nullable Throwable> onOutcome) {
     Report report = ownReport.get();
     CompletableFuture<ExchangeResult> result = completedFuture(ExchangeResult.NO_RESPONSE);
     for (String address : addresses) {
       if (!address.equals(report.sender().address())) {
         result =
             result.thenCombine(
-                sendReport(address, report, timeoutMillis, onResponse),
+                sendReport(address, report, timeoutMillis, onOutcome),
                 (first, second) -> Collections.max(List.of(first, second)));
       }
     }
@@ -152,13 +172,14 @@ final class GenerationExchange {
   }
 
   private CompletableFuture<ExchangeResult> sendReport(
-      String address, Report report, long timeoutMillis, Runnable onResponse) {
+      String address,
+      Report report,
+      long timeoutMillis,
+      BiConsumer<@Nullable Response, @Nullable Throwable> onOutcome) {
     return completedFuture(address)
         .thenComposeAsync(target -> client.call(target, EXCHANGE, report, timeoutMillis), scheduler)
-        .thenApply(response -> {
-          onResponse.run();
-          return evaluateResponse(address, report, response);
-        })
+        .whenComplete(onOutcome)
+        .thenApply(response -> evaluateResponse(address, report, response))
         .exceptionally(_ -> ExchangeResult.NO_RESPONSE);
   }
 

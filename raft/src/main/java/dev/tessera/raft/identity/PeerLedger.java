@@ -14,7 +14,7 @@ public final class PeerLedger {
   /** The scope of a node's generation. Any other scope is the name of a Raft group. */
   static final String NODE_SCOPE = "";
 
-  private static final int MAX_ENTRIES = 16_384;
+  static final int MAX_ENTRIES = 16_384;
   private static final Observation REVOKED = new Observation(0, new Position(Long.MAX_VALUE, 0));
 
   /**

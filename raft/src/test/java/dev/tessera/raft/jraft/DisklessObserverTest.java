@@ -121,6 +121,25 @@ class DisklessObserverTest {
   }
 
   @Test
+  void restartedObserverDoesNotEndTheWaitForAPausedOne() throws Exception {
+    restored.identity.setObserverAddresses(List.of(observer.address, absentAddress));
+    awaitGenerationReport();
+    group.close();
+    TestNode restarted = new TestNode(directory.resolve("restarted"));
+    restarted.address = absentAddress;
+    restarted.startObserver();
+    observer.pauseNetwork(observerResumption);
+    group.addCoordinator();
+    restored.startHost();
+
+    Thread.sleep(4_000); // Longer than the timeout of one round.
+    assertThat(restored.identity.getVerification().isVerifiedFor(List.of(absentAddress))).isFalse();
+    observerResumption.complete(true);
+    waitUntil(() -> restored.identity.getVerification().isVerifiedFor(List.of(absentAddress)));
+    restarted.stopNetwork();
+  }
+
+  @Test
   void observerDoesNotCountAsACoordinator() throws IOException {
     group.close();
     restored.coordinatorAddresses = List.of(observer.address);
