@@ -33,6 +33,28 @@ We had hoped to delete the deadlines and the [closing of connections after a gap
 
 **Checks.** In the simulation, 30% of the writers disconnect within 20 or 500 ms. Without the comparison, without the epoch rule, or without the connection check, it reports `ABANDONED_WRITE_ORDER`.
 
+## Retries that left no record
+
+The [independent check](independent-check.md) (findings 28 and 29) applied a first attempt after its retry had been rejected by the gateway, or had committed in a bucket that was then recreated in another group.
+A copy whose source had changed had another hash, and passed too. Earlier fixes had listed errors one by one. The rule is now that every final response to a retry is preceded by a record at its key, under a second hash that covers no content.
+What was open is how an attempt finds a record under another bucket ID. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| Record all retries in one group, and ask it during a bucket's first 60 s | Every new bucket pays, and the retries of any failover all go to that group. |
+| Copy the records into the new bucket's group | Creation needs every group, and races with retries that find no bucket. |
+| Derive the ID from the name | The old bucket's ranges may have moved, with their records. |
+| **The coordinators list the name's former IDs** | Chosen. An unused name costs one map lookup. A name that was just deleted, or that a retry found missing, costs one more commit per former ID and SDK write, for 2 minutes. |
+
+A rejection may precede the body, which has the keys of DeleteObjects. That call is therefore also recorded and checked at the bucket's empty key, for one more commit.
+
+## Duplicates in the history
+
+A move appended all results to the destination with a new deadline, so results that moved back and forth multiplied and never expired: 112 moves left 1.9 million (finding 31).
+Overlapping attempts also put one ID into two rows. A running replica forgot it with the first row and a restored one with the second, so they diverged (finding 32).
+An ID is now stored once, with its own deadline; one deadline per row would let each move extend old results to that of the newest. The number of results is bounded too.
+`RestoredReplicaTest` compares all fields and rows of a running replica and of one that is restored at random.
+
 ## On real processes
 
 `LateWriteIT` gives each key one sequence: a write that a fault of 0.7 to 9 s interrupts, its retries, a later write, and a read at least 16 s later. It draws the first write (inline, blob, 500 KB or conditional PUT,

@@ -3,8 +3,10 @@ package dev.tessera.coordinator;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.Command;
+import dev.tessera.protocol.cluster.FormerBucketId;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.object.Attribute;
+import dev.tessera.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,9 @@ final class BucketCommands {
 
   /** Every node holds all configuration documents, so their total is limited. */
   static final int MAX_TOTAL_CONFIGURATION_CHARS = 2_000_000;
+
+  /** A group's retention of retries, and as much again for differences between wall clocks. */
+  private static final long FORMER_ID_RETENTION_MILLIS = 120_000;
 
   private BucketCommands() {}
 
@@ -68,9 +73,47 @@ final class BucketCommands {
     if (bucket == null || !bucket.deleting() || bucket.deletionAttempt() != command.attempt()) {
       return new Edit(List.of(), toResult(bucket));
     }
-    return command.delete() && nowMillis <= bucket.deletionDeadlineMillis()
-        ? Edit.of(new StateChange.RemoveBucket(bucket.name()))
-        : putBucket(bucket.withDeletion(bucket.deletionAttempt(), false, 0));
+    if (!command.delete() || nowMillis > bucket.deletionDeadlineMillis()) {
+      return putBucket(bucket.withDeletion(bucket.deletionAttempt(), false, 0));
+    }
+    List<StateChange> changes = addFormerId(state, bucket.name(), bucket.id(), nowMillis);
+    changes.add(new StateChange.RemoveBucket(bucket.name()));
+    return new Edit(changes, null);
+  }
+
+  static Edit recordMissingBucket(ClusterState state, String name, long nowMillis) {
+    Bucket bucket = state.buckets().get(name);
+    if (bucket != null) {
+      return new Edit(List.of(), toResult(bucket));
+    }
+    List<StateChange> changes =
+        addFormerId(state, name, FormerBucketId.MISSING_BUCKET_ID, nowMillis);
+    if (state.formerBucketIds().size() - changes.size() >= MAX_BUCKET_COUNT) {
+      throw new RpcException(
+          RpcException.Code.ABORTED,
+          "More than nameCount=" + MAX_BUCKET_COUNT + " bucket names have former IDs");
+    }
+    return new Edit(changes, null);
+  }
+
+  /** Returns the changes that add {@code id} to {@code name}, and remove the expired names. */
+  private static List<StateChange> addFormerId(
+      ClusterState state, String name, long id, long nowMillis) {
+    List<StateChange> changes = new ArrayList<>();
+    state
+        .formerBucketIds()
+        .forEach((otherName, otherIds) -> {
+          if (!otherName.equals(name)
+              && otherIds.stream().allMatch(former -> former.isExpired(nowMillis))) {
+            changes.add(new StateChange.PutFormerIds(otherName, List.of()));
+          }
+        });
+    List<FormerBucketId> ids =
+        new ArrayList<>(state.formerBucketIds().getOrDefault(name, List.of()));
+    ids.removeIf(former -> former.id() == id || former.isExpired(nowMillis));
+    ids.add(new FormerBucketId(id, nowMillis + FORMER_ID_RETENTION_MILLIS));
+    changes.add(new StateChange.PutFormerIds(name, ids));
+    return changes;
   }
 
   private static @Nullable Bucket findBucket(ClusterState state, String name, long id) {

@@ -254,6 +254,8 @@ final class CoordinatorLeader {
       case Command.ConfigureBucket configure -> BucketCommands.configureBucket(state, configure);
       case Command.StartDeletion start -> BucketCommands.startDeletion(state, start);
       case Command.FinishDeletion finish -> BucketCommands.finishDeletion(state, finish, nowMillis);
+      case Command.RecordMissingBucket(String name) ->
+          BucketCommands.recordMissingBucket(state, name, nowMillis);
       case Command.CreateAccessKey create -> AccessKeyCommands.createKey(state, create.key());
       case Command.PutGrant put -> AccessKeyCommands.putGrant(state, put.keyId(), put.grant());
       case Command.RevokeGrants revoke -> AccessKeyCommands.revokeGrants(state, revoke);

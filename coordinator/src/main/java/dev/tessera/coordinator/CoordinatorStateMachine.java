@@ -184,12 +184,14 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
           case StateChange.RemoveAccessKey remove -> "k" + remove.keyId();
           case StateChange.PutBucket put -> "b" + put.bucket().name();
           case StateChange.RemoveBucket remove -> "b" + remove.name();
+          case StateChange.PutFormerIds put -> "f" + put.name();
           case StateChange.RaiseWireVersion _ -> "w";
         };
     byte[] key = (STATE_PREFIX + name).getBytes(UTF_8);
     switch (change) {
       case StateChange.RemoveNode _, StateChange.RemoveAccessKey _, StateChange.RemoveBucket _ ->
           rows.delete(key);
+      case StateChange.PutFormerIds put when put.ids().isEmpty() -> rows.delete(key);
       default -> rows.put(key, CHANGE_CODEC.encode(change));
     }
   }

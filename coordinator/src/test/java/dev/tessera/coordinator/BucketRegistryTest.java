@@ -8,6 +8,7 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
+import dev.tessera.protocol.cluster.FormerBucketId;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.object.Attribute;
 import dev.tessera.rpc.RpcException;
@@ -42,6 +43,25 @@ class BucketRegistryTest {
     assertThat(network.await(secondResult)).isEmpty();
     assertThat(first.getCachedBucket("photos")).isEqualTo(bucket);
     assertThat(network.await(second.listBuckets())).containsExactly(bucket);
+  }
+
+  @Test
+  void keepsTheFormerIdsOfANameUntilTheyExpire() {
+    assertThat(network.await(first.recordMissingBucket("photos"))).isEmpty();
+    Bucket bucket = network.await(first.createBucket("photos", NO_DEADLINE)).orElseThrow();
+    assertThat(network.await(first.recordMissingBucket("photos"))).contains(bucket);
+    network.await(
+        first.finishDeletion(
+            network.await(first.startDeletion(bucket, NO_DEADLINE)).orElseThrow(), true));
+    network.await(second.createBucket("photos", NO_DEADLINE));
+    assertThat(second.getFormerIds("photos"))
+        .extracting(FormerBucketId::id)
+        .containsExactly(FormerBucketId.MISSING_BUCKET_ID, bucket.id());
+
+    network.runFor(121_000);
+    network.await(second.recordMissingBucket("albums"));
+    network.await(second.createBucket("albums", NO_DEADLINE));
+    assertThat(second.getFormerIds("photos")).isEmpty();
   }
 
   @Test

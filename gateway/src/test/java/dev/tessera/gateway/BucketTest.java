@@ -55,6 +55,23 @@ class BucketTest extends GatewayFixture {
   }
 
   @Test
+  void storesOneInvocationIdInEachVirtualHostedBucket() throws Exception {
+    s3.createBucket(request -> request.bucket("albums"));
+    for (String bucket : List.of("albums", BUCKET)) {
+      assertThat(
+              getOutcome(
+                  sign(
+                      "PUT",
+                      "http://" + bucket + ".s3.test/key",
+                      "data",
+                      "amz-sdk-invocation-id",
+                      "id")))
+          .isEqualTo("200");
+    }
+    assertThat(getText("key")).isEqualTo("data");
+  }
+
+  @Test
   void closesNothingWhenDeletingANonEmptyBucket() {
     put("key", "content");
     assertError(409, "BucketNotEmpty", () -> s3.deleteBucket(request -> request.bucket(BUCKET)));

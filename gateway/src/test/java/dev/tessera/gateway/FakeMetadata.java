@@ -69,6 +69,7 @@ final class FakeMetadata {
   final List<WriteDeadline> writeDeadlines = new CopyOnWriteArrayList<>();
   volatile boolean admitting = true;
   volatile boolean deadlinesExpired;
+  volatile boolean hasGroupPerBucket;
   volatile RuntimeException failure;
   volatile Runnable afterNextRead;
 
@@ -218,7 +219,9 @@ final class FakeMetadata {
             0,
             List.of(mutation),
             0,
-            List.of(new WriteRequest.Origin(0, invocation)));
+            List.of(
+                new WriteRequest.Origin(
+                    0, hasGroupPerBucket ? scopeToBucket(invocation, mutation) : invocation)));
     ApplyResult applied =
         applyCommand(
             new GroupCommand.Batch(
@@ -243,6 +246,18 @@ final class FakeMetadata {
                         : stored)
                 .orElse(null));
     return ((WriteResult.Applied) applied.writeResults().getFirst()).results().getFirst();
+  }
+
+  /** Separates the retry histories of bucket IDs, as if each were in another group. */
+  private static WriteRequest.Invocation scopeToBucket(
+      WriteRequest.Invocation invocation, Mutation mutation) {
+    long bucketId = mutation.key().getBucketId();
+    return invocation == null
+        ? null
+        : new WriteRequest.Invocation(
+            invocation.hash() + bucketId,
+            invocation.attemptNumber(),
+            invocation.callHash() + bucketId);
   }
 
   private ApplyResult applyCommand(GroupCommand command) {

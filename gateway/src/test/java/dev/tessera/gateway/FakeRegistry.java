@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
+import dev.tessera.protocol.cluster.FormerBucketId;
 import dev.tessera.protocol.object.Attribute;
 import dev.tessera.rpc.RpcException;
 import java.util.List;
@@ -25,6 +26,7 @@ final class FakeRegistry implements BucketRegistry {
   final List<Long> changeDeadlines = new CopyOnWriteArrayList<>();
   volatile LongSupplier deadlineSupplier = () -> 0;
   private final Map<String, Bucket> cached = new ConcurrentHashMap<>();
+  private final Map<String, List<FormerBucketId>> formerIds = new ConcurrentHashMap<>();
   private final AtomicLong nextId = new AtomicLong();
 
   @Override
@@ -90,7 +92,21 @@ final class FakeRegistry implements BucketRegistry {
 
   @Override
   public CompletableFuture<Optional<Bucket>> finishDeletion(Bucket bucket, boolean delete) {
+    if (delete) {
+      getFormerIds(bucket.name()).add(new FormerBucketId(bucket.id(), Long.MAX_VALUE));
+    }
     return update(bucket, old -> delete ? null : withDeletion(old, old.deletionAttempt(), false));
+  }
+
+  @Override
+  public List<FormerBucketId> getFormerIds(String name) {
+    return formerIds.computeIfAbsent(name, _ -> new CopyOnWriteArrayList<>());
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> recordMissingBucket(String name) {
+    getFormerIds(name).add(new FormerBucketId(FormerBucketId.MISSING_BUCKET_ID, Long.MAX_VALUE));
+    return fetchBucket(name);
   }
 
   static Bucket withDeletion(Bucket bucket, int attempt, boolean deleting) {

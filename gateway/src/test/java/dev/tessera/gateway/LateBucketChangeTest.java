@@ -3,7 +3,10 @@ package dev.tessera.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The first attempt of an SDK call arrives after its retry, on a connection that is still open. */
 class LateBucketChangeTest extends GatewayFixture {
@@ -13,6 +16,11 @@ class LateBucketChangeTest extends GatewayFixture {
           + "<AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>";
   private static final String VERSIONING =
       "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>";
+
+  @BeforeEach
+  void separateGroups() {
+    metadata.hasGroupPerBucket = true;
+  }
 
   @Test
   void rejectsLateCreation() throws IOException {
@@ -99,6 +107,53 @@ class LateBucketChangeTest extends GatewayFixture {
           .isEqualTo("200");
     }
     assertThat(sendAttempt(1, "DELETE", "/photos?cors", "")).isEqualTo("204");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PUT, /albums/key, late",
+    "DELETE, /albums/key, ''",
+    "POST, /albums?delete, <Delete><Object><Key>key</Key></Object></Delete>"
+  })
+  void rejectsLateWriteAfterRetryFoundNoBucket(String method, String target, String body)
+      throws IOException {
+    assertThat(sendAttempt(2, method, target, body)).isEqualTo("404 NoSuchBucket");
+    s3.createBucket(request -> request.bucket("albums"));
+    assertThat(getOutcome(sign("PUT", "/albums/key", "new"))).isEqualTo("200");
+
+    assertThat(sendAttempt(1, method, target, body)).isEqualTo(REJECTED);
+    assertThat(s3.getObjectAsBytes(request -> request.bucket("albums").key("key")).asUtf8String())
+        .isEqualTo("new");
+    assertThat(sendAttempt(3, method, target, body)).startsWith("20");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 404 NoSuchKey", "true, 200"})
+  void rejectsLateCopyOfAChangedSource(boolean sourceExists, String expectedOutcome)
+      throws IOException {
+    if (sourceExists) {
+      put("source", "first");
+    }
+    assertThat(sendCopyAttempt(2)).isEqualTo(expectedOutcome);
+    put("source", "second");
+    put("key", "new");
+
+    assertThat(sendCopyAttempt(1)).isEqualTo(REJECTED);
+    assertThat(getText("key")).isEqualTo("new");
+  }
+
+  private String sendCopyAttempt(int attemptNumber) throws IOException {
+    return getOutcome(
+        sign(
+            "PUT",
+            "/photos/key",
+            "",
+            "amz-sdk-invocation-id",
+            "id",
+            "amz-sdk-request",
+            "attempt=" + attemptNumber,
+            "x-amz-copy-source",
+            "/photos/source"));
   }
 
   private String sendAttempt(int attemptNumber, String method, String target, String body)

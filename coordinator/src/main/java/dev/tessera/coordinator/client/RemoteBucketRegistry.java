@@ -4,6 +4,7 @@ import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.Command;
+import dev.tessera.protocol.cluster.FormerBucketId;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +71,16 @@ final class RemoteBucketRegistry implements BucketRegistry {
   public CompletableFuture<Optional<Bucket>> finishDeletion(Bucket bucket, boolean delete) {
     return executeCommand(
         new Command.FinishDeletion(bucket.name(), bucket.id(), bucket.deletionAttempt(), delete));
+  }
+
+  @Override
+  public List<FormerBucketId> getFormerIds(String name) {
+    return client.getState().formerBucketIds().getOrDefault(name, List.of());
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> recordMissingBucket(String name) {
+    return executeCommand(new Command.RecordMissingBucket(name));
   }
 
   private CompletableFuture<Optional<Bucket>> executeCommand(Command command) {

@@ -13,7 +13,6 @@ import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.rpc.Futures;
-import dev.tessera.s3.S3Error;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -26,8 +25,6 @@ import java.util.function.Function;
 final class BucketResolver {
   private static final int MAX_ATTEMPTS = 5;
   private static final byte[] NO_DELIMITER = new byte[0];
-  private static final List<S3Error> STATE_ERRORS =
-      List.of(S3Error.NO_SUCH_BUCKET, S3Error.BUCKET_NOT_EMPTY, S3Error.INVALID_BUCKET_STATE);
 
   private final BucketRegistry registry;
   private final MetadataClient metadata;
@@ -79,35 +76,34 @@ final class BucketResolver {
     return registry
         .fetchDeadline()
         .thenCompose(deadlineMillis ->
-            checkOrder(request)
+            writeCheck(request, Mutation.CheckAttempt.ORDER_CHECK)
                 .thenCompose(_ -> request.recheckAuthorization())
                 .thenApply(_ -> deadlineMillis));
   }
 
-  /** Fails if a later attempt of the request's SDK call has passed this check. */
-  CompletableFuture<?> checkAttempt(Request request) {
+  /** Fails if a later attempt of the request's bucket change has passed this check. */
+  CompletableFuture<Boolean> checkAttempt(Request request) {
+    return checkAttempt(request, Mutation.CheckAttempt.ORDER_CHECK.key());
+  }
+
+  /** Records the request's attempt at {@code key}, or fails if a later one has a record there. */
+  CompletableFuture<Boolean> checkAttempt(Request request, ObjectKey key) {
     return Invocations.findNumberedInvocation(request) == null
         ? completedFuture(true)
-        : checkOrder(request);
+        : writeCheck(request, new Mutation.CheckAttempt(key));
   }
 
-  /**
-   * Returns {@code change}, but a rejection due to the bucket's state only after {@link
-   * #checkAttempt}. It ends the SDK call, so an earlier attempt must not apply to a later state.
-   */
-  <T> CompletableFuture<T> orderRejection(Request request, CompletableFuture<T> change) {
-    return change.exceptionallyCompose(failure ->
-        STATE_ERRORS.stream().anyMatch(error -> Failures.hasError(failure, error))
-            ? checkAttempt(request).thenCompose(_ -> failedFuture(failure))
-            : failedFuture(failure));
-  }
-
-  private CompletableFuture<?> checkOrder(Request request) {
+  private CompletableFuture<Boolean> writeCheck(Request request, Mutation.CheckAttempt check) {
+    if (request.deadline == null) {
+      request.deadline = metadata.createDeadline(); // It was rejected before its last byte.
+    }
     return metadata
         .writeMutation(
-            Mutation.DeleteObject.ORDER_CHECK,
-            request.createWriteSource(Invocations.findNumberedInvocation(request)))
-        .thenAccept(result -> Failures.checkStatus(result.status()));
+            check, request.createWriteSource(Invocations.findNumberedInvocation(request)))
+        .thenApply(result -> {
+          Failures.checkStatus(result.status());
+          return true;
+        });
   }
 
   /** Deletes a bucket, or fails with the reason why it remains. */

@@ -14,8 +14,6 @@ import dev.tessera.s3.server.Exchange;
 import dev.tessera.s3.server.RequestHandler;
 import dev.tessera.s3.server.S3Response;
 import io.netty.handler.codec.http.HttpMethod;
-import java.util.EnumSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,17 +22,6 @@ import org.jspecify.annotations.Nullable;
  * Takes each request of one event loop through authentication and authorization to its operation.
  */
 public final class Dispatcher implements RequestHandler {
-  /** Excludes CreateBucket, whose order check precedes its first read of a bucket's state. */
-  private static final Set<Operation> BUCKET_CHANGES =
-      EnumSet.of(
-          Operation.DELETE_BUCKET,
-          Operation.PUT_BUCKET_VERSIONING,
-          Operation.PUT_OBJECT_LOCK_CONFIGURATION,
-          Operation.PUT_BUCKET_LIFECYCLE_CONFIGURATION,
-          Operation.DELETE_BUCKET_LIFECYCLE,
-          Operation.PUT_BUCKET_CORS,
-          Operation.DELETE_BUCKET_CORS);
-
   private final @Nullable String domain;
   private final RequestRecorder recorder;
   private final Store store;
@@ -71,10 +58,12 @@ public final class Dispatcher implements RequestHandler {
       RequestRecorder recorder) {
     this.domain = settings.domain;
     this.recorder = recorder;
+    BucketResolver resolver = new BucketResolver(backends.buckets(), backends.metadata());
     store =
         new Store(
             backends.metadata(),
-            new BucketResolver(backends.buckets(), backends.metadata()),
+            resolver,
+            new AttemptFence(backends.buckets(), resolver, backends.metadata()),
             transfers,
             admission,
             new ChangeAuditor(backends.appendAuditEvents()));
@@ -107,7 +96,7 @@ public final class Dispatcher implements RequestHandler {
       sendResponse(exchange, null, S3Response.ofError(e, exchange.getRequestId()), startNanos);
       return;
     }
-    Futures.startOperation(() -> processRequest(request))
+    startRequest(request)
         .whenComplete((response, failure) -> {
           try {
             sendResponse(
@@ -135,10 +124,21 @@ public final class Dispatcher implements RequestHandler {
         exchange.getRequestId());
   }
 
+  private CompletableFuture<S3Response> startRequest(Request request) {
+    CompletableFuture<S3Response> response = Futures.startOperation(() -> processRequest(request));
+    return mayWrite(request.head.method())
+        ? store.attempts().recordRejection(request, request.head.key(), response)
+        : response;
+  }
+
+  private static boolean mayWrite(HttpMethod method) {
+    return !method.equals(HttpMethod.GET) && !method.equals(HttpMethod.HEAD);
+  }
+
   private CompletableFuture<S3Response> processRequest(Request request) {
     S3Request head = request.head;
     HttpMethod method = head.method();
-    if (!method.equals(HttpMethod.GET) && !method.equals(HttpMethod.HEAD)) {
+    if (mayWrite(method)) {
       request
           .exchange
           .getBody()
@@ -159,10 +159,7 @@ public final class Dispatcher implements RequestHandler {
           }
           request.checkAuthorization(
               () -> Authorizer.authorizeRequest(request, operation, request.head));
-          CompletableFuture<S3Response> response = executeOperation(request, operation);
-          return BUCKET_CHANGES.contains(operation)
-              ? store.buckets().orderRejection(request, response)
-              : response;
+          return executeOperation(request, operation);
         });
   }
 

@@ -18,12 +18,17 @@ final class Invocations {
   private Invocations() {}
 
   /**
-   * Returns the invocation for the order check of a bucket change, or null if it has no attempt
+   * Returns the invocation for a {@link Mutation.CheckAttempt}, or null if it has no attempt
    * number, without which a retry would be rejected as an earlier attempt.
    */
   static @Nullable Invocation findNumberedInvocation(Request request) {
-    Invocation invocation = findInvocation(request, Mutation.DeleteObject.ORDER_CHECK);
+    Invocation invocation = findInvocation(request, Mutation.CheckAttempt.ORDER_CHECK);
     return invocation == null || invocation.attemptNumber() == 0 ? null : invocation;
+  }
+
+  static boolean isRetry(Request request) {
+    Invocation invocation = findNumberedInvocation(request);
+    return invocation != null && invocation.attemptNumber() > 1;
   }
 
   /** The hash covers the content, so a client that reuses an ID for other data loses nothing. */
@@ -37,8 +42,6 @@ final class Invocations {
         switch (mutation) {
           case Mutation.PutObject put -> put.object().summary().etag();
           case Mutation.PutPart put -> put.part().summary().etag();
-          // PUT and DELETE of a bucket or its configuration have the same URI and order check.
-          case Mutation.DeleteObject _ -> request.exchange.getRequest().method().name();
           case Mutation.SetTags setTags -> setTags.tags().toString();
           // One DeleteObjects call may name several versions of a key.
           case Mutation.DeleteVersion delete -> delete.versionId().format();
@@ -54,19 +57,27 @@ final class Invocations {
                 "\n",
                 request.getAccessKey().id(),
                 invocationId,
+                request.exchange.getRequest().method().name(),
                 request.head.bucket(),
-                request.exchange.getRequest().uri(),
-                mutation.getClass().getSimpleName(),
-                content)
+                request.exchange.getRequest().uri())
             .getBytes(UTF_8);
-    // Without the bucket's ID, which changes when the bucket is deleted and created again.
+    long callHash = computeHash(call);
+    byte[] change = (mutation.getClass().getSimpleName() + "\n" + content + "\n").getBytes(UTF_8);
     byte[] key = mutation.key().getName();
-    UUID digest =
-        UUID.nameUUIDFromBytes(
-            ByteBuffer.allocate(call.length + key.length).put(call).put(key).array());
     Matcher attempt = ATTEMPT.matcher(headers.get("amz-sdk-request", ""));
     return new Invocation(
-        digest.getMostSignificantBits() ^ digest.getLeastSignificantBits(),
-        attempt.find() ? Integer.parseInt(attempt.group(1)) : 0);
+        computeHash(
+            ByteBuffer.allocate(Long.BYTES + change.length + key.length)
+                .putLong(callHash)
+                .put(change)
+                .put(key)
+                .array()),
+        attempt.find() ? Integer.parseInt(attempt.group(1)) : 0,
+        callHash);
+  }
+
+  private static long computeHash(byte[] bytes) {
+    UUID digest = UUID.nameUUIDFromBytes(bytes);
+    return digest.getMostSignificantBits() ^ digest.getLeastSignificantBits();
   }
 }

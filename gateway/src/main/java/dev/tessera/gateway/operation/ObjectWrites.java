@@ -7,6 +7,7 @@ import dev.tessera.gateway.transfer.StoredContent;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.object.Attribute;
 import dev.tessera.protocol.object.ObjectLock;
 import dev.tessera.protocol.object.ObjectRecord;
@@ -113,6 +114,7 @@ record ObjectWrites(Store store) {
     return store
         .bodies()
         .readXml(request, XmlElement.MAX_DOCUMENT_BYTES, "Delete")
+        .thenCompose(document -> store.attempts().checkBatch(request).thenApply(_ -> document))
         .thenCompose(document -> {
           List<XmlElement> objects = document.getChildren("Object");
           if (objects.isEmpty()
@@ -176,14 +178,20 @@ record ObjectWrites(Store store) {
             throw S3Error.NOT_IMPLEMENTED.withMessage("The only supported condition is ETag.");
           }
           Condition condition = WriteConditions.createCondition(object.findText("ETag"), false);
-          return store.commitMutation(
-              request,
-              name,
-              key -> {
-                // This runs after the access key has been read again.
-                Authorizer.authorizeDeletion(request, name, object.findText("VersionId"));
-                return createDeletion(request, name, key, id, condition);
-              });
+          CompletableFuture<MutationResult> commit =
+              store.commitMutation(
+                  request,
+                  name,
+                  key -> {
+                    // This runs after the access key has been read again.
+                    Authorizer.authorizeDeletion(request, name, object.findText("VersionId"));
+                    return createDeletion(request, name, key, id, condition);
+                  });
+          // A missing bucket fails the whole call, which is then recorded once.
+          return commit.exceptionallyCompose(failure ->
+              Failures.hasError(failure, S3Error.NO_SUCH_BUCKET)
+                  ? commit
+                  : store.attempts().recordRejection(request, name, commit));
         })
         .handle((result, failure) ->
             failure == null

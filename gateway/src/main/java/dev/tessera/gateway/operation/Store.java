@@ -23,6 +23,7 @@ import java.util.function.Supplier;
 record Store(
     MetadataClient metadata,
     BucketResolver buckets,
+    AttemptFence attempts,
     TransferResources transfers,
     Admission admission,
     ChangeAuditor auditor) {
@@ -96,8 +97,9 @@ record Store(
         .withBucket(
             request.head.bucket(),
             bucket ->
-                request
-                    .recheckAuthorization()
+                attempts
+                    .checkFormerIds(request, name)
+                    .thenCompose(_ -> request.recheckAuthorization())
                     .thenCompose(_ ->
                         OverwriteGuard.writeMutation(
                             request,

@@ -65,7 +65,9 @@ final class WarmUpBackends {
                 "writeBlob", arguments -> discardBlob((ByteBuf) arguments[0]),
                 "readBlob", arguments -> readZeros((int) arguments[2]),
                 "beginUpload", _ -> noAction)),
-        implementMethods(BucketRegistry.class, Map.of("getCachedBucket", _ -> bucket)),
+        implementMethods(
+            BucketRegistry.class,
+            Map.of("getCachedBucket", _ -> bucket, "getFormerIds", _ -> List.of())),
         () -> completedFuture(true),
         _ -> completedFuture(true));
   }

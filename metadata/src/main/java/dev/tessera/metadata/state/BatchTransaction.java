@@ -70,6 +70,7 @@ final class BatchTransaction {
       // Allowed in a closed bucket, so that the uploads of a deleted bucket expire.
       case Mutation.AbortUpload abort -> abortUpload(key, abort.uploadId());
       case Mutation _ when fence.closed() -> MutationResult.of(MutationStatus.BUCKET_CLOSED);
+      case Mutation.CheckAttempt _ -> MutationResult.OK;
       case Mutation.PutObject put ->
           addReferences(
               put.object().content().blobs(), () -> putObject(put, put.object(), put.condition()));

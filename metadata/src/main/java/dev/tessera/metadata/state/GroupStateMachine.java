@@ -21,7 +21,8 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   }
 
   private final Listener listener;
-  private final RequestHistory history = new RequestHistory(RowKeys.REQUEST_HISTORY);
+  private final RequestHistory history =
+      new RequestHistory(RowKeys.REQUEST_HISTORY, Integer.MAX_VALUE);
   private final RetryHistory retries = new RetryHistory();
   private volatile @Nullable KeyValueStore store;
   private volatile GroupState state = GroupState.INITIAL;

@@ -56,9 +56,12 @@ public final class RequestHistory {
   private final Queue<Row> rows = new ArrayDeque<>();
   private final List<RequestResult> unsavedResults = new ArrayList<>();
   private final byte table;
+  private final int maxResultCount;
   private long unsavedDeadlineMillis;
 
-  RequestHistory(byte table) {
+  /** Above {@code maxResultCount}, the oldest rows are dropped before their deadlines. */
+  RequestHistory(byte table, int maxResultCount) {
+    this.maxResultCount = maxResultCount;
     this.table = table;
   }
 
@@ -109,7 +112,9 @@ public final class RequestHistory {
 
   /** Stores the results of the batch with {@code version}, and drops the expired ones. */
   void saveBatch(long version, long clockMillis, WriteSet changes) {
-    while (!rows.isEmpty() && rows.element().lastDeadlineMillis() < clockMillis) {
+    while (!rows.isEmpty()
+        && (rows.element().lastDeadlineMillis() < clockMillis
+            || resultsById.size() > maxResultCount)) {
       Row expired = rows.remove();
       expired.results().forEach(result -> resultsById.remove(result.id()));
       changes.delete(RowKeys.getNumberedRow(table, expired.version()));

@@ -21,13 +21,20 @@ public final class RetryHistory {
   private static final long RETENTION_MILLIS = 60_000;
 
   private static final int MAX_EARLIER_ATTEMPT_COUNT = 10;
-  private static final int MAX_MOVED_RESULT_COUNT = 32_768;
+  private static final int MAX_MOVED_RESULT_COUNT = 65_536;
 
-  /** After any other result, the gateway or the SDK sends the mutation again. */
+  /** Bounds the heap that clients can fill with retries. */
+  static final int MAX_RESULT_COUNT = 262_144;
+
+  /** After any other result, the mutation is sent again, or the gateway records a rejection. */
   private static final Set<MutationStatus> FINAL_STATUSES =
       Set.of(MutationStatus.OK, MutationStatus.PRECONDITION_FAILED, MutationStatus.NO_SUCH_KEY);
 
-  private final RequestHistory results = new RequestHistory(RowKeys.RETRY_HISTORY);
+  private static final List<MutationResult> ABORTED =
+      List.of(MutationResult.of(MutationStatus.ATTEMPT_ABORTED));
+
+  private final RequestHistory results =
+      new RequestHistory(RowKeys.RETRY_HISTORY, MAX_RESULT_COUNT);
 
   /** Returns the newest results, for the destination of a range move. */
   public static List<RequestHistory.RequestResult> readNewestResults(KeyValueView view) {
@@ -41,27 +48,38 @@ public final class RetryHistory {
     results.restore(view);
   }
 
-  @Nullable MutationResult findResult(Invocation invocation, Mutation mutation) {
+  /** Returns the result of a later attempt for the same mutation, or else for the same call. */
+  @Nullable MutationResult findResult(Invocation invocation) {
+    int number = invocation.attemptNumber();
     List<MutationResult> stored =
-        results.findResult(new WriteRequest.Id(invocation.hash(), invocation.attemptNumber()));
+        results.findResult(new WriteRequest.Id(invocation.hash(), number));
     if (stored == null) {
-      return null;
+      stored = results.findResult(new WriteRequest.Id(invocation.callHash(), number));
     }
-    return mutation.key().equals(Mutation.DeleteObject.ORDER_CHECK.key())
-        ? MutationResult.of(MutationStatus.ATTEMPT_ABORTED)
-        : stored.getFirst();
+    return stored == null ? null : stored.getFirst();
   }
 
-  /** Stores {@code result} for the attempts that may precede {@code invocation}. */
-  void addResult(Invocation invocation, MutationResult result, long clockMillis) {
+  /**
+   * Stores the {@code result} of {@code mutation} for the attempts that may precede {@code
+   * invocation}.
+   */
+  void addResult(
+      Invocation invocation, Mutation mutation, MutationResult result, long clockMillis) {
+    if (!FINAL_STATUSES.contains(result.status())) {
+      return;
+    }
     int number = invocation.attemptNumber();
     int firstNumber = number == 0 ? 0 : Math.max(1, number - MAX_EARLIER_ATTEMPT_COUNT);
-    if (FINAL_STATUSES.contains(result.status())) {
-      for (int earlier = firstNumber; earlier < Math.max(1, number); earlier++) {
+    long deadlineMillis = clockMillis + RETENTION_MILLIS;
+    for (int earlier = firstNumber; earlier < Math.max(1, number); earlier++) {
+      if (!(mutation instanceof Mutation.CheckAttempt)) {
         results.addResult(
-            new WriteRequest.Id(invocation.hash(), earlier),
-            List.of(result),
-            clockMillis + RETENTION_MILLIS);
+            new WriteRequest.Id(invocation.hash(), earlier), List.of(result), deadlineMillis);
+      }
+      // Without attempt numbers, other content may be a new call that reuses the ID.
+      if (number != 0) {
+        results.addResult(
+            new WriteRequest.Id(invocation.callHash(), earlier), ABORTED, deadlineMillis);
       }
     }
   }

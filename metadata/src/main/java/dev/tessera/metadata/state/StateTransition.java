@@ -134,10 +134,7 @@ final class StateTransition {
     for (int index = 0; index < request.mutations().size(); index++) {
       WriteRequest.Origin origin = request.findOrigin(index);
       WriteRequest.Invocation invocation = origin == null ? null : origin.invocation();
-      MutationResult result =
-          invocation == null
-              ? null
-              : retries.findResult(invocation, request.mutations().get(index));
+      MutationResult result = invocation == null ? null : retries.findResult(invocation);
       if (result != null) {
         repeatedIndexes.add(index);
       } else if (isStale.test(index)) {
@@ -145,7 +142,7 @@ final class StateTransition {
       } else {
         result = transaction.applyMutation(request.mutations().get(index));
         if (invocation != null) {
-          retries.addResult(invocation, result, clockMillis);
+          retries.addResult(invocation, request.mutations().get(index), result, clockMillis);
         }
       }
       results.add(result);

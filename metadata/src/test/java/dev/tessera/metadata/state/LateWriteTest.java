@@ -5,9 +5,11 @@ import static dev.tessera.metadata.state.TestGroup.createObject;
 import static dev.tessera.metadata.state.TestGroup.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
@@ -78,8 +80,20 @@ class LateWriteTest {
 
       assertThat(RetryHistory.readNewestResults(group.store))
           .as("second=%d", second)
-          .hasSize(second == 50 || second == 60 ? 2 : 1);
+          .hasSize(second == 50 || second == 60 ? 4 : 2);
     }
+  }
+
+  @Test
+  void dropsTheOldestRetriesAboveTheLimit() {
+    RetryHistory history = new RetryHistory();
+    int callCount = RetryHistory.MAX_RESULT_COUNT / 2 + 1;
+    for (int call = 1; call <= callCount; call++) {
+      history.addResult(new WriteRequest.Invocation(call, 2, -call), PUT, MutationResult.OK, 0);
+      history.saveBatch(call, 0, new WriteSet());
+    }
+    assertThat(history.findResult(new WriteRequest.Invocation(1, 1, -1))).isNull();
+    assertThat(history.findResult(new WriteRequest.Invocation(2, 1, -2))).isNotNull();
   }
 
   @Test
@@ -127,6 +141,6 @@ class LateWriteTest {
                 request.mutations(),
                 0,
                 List.of(
-                    new WriteRequest.Origin(0, new WriteRequest.Invocation(7, attemptNumber)))));
+                    new WriteRequest.Origin(0, new WriteRequest.Invocation(7, attemptNumber, 8)))));
   }
 }

@@ -71,7 +71,9 @@ class RestoredReplicaTest {
         0,
         List.of(
             new WriteRequest.Origin(
-                0, new WriteRequest.Invocation(random.nextInt(6), random.nextInt(5)))));
+                0,
+                new WriteRequest.Invocation(
+                    random.nextInt(6), random.nextInt(5), 10 + random.nextInt(6)))));
   }
 
   private static Mutation createMutation(Random random) {

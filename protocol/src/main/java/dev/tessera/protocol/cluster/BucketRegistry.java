@@ -52,4 +52,13 @@ public interface BucketRegistry {
    * or nothing if it is gone.
    */
   CompletableFuture<Optional<Bucket>> finishDeletion(Bucket bucket, boolean delete);
+
+  /** Returns the local copy of the recent IDs that precede any bucket returned for {@code name}. */
+  List<FormerBucketId> getFormerIds(String name);
+
+  /**
+   * Adds {@link FormerBucketId#MISSING_BUCKET_ID} to the former IDs of {@code name}, or returns the
+   * bucket if it exists.
+   */
+  CompletableFuture<Optional<Bucket>> recordMissingBucket(String name);
 }

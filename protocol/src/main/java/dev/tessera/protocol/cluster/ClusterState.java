@@ -2,6 +2,7 @@ package dev.tessera.protocol.cluster;
 
 import dev.tessera.protocol.cluster.StateChange.PutAccessKey;
 import dev.tessera.protocol.cluster.StateChange.PutBucket;
+import dev.tessera.protocol.cluster.StateChange.PutFormerIds;
 import dev.tessera.protocol.cluster.StateChange.PutGroup;
 import dev.tessera.protocol.cluster.StateChange.PutNode;
 import dev.tessera.protocol.cluster.StateChange.PutVolume;
@@ -28,15 +29,17 @@ import org.jspecify.annotations.Nullable;
  * @param map the placement, with each list in ID order. It is the same object until it changes.
  * @param accessKeys by key ID
  * @param buckets by name
+ * @param formerBucketIds by bucket name
  */
 public record ClusterState(
     long clusterId,
     long version,
     ClusterMap map,
     Map<String, AccessKey> accessKeys,
-    Map<String, Bucket> buckets) {
+    Map<String, Bucket> buckets,
+    Map<String, List<FormerBucketId>> formerBucketIds) {
   public static final ClusterState EMPTY =
-      new ClusterState(0, 0, ClusterMap.EMPTY, Map.of(), Map.of());
+      new ClusterState(0, 0, ClusterMap.EMPTY, Map.of(), Map.of(), Map.of());
 
   /**
    * Returns whether {@code delta} is newer than this state and applies to it. It may repeat changes
@@ -56,6 +59,7 @@ public record ClusterState(
     Map<Integer, @Nullable Volume> volumeEdits = new HashMap<>();
     Map<String, @Nullable AccessKey> keyEdits = new HashMap<>();
     Map<String, @Nullable Bucket> bucketEdits = new HashMap<>();
+    Map<String, @Nullable List<FormerBucketId>> formerIdEdits = new HashMap<>();
     int wireVersion = base.map.wireVersion();
     for (StateChange change : delta.changes()) {
       switch (change) {
@@ -67,6 +71,8 @@ public record ClusterState(
         case RemoveAccessKey(String keyId) -> keyEdits.put(keyId, null);
         case PutBucket(Bucket bucket) -> bucketEdits.put(bucket.name(), bucket);
         case RemoveBucket(String name) -> bucketEdits.put(name, null);
+        case PutFormerIds(String name, List<FormerBucketId> ids) ->
+            formerIdEdits.put(name, ids.isEmpty() ? null : ids);
         case RaiseWireVersion(int raised) -> wireVersion = Math.max(wireVersion, raised);
       }
     }
@@ -88,7 +94,8 @@ public record ClusterState(
         delta.version(),
         nextMap,
         editMap(base.accessKeys, keyEdits),
-        editMap(base.buckets, bucketEdits));
+        editMap(base.buckets, bucketEdits),
+        editMap(base.formerBucketIds, formerIdEdits));
   }
 
   /** Returns the delta that builds this state from nothing. */
@@ -99,6 +106,7 @@ public record ClusterState(
     map.volumes().forEach(volume -> changes.add(new PutVolume(volume)));
     accessKeys.values().forEach(key -> changes.add(new PutAccessKey(key)));
     buckets.values().forEach(bucket -> changes.add(new PutBucket(bucket)));
+    formerBucketIds.forEach((name, ids) -> changes.add(new PutFormerIds(name, ids)));
     if (map.wireVersion() != WireVersions.INITIAL_VERSION) {
       changes.add(new RaiseWireVersion(map.wireVersion()));
     }
@@ -114,6 +122,7 @@ public record ClusterState(
     map.nodes().forEach(node -> changes.add(new RemoveNode(node.ref().id())));
     accessKeys.keySet().forEach(keyId -> changes.add(new RemoveAccessKey(keyId)));
     buckets.keySet().forEach(name -> changes.add(new RemoveBucket(name)));
+    formerBucketIds.keySet().forEach(name -> changes.add(new PutFormerIds(name, List.of())));
     changes.addAll(newer.toSnapshot().changes());
     return changes;
   }

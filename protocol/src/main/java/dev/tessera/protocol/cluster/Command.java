@@ -59,4 +59,8 @@ public sealed interface Command {
   /** Raises {@link ClusterMap#wireVersion}, if every registered node supports {@code version}. */
   @Tag(11)
   record RaiseWireVersion(int version) implements Command {}
+
+  /** See {@link BucketRegistry#recordMissingBucket}. */
+  @Tag(12)
+  record RecordMissingBucket(String name) implements Command {}
 }

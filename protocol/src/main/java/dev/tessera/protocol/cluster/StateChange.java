@@ -1,6 +1,7 @@
 package dev.tessera.protocol.cluster;
 
 import dev.tessera.rpc.Tag;
+import java.util.List;
 
 /** One edit of the {@link ClusterState}. The coordinator also stores its rows in this form. */
 public sealed interface StateChange {
@@ -39,4 +40,8 @@ public sealed interface StateChange {
   /** Raises {@link ClusterMap#wireVersion}. */
   @Tag(9)
   record RaiseWireVersion(int version) implements StateChange {}
+
+  /** Replaces the former IDs of a bucket's name. An empty list removes the row. */
+  @Tag(10)
+  record PutFormerIds(String name, List<FormerBucketId> ids) implements StateChange {}
 }

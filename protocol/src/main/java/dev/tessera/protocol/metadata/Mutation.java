@@ -48,13 +48,6 @@ public sealed interface Mutation {
    */
   @Tag(2)
   record DeleteObject(ObjectKey key, Condition condition, long timeMillis) implements Mutation {
-    /**
-     * Precedes a bucket change, and changes nothing, because no bucket has ID 0. Its result is
-     * {@link MutationStatus#ATTEMPT_ABORTED} if a later attempt of its SDK call has written it.
-     */
-    public static final DeleteObject ORDER_CHECK =
-        new DeleteObject(ObjectKey.of(0, ""), Condition.NONE);
-
     public DeleteObject(ObjectKey key, Condition condition) {
       this(key, condition, 0);
     }
@@ -160,4 +153,14 @@ public sealed interface Mutation {
    */
   @Tag(16)
   record ExpireUpload(ObjectKey key, String uploadId, long settingsRevision) implements Mutation {}
+
+  /**
+   * Changes no object, but is recorded like any retry. Its result is {@link
+   * MutationStatus#ATTEMPT_ABORTED} if a later attempt of its SDK call has a record at {@code key}.
+   */
+  @Tag(17)
+  record CheckAttempt(ObjectKey key) implements Mutation {
+    /** Precedes a bucket change. No bucket has ID 0. */
+    public static final CheckAttempt ORDER_CHECK = new CheckAttempt(ObjectKey.of(0, ""));
+  }
 }

@@ -42,8 +42,9 @@ public record WriteRequest(
    *
    * @param hash equal for the same mutation in all attempts of the call
    * @param attemptNumber from 1, or 0 if the SDK does not number its attempts
+   * @param callHash equal for all mutations of the call, whatever their content
    */
-  public record Invocation(long hash, int attemptNumber) {}
+  public record Invocation(long hash, int attemptNumber, long callHash) {}
 
   public @Nullable Origin findOrigin(int mutationIndex) {
     return origins.isEmpty() ? null : origins.get(mutationIndex);

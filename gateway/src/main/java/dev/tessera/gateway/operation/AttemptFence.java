@@ -1,0 +1,122 @@
+package dev.tessera.gateway.operation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.gateway.metadata.BucketClosedException;
+import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.cluster.BucketRegistry;
+import dev.tessera.protocol.cluster.FormerBucketId;
+import dev.tessera.rpc.Futures;
+import dev.tessera.s3.Operation;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Exception;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps the earlier attempts of an SDK call from applying after a retry has got a final response.
+ *
+ * <p>Such a retry leaves a record at its key, under the ID that the bucket's name has at that time:
+ * by its commit, or else by {@link #recordRejection}. A commit checks the record under the current
+ * ID, and {@link #checkFormerIds} those under the name's other recent IDs.
+ */
+record AttemptFence(BucketRegistry registry, BucketResolver buckets, MetadataClient metadata) {
+  private static final int MAX_BUCKET_NAME_LENGTH = 63;
+  private static final Set<Operation> BUCKET_CHANGES =
+      EnumSet.of(
+          Operation.CREATE_BUCKET,
+          Operation.DELETE_BUCKET,
+          Operation.PUT_BUCKET_VERSIONING,
+          Operation.PUT_OBJECT_LOCK_CONFIGURATION,
+          Operation.PUT_BUCKET_LIFECYCLE_CONFIGURATION,
+          Operation.DELETE_BUCKET_LIFECYCLE,
+          Operation.PUT_BUCKET_CORS,
+          Operation.DELETE_BUCKET_CORS);
+
+  /** Fails if a later attempt has a record at key {@code name} under a former ID of the bucket. */
+  CompletableFuture<?> checkFormerIds(Request request, String name) {
+    List<FormerBucketId> formerIds = registry.getFormerIds(request.head.bucket());
+    if (formerIds.isEmpty()) {
+      return completedFuture(true);
+    }
+    long nowMillis = metadata.correctTime(System.currentTimeMillis());
+    return CompletableFuture.allOf(
+        formerIds.stream()
+            .filter(former -> !former.isExpired(nowMillis))
+            .map(former -> checkFormerKey(request, ObjectKey.of(former.id(), name)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Checks a call whose keys are in its body. Its rejection is recorded at the empty key. */
+  CompletableFuture<?> checkBatch(Request request) {
+    return buckets.withBucket(
+        request.head.bucket(),
+        bucket ->
+            checkFormerIds(request, "")
+                .thenCompose(_ -> buckets.checkAttempt(request, ObjectKey.of(bucket.id(), ""))));
+  }
+
+  /**
+   * Returns {@code response}, but a final error of a retry only after it is recorded.
+   *
+   * @param name the object's key, which a bucket change ignores
+   */
+  <T> CompletableFuture<T> recordRejection(
+      Request request, String name, CompletableFuture<T> response) {
+    return response.exceptionallyCompose(failure -> {
+      String bucketName = request.head.bucket();
+      if (request.operation == null
+          || request.accessKey == null
+          || bucketName.isEmpty()
+          || bucketName.length() > MAX_BUCKET_NAME_LENGTH
+          || !Invocations.isRetry(request)) {
+        return failedFuture(failure);
+      }
+      S3Exception error = Failures.toS3Exception(failure, request.exchange.getRequestId());
+      int status = error.getError().getStatus();
+      return status == 500 || status == 503
+          ? failedFuture(error)
+          : writeRecord(request, name).thenCompose(_ -> failedFuture(error));
+    });
+  }
+
+  private CompletableFuture<?> writeRecord(Request request, String name) {
+    if (BUCKET_CHANGES.contains(request.operation)) {
+      return buckets.checkAttempt(request);
+    }
+    return buckets
+        .withBucket(
+            request.head.bucket(),
+            bucket -> buckets.checkAttempt(request, ObjectKey.of(bucket.id(), name)))
+        .exceptionallyCompose(failure ->
+            Failures.hasError(failure, S3Error.NO_SUCH_BUCKET)
+                ? writeRecordWithoutBucket(request, name)
+                : failedFuture(failure));
+  }
+
+  private CompletableFuture<Boolean> writeRecordWithoutBucket(Request request, String name) {
+    return buckets
+        .checkAttempt(request, ObjectKey.of(FormerBucketId.MISSING_BUCKET_ID, name))
+        .thenCompose(_ -> registry.recordMissingBucket(request.head.bucket()))
+        .thenApply(created -> {
+          if (created.isPresent()) {
+            throw Failures.createUnavailable("The bucket was created during the request.");
+          }
+          return true;
+        });
+  }
+
+  /** A group looks for the record before it finds the bucket closed. */
+  private CompletableFuture<Boolean> checkFormerKey(Request request, ObjectKey key) {
+    return buckets
+        .checkAttempt(request, key)
+        .exceptionallyCompose(failure ->
+            Futures.unwrap(failure) instanceof BucketClosedException
+                ? completedFuture(true)
+                : failedFuture(failure));
+  }
+}
