@@ -47,6 +47,7 @@ final class LocalState {
     store.read().ifPresent(snapshot -> newest = ClusterState.EMPTY.apply(snapshot));
     saved = newest;
     published = newest;
+    scheduler.execute(() -> listeners.forEach(listener -> listener.accept(published.map())));
     save =
         state ->
             CompletableFuture.runAsync(() -> store.write(state.toSnapshot()), blockingExecutor)
