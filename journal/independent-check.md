@@ -555,3 +555,7 @@ Every existing test that changed between `5754c8d` and `44945e3` was read. Those
 - **`ReachabilityTest`, and one assertion each of `EpochChannelTest` and `CachedPageTest`, went with their mechanisms.** `HedgePolicyTest` and `HeartbeatDetectorTest` cover the replacements.
 - **`MovePlannerTest`, `SyncScheduleTest`, `MemoryBudgetTest` and `ConnectionTest` are as strict for changed rules.** A suspected peer's own request no longer starts a comparison, and a cold range with objects is no longer merged at once.
 - **`SimulatedReplica` (`70224f7`) corrects the model,** whose followers did not learn the voters. It changes no invariant.
+
+### After round 9
+
+Fixes of finding 27, and of 28 and 29 (`76d9dda`), followed. Their author ran the seven scenarios of findings 27 to 32 once each, and all passed. Nobody has checked them independently.
