@@ -62,3 +62,5 @@ Parsing GET and HEAD in place, which would address the second row, was not built
   GETs of uncached blobs wait for a stalled disk and fill the pool, as [an injected stall](slow-clients.md#stalled-disks-and-cached-reads) later showed.
 - A storage node once logged an exception from `readSmallBlobs`, in a run with io_uring whose logs were not kept. It did not recur in the 30 minutes.
 - **Writes set the rate within the limits.** At 120,000/s the reads held their limit in two runs of three, but in one of those, three slow seconds raised the write p99 to 59 ms. They were not traced.
+- **The default closed loop of 512 connections became slower.** With 200,000 objects for 25 s, alternately on 32 cores, `4415fe4` served 119,226, 123,569 and 116,362/s, and `4826e5d` 144,996, 145,809 and 129,131.
+  Per server CPU-second they served 10,775, 10,484 and 10,861, against 8,528, 9,120 and 8,456. The servers used only 11 cores, so pacing is the suspect; that was not traced.
