@@ -54,3 +54,37 @@ No run with 1 or 4 units had a violation.
 
 Keep the plain path. Neither option showed a gain beyond the noise that pays for its code, and cells cost latency. Both are in the history, in the commits
 `7af7a22` (cells) and `d0c9aa1` (direct access); `4415fe4` removes them. Neither was simulated, and a gateway's death was not measured.
+
+## Second run at 16 units
+
+This run followed the decision and includes the plain path. The options ran once each on the same machines, in the order below, each on a new cluster. Generators preloaded 30,000 objects.
+The closed loop had 384 connections per generator and a 50 s warm-up. The open loop followed it with 200,000 requests/s, 512 connections and an 8 s warm-up.
+Each measured 15 s; server counters cover about 11 s. The network's minimum round trip was reported as 3 ms.
+
+| Loop | Option | Requests/s | CPU per request, µs | Metadata hit rate | GET p50, p99, ms | PUT p50, p99, ms |
+|---|---|---|---|---|---|---|
+| Closed | Plain | 312,000 | 359 | 27% | 38, 264 | 69, 623 |
+| Closed | Direct access | 344,000 | 294 | 26% | 39, 226 | 62, 332 |
+| Closed | Cells | 204,000 | 432 | 66% | 31, 2,163 | 60, 2,433 |
+| Open | Plain | 199,600 | 480 | 24% | 26, 160 | 49, 305 |
+| Open | Direct access | 199,700 | 435 | 24% | 32, 101 | 48, 127 |
+| Open | Cells | 199,800 | 418 | 63% | 27, 106 | 54, 182 |
+
+| Loop | Option | Maximum steal time, cores of 8: storage, gateway | CPU, max/mean: storage, gateway | Leader writes, max/mean | Range moves |
+|---|---|---|---|---|---|
+| Closed | Plain | 4.7, 3.2 | 1.36, 1.57 | 2.01 | 0 |
+| Closed | Direct access | 4.1, 4.0 | 1.30, 1.37 | 1.20 | 0 |
+| Closed | Cells | 4.4, 3.7 | 1.48, 1.94 | 1.91 | 13 |
+| Open | Plain | 4.6, 3.0 | 1.24, 1.48 | 1.14 | 10 |
+| Open | Direct access | 4.2, 2.6 | 1.29, 1.42 | 1.14 | 4 |
+| Open | Cells | 4.6, 2.8 | 1.34, 1.45 | 1.13 | 3 |
+
+There were **no violations**, failed requests or 503 responses; one attempt failed in the open loop of direct access. The final verification of all keys was skipped.
+With a quarter of the connections, the earlier overload was not reproduced, so the late writes remain untraced.
+
+**These results partly contradict the decision.** Direct access beat the plain path: 10% more peak throughput with 18% less CPU time per request, and at the fixed rate 9% less CPU time and
+less than half the PUT p99, although its median GET was 5 ms slower. Cells had the lowest peak, but at the fixed rate they saved 13% of the CPU time and had a lower p99 with the same median GET, so their read latency cost did not recur.
+
+One run does not settle it. The gains are smaller than the variation between runs at 4 units. The plain path ran first, had unbalanced leaders at its peak and moved the most ranges at the fixed rate.
+Direct access also had 6 witnesses instead of 16, and the witnesses account for 18 of the 65 µs saved at the peak. The next comparison should alternate repeated runs of both, with 6 witnesses each.
+No option scales nearly linearly.
