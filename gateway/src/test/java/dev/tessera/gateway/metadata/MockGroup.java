@@ -17,7 +17,10 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.foreign.Arena;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -89,5 +92,14 @@ abstract class MockGroup implements RpcClient {
       handleRequest(request, response);
     }
     return (CompletableFuture<R>) response;
+  }
+
+  /** Returns a read path to this group, with a cold cache. */
+  final ValidatedReads createReads(MeterRegistry metrics) {
+    return new ValidatedReads(
+        calls,
+        new MetadataCache(8 << 20, Arena.ofAuto(), metrics),
+        new SplittableRandom(1),
+        metrics);
   }
 }

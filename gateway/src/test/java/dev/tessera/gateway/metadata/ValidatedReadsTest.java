@@ -11,11 +11,9 @@ import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
 import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,12 +24,7 @@ class ValidatedReadsTest extends MockGroup {
   private static final int READ_COUNT = 5_000;
 
   private final MeterRegistry metrics = new SimpleMeterRegistry();
-  private final ValidatedReads reads =
-      new ValidatedReads(
-          calls,
-          new MetadataCache(8 << 20, Arena.ofAuto(), metrics),
-          new SplittableRandom(1),
-          metrics);
+  private final ValidatedReads reads = createReads(metrics);
   private boolean witnessAvailable = true;
   private boolean clientsWaiting = true;
   private int refilledQueryCount;

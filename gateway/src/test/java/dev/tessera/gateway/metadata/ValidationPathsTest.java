@@ -11,11 +11,9 @@ import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -24,12 +22,7 @@ class ValidationPathsTest extends MockGroup {
   private static final int KEY_COUNT = 10_000;
 
   private final MeterRegistry metrics = new SimpleMeterRegistry();
-  private final ValidatedReads reads =
-      new ValidatedReads(
-          calls,
-          new MetadataCache(8 << 20, Arena.ofAuto(), metrics),
-          new SplittableRandom(1),
-          metrics);
+  private final ValidatedReads reads = createReads(metrics);
   private boolean witnessPaused;
   private int readCount;
 
