@@ -189,6 +189,11 @@ final class FakeMetadata {
       }
 
       @Override
+      public List<KeyRange> splitBucket(long bucketId) {
+        return List.of(KeyRange.ofBucket(bucketId));
+      }
+
+      @Override
       public CompletableFuture<MutationStatus> writeToEachPart(
           KeyRange range, Function<KeyRange, Mutation> createMutation) {
         return call(loop, () -> applyMutation(createMutation.apply(range)).status());

@@ -71,6 +71,12 @@ public final class Futures {
         : future.thenCompose(next);
   }
 
+  /** Waits for all {@code futures}, and returns their values in order, or fails if any has. */
+  public static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
   /** Waits for all {@code futures}, and returns the values of those that succeeded, in order. */
   public static <T> CompletableFuture<List<T>> collectSuccesses(
       List<CompletableFuture<T>> futures) {

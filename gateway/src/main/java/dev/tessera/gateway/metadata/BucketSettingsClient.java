@@ -10,6 +10,10 @@ import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.rpc.RpcException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -22,10 +26,17 @@ public record BucketSettingsClient(MetadataClient metadata) {
   private static final int MAX_CHANGE_ATTEMPT_COUNT = 10;
 
   public CompletableFuture<BucketSettings> getSettings(long bucketId) {
-    KeyRange bucket = KeyRange.ofBucket(bucketId);
-    return readNewest(bucket, BucketSettings.INITIAL)
-        .thenCompose(newest ->
-            newest.revision() == 0 ? completedFuture(newest) : repairFrom(bucket, newest));
+    List<BucketSettings> copies = new ArrayList<>();
+    return metadata
+        .visitBucket(bucketId, part -> readCopies(part, copies))
+        .thenCompose(_ -> {
+          // This is the first range's copy, unless a group restart has set that range back.
+          BucketSettings newest =
+              Collections.max(copies, Comparator.comparingLong(BucketSettings::revision));
+          return copies.stream().allMatch(copy -> copy.revision() == newest.revision())
+              ? completedFuture(newest)
+              : writeCopies(bucketId, newest);
+        });
   }
 
   /**
@@ -38,69 +49,56 @@ public record BucketSettingsClient(MetadataClient metadata) {
       long bucketId,
       UnaryOperator<BucketSettings> change,
       Function<Mutation, CompletableFuture<MutationResult>> commit) {
-    return attemptChange(KeyRange.ofBucket(bucketId), change, commit, 1);
+    return attemptChange(bucketId, change, commit, 1);
   }
 
   private CompletableFuture<BucketSettings> attemptChange(
-      KeyRange bucket,
+      long bucketId,
       UnaryOperator<BucketSettings> change,
       Function<Mutation, CompletableFuture<MutationResult>> commit,
       int attemptNumber) {
-    return getSettings(bucket.start().getBucketId())
+    return getSettings(bucketId)
         .thenCompose(current -> {
           BucketSettings next = change.apply(current);
           return commit
-              .apply(new Mutation.ChangeSettings(bucket.start(), next))
+              .apply(new Mutation.ChangeSettings(KeyRange.ofBucket(bucketId).start(), next))
               .thenCompose(result -> {
                 if (result.status() == MutationStatus.OK) {
-                  return repairFrom(bucket, next);
+                  return writeCopies(bucketId, next);
                 } else if (attemptNumber == MAX_CHANGE_ATTEMPT_COUNT) {
                   throw new RpcException(
                       RpcException.Code.OVERLOADED,
                       "revision=" + next.revision() + " lost against concurrent changes");
                 }
-                return attemptChange(bucket, change, commit, attemptNumber + 1);
+                return attemptChange(bucketId, change, commit, attemptNumber + 1);
               });
         });
   }
 
-  /** The first range has the highest revision, unless a group restart has set that range back. */
-  private CompletableFuture<BucketSettings> readNewest(KeyRange range, BucketSettings newest) {
-    return range.isEmpty()
-        ? completedFuture(newest)
-        : readSegment(range)
-            .thenCompose(segment ->
-                readNewest(
-                    new KeyRange(segment.end(), range.end()),
-                    segment.settings().revision() > newest.revision()
-                        ? segment.settings()
-                        : newest));
-  }
-
-  /** Finds the first part of {@code range} with older settings, and writes to all from there. */
-  private CompletableFuture<BucketSettings> repairFrom(KeyRange range, BucketSettings settings) {
+  /** Appends the settings of each owned part of {@code range} to {@code copies}. */
+  private CompletableFuture<List<BucketSettings>> readCopies(
+      KeyRange range, List<BucketSettings> copies) {
     if (range.isEmpty()) {
-      return completedFuture(settings);
+      return completedFuture(copies);
     }
-    return readSegment(range)
-        .thenCompose(segment ->
-            segment.settings().revision() >= settings.revision()
-                ? repairFrom(new KeyRange(segment.end(), range.end()), settings)
-                : metadata
-                    .writeToEachPart(
-                        range,
-                        part -> new Mutation.CopySettings(part.start(), part.end(), settings))
-                    .thenApply(status -> {
-                      if (status != MutationStatus.OK) {
-                        throw new BucketClosedException(range.start().getBucketId());
-                      }
-                      return settings;
-                    }));
-  }
-
-  private CompletableFuture<QueryResult.SettingsSegment> readSegment(KeyRange range) {
     return metadata
         .readQuery(new Query.GetSettings(range), Requester.ALWAYS_WAITING)
-        .thenApply(QueryResult.SettingsSegment.class::cast);
+        .thenCompose(result -> {
+          QueryResult.SettingsSegment segment = (QueryResult.SettingsSegment) result;
+          copies.add(segment.settings());
+          return readCopies(new KeyRange(segment.end(), range.end()), copies);
+        });
+  }
+
+  private CompletableFuture<BucketSettings> writeCopies(long bucketId, BucketSettings settings) {
+    return metadata
+        .writeToBucket(
+            bucketId, part -> new Mutation.CopySettings(part.start(), part.end(), settings))
+        .thenApply(status -> {
+          if (status != MutationStatus.OK) {
+            throw new BucketClosedException(bucketId);
+          }
+          return settings;
+        });
   }
 }

@@ -10,6 +10,7 @@ import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.rpc.Futures;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -70,20 +71,41 @@ public interface MetadataClient {
   CompletableFuture<MutationStatus> writeToEachPart(
       KeyRange range, Function<KeyRange, Mutation> createMutation);
 
+  /** Returns parts that tile a bucket. Each has one owner, unless a range has just moved. */
+  List<KeyRange> splitBucket(long bucketId);
+
+  /** Runs {@code visitPart} for all parts of {@link #splitBucket} in parallel. */
+  default <T> CompletableFuture<List<T>> visitBucket(
+      long bucketId, Function<KeyRange, CompletableFuture<T>> visitPart) {
+    return Futures.collectAll(splitBucket(bucketId).stream().map(visitPart).toList());
+  }
+
+  /**
+   * Writes to all ranges of a bucket in parallel. Returns the first status other than {@code OK},
+   * if any.
+   */
+  default CompletableFuture<MutationStatus> writeToBucket(
+      long bucketId, Function<KeyRange, Mutation> createMutation) {
+    return visitBucket(bucketId, part -> writeToEachPart(part, createMutation))
+        .thenApply(statuses ->
+            statuses.stream()
+                .filter(status -> status != MutationStatus.OK)
+                .findFirst()
+                .orElse(MutationStatus.OK));
+  }
+
   /**
    * Closes every range of a bucket for deletion {@code attempt}. Returns {@code OK}, {@code
    * BUCKET_NOT_EMPTY} or {@code ATTEMPT_ABORTED}.
    */
   default CompletableFuture<MutationStatus> closeBucket(long bucketId, int attempt) {
-    return writeToEachPart(
-        KeyRange.ofBucket(bucketId),
-        part -> new Mutation.CloseBucket(part.start(), part.end(), attempt));
+    return writeToBucket(
+        bucketId, part -> new Mutation.CloseBucket(part.start(), part.end(), attempt));
   }
 
   /** Reopens every range of a bucket, after the coordinator has aborted {@code attempt}. */
   default CompletableFuture<MutationStatus> reopenBucket(long bucketId, int attempt) {
-    return writeToEachPart(
-        KeyRange.ofBucket(bucketId),
-        part -> new Mutation.ReopenBucket(part.start(), part.end(), attempt));
+    return writeToBucket(
+        bucketId, part -> new Mutation.ReopenBucket(part.start(), part.end(), attempt));
   }
 }

@@ -1,8 +1,11 @@
 package dev.tessera.gateway.metadata;
 
+import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.OwnedRange;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -51,6 +54,18 @@ final class RoutingTable {
   @Nullable Route findRoute(ObjectKey key) {
     Map.Entry<ObjectKey, Route> entry = routesByStart.floorEntry(key);
     return entry != null && key.isBefore(entry.getValue().getEnd()) ? entry.getValue() : null;
+  }
+
+  /** Returns parts that tile {@code range}, cut at the start of each route. */
+  List<KeyRange> splitRange(KeyRange range) {
+    List<KeyRange> parts = new ArrayList<>();
+    ObjectKey start = range.start();
+    for (ObjectKey end : routesByStart.subMap(start, false, range.end(), false).keySet()) {
+      parts.add(new KeyRange(start, end));
+      start = end;
+    }
+    parts.add(new KeyRange(start, range.end()));
+    return parts;
   }
 
   /** Returns whether every key has a route. */

@@ -94,6 +94,11 @@ public final class ValidatingMetadataClient implements MetadataClient {
   }
 
   @Override
+  public List<KeyRange> splitBucket(long bucketId) {
+    return directory.getTable().splitRange(KeyRange.ofBucket(bucketId));
+  }
+
+  @Override
   public CompletableFuture<QueryResult> readQuery(Query query, Requester requester) {
     return reads.readQuery(query, requester);
   }

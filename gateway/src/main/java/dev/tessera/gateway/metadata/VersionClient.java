@@ -50,6 +50,20 @@ public record VersionClient(MetadataClient metadata) {
         requester);
   }
 
+  /** Returns whether a bucket has neither an object, a noncurrent version nor a delete marker. */
+  public CompletableFuture<Boolean> isBucketEmpty(long bucketId) {
+    ObjectKey prefix = ObjectKey.of(bucketId, "");
+    return metadata
+        .visitBucket(
+            bucketId,
+            part ->
+                listSegments(
+                    new Query.ListVersions(prefix, part, null, "", 1),
+                    new ArrayList<>(),
+                    Requester.ALWAYS_WAITING))
+        .thenApply(parts -> parts.stream().allMatch(List::isEmpty));
+  }
+
   private CompletableFuture<List<VersionEntry>> listSegments(
       Query.ListVersions query, List<VersionEntry> entries, Requester requester) {
     return metadata

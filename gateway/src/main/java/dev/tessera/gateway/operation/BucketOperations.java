@@ -196,7 +196,7 @@ record BucketOperations(
 
   /** Proves that the bucket exists, without a coordinator if it is cached. */
   CompletableFuture<?> requireBucket(Request request) {
-    return store.buckets().withBucket(request.head.bucket(), store.buckets()::isEmpty);
+    return store.buckets().withBucket(request.head.bucket(), store.buckets()::checkOpen);
   }
 
   private void checkConfiguration(byte[] document) {

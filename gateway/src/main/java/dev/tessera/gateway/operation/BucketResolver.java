@@ -13,7 +13,6 @@ import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.rpc.Futures;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -24,7 +23,6 @@ import java.util.function.Function;
  */
 final class BucketResolver {
   private static final int MAX_ATTEMPTS = 5;
-  private static final byte[] NO_DELIMITER = new byte[0];
 
   private final BucketRegistry registry;
   private final MetadataClient metadata;
@@ -51,20 +49,15 @@ final class BucketResolver {
     return attemptAction(name, resolveBucket(name), action, 1);
   }
 
-  /** Lists one entry, which also proves that the ID is open. */
-  CompletableFuture<Boolean> isEmpty(Bucket bucket) {
-    ObjectKey prefix = ObjectKey.of(bucket.id(), "");
+  /** Reads one key, which fails if the ID is closed. */
+  CompletableFuture<Boolean> checkOpen(Bucket bucket) {
     return metadata
-        .listObjects(prefix, prefix, NO_DELIMITER, 1, Requester.ALWAYS_WAITING)
-        .thenApply(page -> page.entries().isEmpty());
+        .getObject(ObjectKey.of(bucket.id(), ""), Requester.ALWAYS_WAITING)
+        .thenApply(_ -> true);
   }
 
-  /** Like {@link #isEmpty}, but also counts noncurrent versions and delete markers. */
   CompletableFuture<Boolean> hasNoVersions(Bucket bucket) {
-    ObjectKey prefix = ObjectKey.of(bucket.id(), "");
-    return new VersionClient(metadata)
-        .listVersions(prefix, prefix, null, "", 1, Requester.ALWAYS_WAITING)
-        .thenApply(List::isEmpty);
+    return new VersionClient(metadata).isBucketEmpty(bucket.id());
   }
 
   /**

@@ -76,7 +76,7 @@ record ObjectListing(Store store) {
             request.head.bucket(),
             bucket ->
                 query.maxEntries() == 0
-                    ? store.buckets().isEmpty(bucket).thenApply(_ -> EMPTY_PAGE)
+                    ? store.buckets().checkOpen(bucket).thenApply(_ -> EMPTY_PAGE)
                     : listFrom(
                         request,
                         ObjectKey.of(bucket.id(), query.prefix()),

@@ -12,6 +12,7 @@ import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.NavigableMap;
@@ -85,10 +86,14 @@ class BucketSettingsClientTest {
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {MetadataClient.class},
-            (_, method, arguments) ->
-                completedFuture(
-                    method.getName().equals("readQuery")
-                        ? readSegment(((Query) arguments[0]).range())
-                        : copySettings((KeyRange) arguments[0], (Function<?, ?>) arguments[1])));
+            (proxy, method, arguments) ->
+                switch (method.getName()) {
+                  case "splitBucket" -> List.of(BUCKET);
+                  case "readQuery" -> completedFuture(readSegment(((Query) arguments[0]).range()));
+                  case "writeToEachPart" ->
+                      completedFuture(
+                          copySettings((KeyRange) arguments[0], (Function<?, ?>) arguments[1]));
+                  default -> InvocationHandler.invokeDefault(proxy, method, arguments);
+                });
   }
 }

@@ -60,6 +60,10 @@ abstract class MockGroup implements RpcClient {
     scheduler.advanceClock(10);
   }
 
+  EpochRecord getRecord() {
+    return RECORD;
+  }
+
   /** Arranges the completion of {@code response}. */
   abstract void handleRequest(Object request, CompletableFuture<Object> response);
 
@@ -83,7 +87,7 @@ abstract class MockGroup implements RpcClient {
     } else if (request instanceof Empty) {
       GroupStatus status =
           new GroupStatus(
-              1, RECORD, 1, scheduler.getMillis(), true, true, List.of(), false, 0, 0, 0);
+              1, getRecord(), 1, scheduler.getMillis(), true, true, List.of(), false, 0, 0, 0);
       scheduler.schedule(
           1, () -> response.complete(new MetadataRpc.GroupStatuses(List.of(status), 0)));
     } else {

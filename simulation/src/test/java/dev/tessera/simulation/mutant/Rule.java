@@ -149,7 +149,7 @@ enum Rule {
   DIRTY_KEY_COPY(skipStatement("RangeCopy", "dirtyKeys.add(mutation.key());")),
   DIRTY_VERSION_COPY(skipStatement("RangeCopy", "dirtyVersionRows.add(row);")),
   SETTINGS_IN_EVERY_RANGE(
-      replaceValue("BucketSettingsClient", "repairFrom(bucket, next)", "completedFuture(next)")),
+      replaceValue("BucketSettingsClient", "writeCopies(bucketId, next)", "completedFuture(next)")),
   SETTINGS_MOVE_WITH_RANGE(
       replaceValue(
           "RangeRows",
@@ -182,6 +182,7 @@ enum Rule {
   CLOSE_REQUIRES_EMPTY_RANGE(
       skipStatement(
           "BatchTransaction", "return MutationResult.of(MutationStatus.BUCKET_NOT_EMPTY);")),
+  CLOSE_REQUIRES_EVERY_PART(replaceValue("MetadataClient", "status != MutationStatus.OK", "true")),
   REOPEN_CHECKS_WHOLE_RANGE(
       replaceValue("BatchTransaction", "new KeyRange(key, reopen.end())", "KeyRange.ofKey(key)")),
   EMPTY_LISTING_VALIDATED(
