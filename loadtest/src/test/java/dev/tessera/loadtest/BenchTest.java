@@ -19,9 +19,12 @@ import dev.tessera.loadtest.driver.Pace;
 import dev.tessera.loadtest.driver.PhaseReport;
 import dev.tessera.loadtest.driver.TrafficReport;
 import dev.tessera.loadtest.driver.TrafficSpec;
+import dev.tessera.loadtest.workload.DataSet;
 import dev.tessera.loadtest.workload.DataSetSpec;
 import dev.tessera.loadtest.workload.DataSetSpec.NameOrder;
 import dev.tessera.loadtest.workload.Mix;
+import dev.tessera.loadtest.workload.MixSource;
+import dev.tessera.loadtest.workload.SharedKey;
 import dev.tessera.loadtest.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -94,6 +97,58 @@ class BenchTest {
     assertThat(getLoad(report).countFailed()).isZero();
     assertThat(getLoad(report).traffic().getFirst().operations())
         .containsOnlyKeys("get", "head", "conditional-get", "list", "put", "overwrite", "delete");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STALE_GET, STALE_READ", "STALE_HEAD, STALE_READ", "CORRUPT_BODY, CORRUPT_CONTENT"})
+  void reportsPlantedDefectOfSharedKey(Defect defect, Anomaly expected) {
+    Session session = createSession();
+    SharedKey key = new SharedKey(1, session.getFindings());
+    BenchSettings settings = createSettings(MAIN_SCENARIO, 1);
+    DataSet dataSet = new DataSet(settings.dataSet(), session.getFindings());
+    Workload reads = new Workload(Mix.parse("get=1,head=1"), 0, 0, 0, 1);
+    TrafficSpec traffic =
+        new TrafficSpec(
+            "main",
+            new Pace(1, 1, 0),
+            settings.retryPolicy(),
+            random -> {
+              MixSource source = new MixSource(dataSet, reads, key, random);
+              return () ->
+                  store.getObjects().isEmpty() || random.nextInt(4) == 0
+                      ? key.createWrite()
+                      : source.createRequest();
+            });
+
+    BenchReport report =
+        session.runSteps(() -> {
+          store.defect = defect;
+          session.runLoad(List.of(traffic), Duration.ZERO, () -> awaitRequestCount(1000));
+        });
+
+    assertThat(getLoad(report).findings().counts()).containsOnlyKeys(expected);
+  }
+
+  @Test
+  void sharesKeyBetweenGenerators() {
+    ScenarioSettings scenario =
+        new ScenarioSettings(
+            Scenario.SHARED_KEY, 0.0, null, null, null, NameOrder.ASCENDING, 0, true);
+
+    CompletableFuture<BenchReport> other =
+        CompletableFuture.supplyAsync(() -> runScenario(scenario, "other/"));
+
+    assertThat(List.of(runScenario(scenario), other.join()))
+        .allSatisfy(report -> {
+          assertThat(report.error()).isNull();
+          assertThat(report.violations()).isZero();
+          assertThat(getLoad(report).traffic())
+              .extracting(TrafficReport::name)
+              .containsExactly("main", "shared-writes");
+        });
+    assertThat(store.getObjects().keySet())
+        .filteredOn(name -> !name.startsWith("run/") && !name.startsWith("other/"))
+        .containsExactly("shared/hot.jpg");
   }
 
   @Test
@@ -243,7 +298,7 @@ class BenchTest {
     Session session = createSession();
     BenchReport report =
         session.runSteps(
-            new Scenarios(session, createSettings(scenario, 3, Duration.ofSeconds(1)))
+            new Scenarios(session, createSettings(scenario, 3, Duration.ofSeconds(1), "run/"))
                 ::runScenario);
 
     assertThat(store.getObjects()).hasSizeGreaterThan(1_000);
@@ -321,36 +376,38 @@ class BenchTest {
       List<TrafficSpec> traffic =
           new Scenarios(session, createSettings(MAIN_SCENARIO, maxAttempts)).createLoadTraffic();
       store.defect = defect;
-      session.runLoad(
-          traffic,
-          Duration.ZERO,
-          () ->
-              CompletableFuture.runAsync(() ->
-                  await()
-                      .atMost(Duration.ofMinutes(2))
-                      .until(() -> store.getRequestCount() > requestCount)));
+      session.runLoad(traffic, Duration.ZERO, () -> awaitRequestCount(requestCount));
       store.defect = Defect.NONE;
       session.verifyDataSets();
     });
   }
 
+  private CompletableFuture<?> awaitRequestCount(int requestCount) {
+    return CompletableFuture.runAsync(() ->
+        await().atMost(Duration.ofMinutes(2)).until(() -> store.getRequestCount() > requestCount));
+  }
+
   private BenchReport runScenario(ScenarioSettings scenario) {
+    return runScenario(scenario, "run/");
+  }
+
+  private BenchReport runScenario(ScenarioSettings scenario, String root) {
     Session session = createSession();
     return session.runSteps(() -> {
-      new Scenarios(session, createSettings(scenario, 3)).runScenario();
+      new Scenarios(session, createSettings(scenario, 3, Duration.ZERO, root)).runScenario();
       session.verifyDataSets();
     });
   }
 
   private BenchSettings createSettings(ScenarioSettings scenario, int maxAttempts) {
-    return createSettings(scenario, maxAttempts, Duration.ZERO);
+    return createSettings(scenario, maxAttempts, Duration.ZERO, "run/");
   }
 
   private BenchSettings createSettings(
-      ScenarioSettings scenario, int maxAttempts, Duration warmUp) {
+      ScenarioSettings scenario, int maxAttempts, Duration warmUp, String root) {
     return new BenchSettings(
         new DataSetSpec(
-            "run/",
+            root,
             1,
             OBJECT_COUNT,
             150,

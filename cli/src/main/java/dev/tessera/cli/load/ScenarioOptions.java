@@ -17,14 +17,14 @@ final class ScenarioOptions {
       converter = ScenarioConverter.class,
       defaultValue = "main",
       description =
-          "main, viral, hot-object, photos, bulk-upload, slow-clients, multipart, recursive-list or delete-objects.")
+          "main, viral, hot-object, shared-key, photos, bulk-upload, slow-clients, multipart, recursive-list or delete-objects.")
   Scenario scenario = Scenario.MAIN;
 
   @Option(
       names = "--write-rate",
       paramLabel = "N",
       description =
-          "Scenario writes per second; 0 runs a closed loop. Default: viral 60000, hot-object 0, photos none, bulk-upload 0, slow-clients 10.")
+          "Scenario writes per second; 0 runs a closed loop. Default: viral 60000, hot-object 0, shared-key 10, photos none, bulk-upload 0, slow-clients 10.")
   @Nullable Double writeRate;
 
   @Option(

@@ -8,6 +8,8 @@ public enum Scenario {
   VIRAL,
   /** A high read rate on one object that is being overwritten. */
   HOT_OBJECT,
+  /** The main traffic with a fifth of its reads on one key, which all generators overwrite. */
+  SHARED_KEY,
   /** Uploads and downloads of objects with a mean size of 5 MB. */
   PHOTOS,
   /** Uploads of photos and videos of up to 256 MB. */

@@ -16,6 +16,7 @@ import dev.tessera.loadtest.workload.Mix;
 import dev.tessera.loadtest.workload.MixSource;
 import dev.tessera.loadtest.workload.MultipartObject;
 import dev.tessera.loadtest.workload.RecursiveListSource;
+import dev.tessera.loadtest.workload.SharedKey;
 import dev.tessera.loadtest.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,7 @@ public final class Scenarios {
   private static final int SLOW_OBJECT_BYTES = 64 << 20;
   private static final int SLOW_BYTES_PER_SECOND = 32 << 10;
   private static final int FAST_OBJECT_BYTES = 3 << 20;
+  private static final double SHARED_KEY_READ_SHARE = 0.2;
   private static final int VIRAL_INITIAL_COUNT = 1000;
   private static final int VIRAL_PAGE_SIZE = 100;
   private static final int PHOTO_INITIAL_COUNT = 120;
@@ -51,7 +53,7 @@ public final class Scenarios {
   /** Runs the scenario of the settings. */
   public void runScenario() {
     switch (scenario.kind()) {
-      case MAIN, VIRAL, HOT_OBJECT, PHOTOS, BULK_UPLOAD, SLOW_CLIENTS -> runLoad();
+      case MAIN, VIRAL, HOT_OBJECT, SHARED_KEY, PHOTOS, BULK_UPLOAD, SLOW_CLIENTS -> runLoad();
       case MULTIPART -> transferMultipartObject();
       case RECURSIVE_LIST -> {
         DataSet dataSet = openMainDataSet();
@@ -76,12 +78,14 @@ public final class Scenarios {
             switch (scenario.kind()) {
               case VIRAL -> createViralTraffic();
               case HOT_OBJECT -> createHotObjectTraffic();
+              case SHARED_KEY -> createSharedKeyTraffic();
               case PHOTOS -> createPhotoTraffic();
               case BULK_UPLOAD -> createBulkUploadTraffic();
               case SLOW_CLIENTS -> createSlowClientTraffic();
               case MAIN, MULTIPART, RECURSIVE_LIST, DELETE_OBJECTS -> List.of();
             });
-    if (traffic.isEmpty() || scenario.includesMainTraffic()) {
+    if (traffic.isEmpty()
+        || (scenario.includesMainTraffic() && scenario.kind() != Scenario.SHARED_KEY)) {
       traffic.addFirst(
           createTraffic("main", settings.pace(), openMainDataSet(), settings.workload()));
     }
@@ -141,6 +145,24 @@ public final class Scenarios {
             createPace(2048, scenario.readRate(), 100_000),
             dataSet,
             createUniformWorkload("get=55,head=30,conditional-get=15")));
+  }
+
+  /** The result includes the main traffic, which sends the reads. */
+  private List<TrafficSpec> createSharedKeyTraffic() {
+    DataSet dataSet = openMainDataSet();
+    SharedKey key = new SharedKey(SHARED_KEY_READ_SHARE, session.getFindings());
+    session.sendRequest("PutObject", key.createWrite());
+    return List.of(
+        new TrafficSpec(
+            "main",
+            settings.pace(),
+            settings.retryPolicy(),
+            random -> new MixSource(dataSet, settings.workload(), key, random)),
+        new TrafficSpec(
+            "shared-writes",
+            new Pace(1, 1, requireNonNullElse(scenario.writeRate(), 10.0)),
+            settings.retryPolicy(),
+            _ -> key::createWrite));
   }
 
   /**

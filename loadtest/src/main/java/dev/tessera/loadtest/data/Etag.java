@@ -18,7 +18,7 @@ public record Etag(long high, long low) {
     return ofDigest(Digests.computeMd5(body));
   }
 
-  static Etag ofDigest(byte[] md5) {
+  public static Etag ofDigest(byte[] md5) {
     ByteBuffer digest = ByteBuffer.wrap(md5);
     return new Etag(digest.getLong(), digest.getLong());
   }

@@ -16,14 +16,21 @@ public final class MixSource implements RequestSource {
 
   private final DataSet dataSet;
   private final Workload workload;
+  private final @Nullable SharedKey sharedKey;
   private final RandomGenerator random;
 
   /** Read-backs that the mix did not draw. Each cancels a later read, which preserves the mix. */
   private final Map<Operation, Integer> extraReadCounts = new EnumMap<>(Operation.class);
 
   public MixSource(DataSet dataSet, Workload workload, RandomGenerator random) {
+    this(dataSet, workload, null, random);
+  }
+
+  public MixSource(
+      DataSet dataSet, Workload workload, @Nullable SharedKey sharedKey, RandomGenerator random) {
     this.dataSet = dataSet;
     this.workload = workload;
+    this.sharedKey = sharedKey;
     this.random = random;
   }
 
@@ -46,6 +53,11 @@ public final class MixSource implements RequestSource {
     if (!operation.isRead()) {
       Request removal = dataSet.versions == null ? null : dataSet.versions.drawWrite(random);
       return removal != null ? removal : createWrite(operation);
+    }
+    Request sharedRead =
+        sharedKey == null ? null : sharedKey.drawRead(operation.getRequestClass(), random);
+    if (sharedRead != null) {
+      return sharedRead;
     }
     if (extraReadCounts.getOrDefault(operation, 0) > 0) {
       extraReadCounts.merge(operation, -1, Integer::sum);

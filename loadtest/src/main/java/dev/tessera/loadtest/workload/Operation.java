@@ -11,6 +11,9 @@ public enum Operation {
   PUT,
   OVERWRITE,
   DELETE,
+  /** A GET of the {@link SharedKey}. */
+  SHARED_GET,
+  SHARED_HEAD,
   /** A GET or HEAD with {@code versionId}. */
   READ_VERSION,
   LIST_VERSIONS,
@@ -27,8 +30,8 @@ public enum Operation {
 
   public RequestClass getRequestClass() {
     return switch (this) {
-      case GET, CONDITIONAL_GET, READ_VERSION -> RequestClass.CONTENT_READ;
-      case HEAD, LIST, LIST_VERSIONS -> RequestClass.METADATA_READ;
+      case GET, SHARED_GET, CONDITIONAL_GET, READ_VERSION -> RequestClass.CONTENT_READ;
+      case HEAD, SHARED_HEAD, LIST, LIST_VERSIONS -> RequestClass.METADATA_READ;
       case PUT, OVERWRITE, DELETE, DELETE_VERSION, DELETE_OBJECTS, UPLOAD_PART, OTHER ->
           RequestClass.WRITE;
     };
