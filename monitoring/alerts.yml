@@ -26,12 +26,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} metadata groups have a leader but cannot serve. Run 'tessera status', and start the storage nodes that are down."
+      - alert: TesseraNoGateway
+        expr: max(tessera_cluster_gateways_serving) == 0 and max(tessera_coordinator_leader) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway can serve every request. Start one, or check the network between the gateways and the storage nodes. 'tessera status' names them."
       - alert: TesseraNodeImpaired
         expr: max by (node_name) (max_over_time(tessera_cluster_node_impaired[1m])) > 0
         for: 3m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node_name }} has a slow disk, or does not respond to other nodes. Run 'tessera status'."
+          summary: "{{ $labels.node_name }} is unreachable from other nodes, has a slow or full disk, or cannot serve. Run 'tessera status' for the next step."
+      - alert: TesseraDiskStalls
+        expr: tessera_raft_log_sync_seconds_max > 0.3
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some disk writes of {{ $labels.instance }} keep taking over 300 ms. Check the disk and its load."
       - alert: TesseraClockSkew
         expr: max(tessera_cluster_clocks_skewed) > 0
         for: 3m

@@ -25,6 +25,7 @@ final class ClusterMetrics {
     registerGauge("coordinator.leader", _ -> 1);
     Gauge.builder("tessera.coordinator.waiting", () -> waiting ? 1 : 0).register(meters);
     registerGauge("cluster.groups.stalled", cluster -> cluster.stalledGroupIds().size());
+    registerGauge("cluster.gateways.serving", ClusterStatus::countServingGateways);
     registerGauge("cluster.clocks.skewed", cluster -> cluster.clockSkews().size());
     registerGauge("cluster.groups.degraded", ClusterStatus::degradedGroupCount);
     registerGauge(

@@ -23,7 +23,8 @@ import java.util.Objects;
  * heartbeats, so a leader that is new, or was paused or cut off, declares no node failed.
  */
 final class NodeTracker {
-  static final long LIVE_TIMEOUT_MILLIS = 5_000;
+  /** A stopped node is down by the time its peers report it as unreachable. */
+  static final long LIVE_TIMEOUT_MILLIS = NodeReport.MIN_FAULT_MILLIS;
 
   /** How long a gateway or witness stays in the map after its last heartbeat. */
   static final long STATELESS_TIMEOUT_MILLIS = 30_000;

@@ -10,7 +10,9 @@ import dev.tessera.protocol.cluster.Command;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
 import dev.tessera.protocol.cluster.StateDelta;
+import dev.tessera.rpc.HeartbeatDetector;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Production coordinators and clients on a simulated network, with modelled storage. */
@@ -39,6 +42,7 @@ final class SimulatedCluster {
   final CoordinatorAdmin admin;
   SimulatedRaftGroup raft = new SimulatedRaftGroup(network);
   int expectedStorageCount = 3;
+  boolean usesFailureDetectors;
   final StorageModel storage = new StorageModel();
   private final Random random;
   private final Path directory;
@@ -84,7 +88,7 @@ final class SimulatedCluster {
     CoordinatorClient client =
         new CoordinatorClient(
             host,
-            host,
+            usesFailureDetectors ? startDetector(host) : host,
             random,
             () ->
                 Instant.ofEpochMilli(
@@ -124,6 +128,13 @@ final class SimulatedCluster {
     Node node = new Node(ref, host, client, meters);
     nodes.put(address, node);
     return node;
+  }
+
+  private static RpcClient startDetector(SimulatedNetwork.Host host) {
+    host.register(HeartbeatDetector.HEARTBEAT, CompletableFuture::completedFuture);
+    HeartbeatDetector detector = new HeartbeatDetector(host, host);
+    detector.start();
+    return detector.monitorClient(host);
   }
 
   /** Deletes both of a storage node's copies of the cluster state. */

@@ -140,6 +140,7 @@ public final class GatewayNode extends NodeCommand {
     directory.start();
     BooleanSupplier canServe =
         () -> coordinator.isFormed() && coordinator.isKeySetCurrent() && directory.isReady();
+    coordinator.reportReadiness(canServe);
     waitUntilReady(canServe);
     warmUpGateway(
         gateway,

@@ -204,6 +204,7 @@ final class Node {
       DisklessObserver.start(server, loop.scheduler());
     } else {
       client.addListener(Runnable::run, map -> updateIdentity(identity, map));
+      client.reportReadiness(() -> getAwaitedAddresses().isEmpty());
     }
     return client;
   }

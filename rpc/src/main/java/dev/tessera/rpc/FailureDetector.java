@@ -15,8 +15,11 @@ public interface FailureDetector {
   /** Returns whether {@code address} is suspected. An unknown peer is not. Sends nothing. */
   boolean isSuspected(String address);
 
-  /** Returns the suspected addresses in ascending order. Visits every known peer. */
-  default List<String> listSuspectedAddresses() {
+  /**
+   * Returns the suspected addresses that have been silent for {@code minSilenceMillis}, in
+   * ascending order. Visits every known peer.
+   */
+  default List<String> listSuspectedAddresses(long minSilenceMillis) {
     return List.of();
   }
 

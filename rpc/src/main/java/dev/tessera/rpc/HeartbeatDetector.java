@@ -111,9 +111,9 @@ public final class HeartbeatDetector implements FailureDetector {
   }
 
   @Override
-  public List<String> listSuspectedAddresses() {
+  public List<String> listSuspectedAddresses(long minSilenceMillis) {
     return peers.values().stream()
-        .filter(peer -> peer.isSuspected)
+        .filter(peer -> peer.isSuspected && peer.silenceMillis >= minSilenceMillis)
         .map(peer -> peer.address)
         .sorted()
         .toList();
@@ -177,7 +177,7 @@ public final class HeartbeatDetector implements FailureDetector {
     private volatile long lastUseMillis = tickClockMillis;
     private volatile long watchDeadlineMillis;
     private long lastResponseMillis = NEVER;
-    private long silenceMillis;
+    private volatile long silenceMillis;
     private long nextHeartbeatMillis;
     private double delayMillis;
 
@@ -227,7 +227,8 @@ public final class HeartbeatDetector implements FailureDetector {
         silenceMillis = 0;
         nextHeartbeatMillis = 0;
       } else if (isResponseExpected()) {
-        silenceMillis += TICK_MILLIS;
+        long previousMillis = silenceMillis;
+        silenceMillis = previousMillis + TICK_MILLIS;
         if (silenceMillis >= getTimeoutMillis()) {
           setSuspected(true);
         }

@@ -124,12 +124,12 @@ class HeartbeatDetectorTest implements Scheduler, RpcClient {
   void forgetsUnusedPeer() {
     isPeerKilled = true;
     sendRequests(10);
-    assertThat(detector.listSuspectedAddresses()).containsExactly(PEER);
+    assertThat(detector.listSuspectedAddresses(0)).containsExactly(PEER);
     advanceClock(HeartbeatDetector.RETENTION_MILLIS + 1_000);
     heartbeatCount = 0;
     advanceClock(5_000);
     assertThat(heartbeatCount).isZero();
-    assertThat(detector.listSuspectedAddresses()).isEmpty();
+    assertThat(detector.listSuspectedAddresses(0)).isEmpty();
   }
 
   @Test

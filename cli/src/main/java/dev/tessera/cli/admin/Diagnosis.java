@@ -7,15 +7,17 @@ import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What a {@link ClusterStatus} means, and what the operator should do next. */
 public record Diagnosis(Health health, List<String> advice) {
   /** From best to worst. */
   public enum Health {
-    /** Redundancy is complete, and a witness and a gateway run. */
+    /** Redundancy is complete, a witness and a gateway run, and no node is impaired. */
     HEALTHY,
-    /** Requests are served, with less redundancy than configured. */
+    /** Requests are served, with less redundancy than configured or an impaired node. */
     DEGRADED,
     /** Some or all requests fail. */
     UNAVAILABLE
@@ -73,12 +75,29 @@ public record Diagnosis(Health health, List<String> advice) {
     }
     if (countLive(status, Role.GATEWAY) == 0) {
       advice.add("No gateway is running. Start one.");
+    } else if (status.countServingGateways() == 0) {
+      advice.add("No gateway can serve every request.");
+    }
+    if (isEveryVolumeFull(status)) {
+      advice.add("Every volume has a replica with a full disk, so uploads fail.");
     }
     return advice;
   }
 
+  private static boolean isEveryVolumeFull(ClusterStatus status) {
+    Set<Integer> fullNodeIds =
+        status.impairedNodes().stream()
+            .filter(node -> node.impairments().contains(ClusterStatus.Impairment.FULL_DISK))
+            .map(ClusterStatus.ImpairedNode::nodeId)
+            .collect(Collectors.toSet());
+    return !fullNodeIds.isEmpty()
+        && status.map().volumes().stream()
+            .allMatch(volume ->
+                volume.replicas().stream().anyMatch(replica -> fullNodeIds.contains(replica.id())));
+  }
+
   private static List<String> findDegradations(ClusterStatus status) {
-    List<String> advice = new ArrayList<>();
+    List<String> advice = new ArrayList<>(ImpairmentAdvice.describeNodes(status.impairedNodes()));
     for (NodeStatus node : status.nodes()) {
       Role role = node.info().role();
       boolean holdsReplicas =
@@ -124,18 +143,6 @@ public record Diagnosis(Health health, List<String> advice) {
 
   private static List<String> findNotices(ClusterStatus status) {
     List<String> advice = new ArrayList<>();
-    for (ClusterStatus.ImpairedNode node : status.impairedNodes()) {
-      if (node.suspectingNodeCount() > 0) {
-        advice.add(
-            "%s does not respond to %d other nodes. If this lasts, check its network and its load."
-                .formatted(node.nodeName(), node.suspectingNodeCount()));
-      }
-      if (node.slowDisk()) {
-        advice.add(
-            "The disk of %s was slow within the last minute. If this lasts, check or replace it."
-                .formatted(node.nodeName()));
-      }
-    }
     for (NodeStatus node : status.nodes()) {
       String name = node.info().name();
       if (node.health() != NodeHealth.LIVE) {
@@ -143,7 +150,8 @@ public record Diagnosis(Health health, List<String> advice) {
       }
       if (node.isDrained()) {
         advice.add(name + " is drained. Stop it.");
-      } else if (node.freeBytes() < MIN_FREE_FRACTION * node.capacityBytes()) {
+      } else if (node.freeBytes() > 0
+          && node.freeBytes() < MIN_FREE_FRACTION * node.capacityBytes()) {
         advice.add(
             name
                 + " has only "

@@ -4,20 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.ClusterStatus;
+import dev.tessera.protocol.cluster.ClusterStatus.ImpairedNode;
+import dev.tessera.protocol.cluster.ClusterStatus.Impairment;
 import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
 import dev.tessera.protocol.cluster.ClusterStatus.VolumeSummary;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
+import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.rpc.Codec;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class DiagnosisTest {
   static final NodeRef NODE = new NodeRef(1, "host:1");
+  static final NodeRef VOLUME_REPLICA = new NodeRef(9, "host:9");
   static final NodeStatus GATEWAY = createNode("gateway", Role.GATEWAY, NodeHealth.LIVE, 0);
   static final NodeStatus WITNESS = createNode("witness", Role.WITNESS, NodeHealth.LIVE, 0);
 
@@ -61,7 +67,7 @@ class DiagnosisTest {
             1,
             List.of(),
             List.of(new GroupPlacement(1, List.of(), List.of(), List.of(), 0)),
-            List.of());
+            List.of(new Volume(1, 1, List.of(VOLUME_REPLICA), true)));
     GroupStatus group = Codec.of(GroupStatus.class).decode(new byte[1]);
     return Diagnosis.of(
         new ClusterStatus(
@@ -81,18 +87,54 @@ class DiagnosisTest {
             impairedNodes));
   }
 
+  static Diagnosis diagnoseImpairments(ImpairedNode... impairedNodes) {
+    return diagnoseCluster(true, 0, List.of(), List.of(), List.of(impairedNodes), GATEWAY, WITNESS);
+  }
+
   @Test
-  void namesSuspectedNodeAndSlowDisk() {
-    var impairedNodes =
-        List.of(
-            new ClusterStatus.ImpairedNode("witness", 2, false),
-            new ClusterStatus.ImpairedNode("storage", 0, true));
+  void isDegradedWithUnreachableNodes() {
+    Diagnosis diagnosis =
+        diagnoseImpairments(
+            new ImpairedNode(2, "witness-1", 2, List.of("gateway"), List.of()),
+            new ImpairedNode(3, "witness-2", 2, List.of("gateway"), List.of()));
+    assertThat(diagnosis.health()).isEqualTo(Diagnosis.Health.DEGRADED);
+    assertThat(diagnosis.advice())
+        .singleElement()
+        .asString()
+        .startsWith("gateway and 1 more cannot reach witness-1, witness-2. Check the network");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void isDegradedWithImpairedNode(Impairment impairment) {
+    Diagnosis diagnosis =
+        diagnoseImpairments(new ImpairedNode(2, "node-2", 0, List.of(), List.of(impairment)));
+    assertThat(diagnosis.health()).isEqualTo(Diagnosis.Health.DEGRADED);
+    assertThat(diagnosis.advice()).singleElement().asString().contains("node-2");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NOT_READY", "STORAGE_UNREACHABLE"})
+  void isUnavailableIfTheOnlyGatewayCannotServe(Impairment impairment) {
     assertThat(
-            diagnoseCluster(true, 0, List.of(), List.of(), impairedNodes, GATEWAY, WITNESS)
-                .advice())
-        .satisfiesExactly(
-            line -> assertThat(line).startsWith("witness does not respond to 2 other nodes"),
-            line -> assertThat(line).startsWith("The disk of storage was slow"));
+            diagnoseImpairments(
+                    new ImpairedNode(NODE.id(), "gateway", 0, List.of(), List.of(impairment)))
+                .health())
+        .isEqualTo(Diagnosis.Health.UNAVAILABLE);
+  }
+
+  @Test
+  void isUnavailableIfEveryVolumeHasAFullDisk() {
+    assertThat(
+            diagnoseImpairments(
+                    new ImpairedNode(
+                        VOLUME_REPLICA.id(),
+                        "storage",
+                        0,
+                        List.of(),
+                        List.of(Impairment.FULL_DISK)))
+                .health())
+        .isEqualTo(Diagnosis.Health.UNAVAILABLE);
   }
 
   @Test

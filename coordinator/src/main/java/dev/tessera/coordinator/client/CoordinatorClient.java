@@ -17,7 +17,6 @@ import dev.tessera.protocol.cluster.NodeReport;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.rpc.Empty;
-import dev.tessera.rpc.FailureDetector;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
@@ -60,10 +59,8 @@ public final class CoordinatorClient {
   private static final long HEARTBEAT_TIMEOUT_MILLIS = 1_000;
   private static final long COMMAND_TIMEOUT_MILLIS = 5_000;
 
-  private static final int MAX_REPORTED_ADDRESSES = 32;
-
   private final Scheduler scheduler;
-  private final FailureDetector detector;
+  private final PeerProber prober;
   private final InstantSource wallClock;
   private final NodeInfo self;
   private final CoordinatorConnection connection;
@@ -73,6 +70,8 @@ public final class CoordinatorClient {
   private Supplier<? extends @Nullable List<GroupStatus>> groupReports = () -> null;
   private Supplier<? extends @Nullable BlobReport> blobReports = () -> null;
   private BooleanSupplier isDiskSlow = () -> false;
+  private volatile BooleanSupplier canServe = () -> true;
+  private long lastServingMillis;
   private long lastResponseMillis;
   private boolean inOutage;
   private boolean startedWithGroups;
@@ -85,7 +84,7 @@ public final class CoordinatorClient {
       List<String> coordinatorAddresses,
       NodeInfo self) {
     this.scheduler = scheduler;
-    this.detector = client.getFailureDetector();
+    this.prober = new PeerProber(client.getFailureDetector(), self);
     this.wallClock = wallClock;
     this.self = self;
     this.connection = new CoordinatorConnection(scheduler, client, random, coordinatorAddresses);
@@ -94,6 +93,7 @@ public final class CoordinatorClient {
         new StateSync(scheduler, connection, local, new StorageQuorumSync(client, random, local));
     this.startMillis = scheduler.getMillis();
     this.lastResponseMillis = startMillis;
+    this.lastServingMillis = startMillis;
   }
 
   /**
@@ -128,6 +128,11 @@ public final class CoordinatorClient {
 
   public void reportSlowDisk(BooleanSupplier isSlow) {
     isDiskSlow = isSlow;
+  }
+
+  /** Sets the condition whose lasting absence is {@link NodeReport#unready}. */
+  public void reportReadiness(BooleanSupplier canServe) {
+    this.canServe = canServe;
   }
 
   public void start() {
@@ -234,6 +239,10 @@ public final class CoordinatorClient {
   /** The next heartbeat is the retry, so an outage costs one call per coordinator and period. */
   private void sendHeartbeat() {
     long requestMillis = scheduler.getMillis();
+    prober.probeNextPeers(getMap());
+    if (canServe.getAsBoolean()) {
+      lastServingMillis = requestMillis;
+    }
     Heartbeat heartbeat =
         new Heartbeat(
             self,
@@ -241,8 +250,9 @@ public final class CoordinatorClient {
             new NodeReport(
                 groupReports.get(),
                 blobReports.get(),
-                detector.listSuspectedAddresses().stream().limit(MAX_REPORTED_ADDRESSES).toList(),
-                isDiskSlow.getAsBoolean()),
+                prober.listUnreachableNodeIds(getMap()),
+                isDiskSlow.getAsBoolean(),
+                requestMillis - lastServingMillis >= NodeReport.MIN_FAULT_MILLIS),
             wallClock.millis(),
             startedWithGroups);
     Futures.onComplete(

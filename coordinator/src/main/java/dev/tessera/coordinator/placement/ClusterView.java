@@ -103,6 +103,15 @@ public final class ClusterView {
     return node != null && node.isLive();
   }
 
+  /** Returns whether one of {@code replicas} reports that it cannot reach another live one. */
+  boolean hasPartition(List<NodeRef> replicas) {
+    List<ObservedNode> liveNodes = getNodes(replicas.stream().filter(this::isLive).toList());
+    return liveNodes.stream()
+        .map(node -> node.report().unreachableNodeIds())
+        .anyMatch(ids ->
+            !ids.isEmpty() && liveNodes.stream().anyMatch(peer -> ids.contains(peer.getId())));
+  }
+
   /** Returns whether every node that is believed to be running has reported to this leader. */
   public boolean isComplete() {
     return nodes.values().stream().noneMatch(node -> node.health() == NodeHealth.UNKNOWN);

@@ -40,6 +40,7 @@ public final class StatusBuilder {
       }
       if (status == null
           || countConfirming(view, group.id(), status.voters()) < ClusterView.REPLICA_COUNT
+          || view.hasPartition(status.voters())
           || !status.record().fenceSet().stream().allMatch(view::isLive)) {
         degradedGroupCount++;
       }
@@ -60,12 +61,12 @@ public final class StatusBuilder {
         view.getNodes().stream().map(node -> buildNodeStatus(node, counts)).toList(),
         groups,
         degradedGroupCount,
-        summarizeVolumes(view.getVolumes()),
+        summarizeVolumes(view),
         replacementSuspended,
         stalledGroupIds,
         clockSkews,
         waitReason,
-        ImpairedNodes.findNodes(view.getNodes()));
+        new ImpairedNodes(view).findNodes());
   }
 
   private static long countConfirming(ClusterView view, int groupId, List<NodeRef> replicas) {
@@ -93,12 +94,17 @@ public final class StatusBuilder {
         blobs == null ? 0 : blobs.corruptBlobCount());
   }
 
-  private static VolumeSummary summarizeVolumes(List<VolumeView> volumes) {
+  private static VolumeSummary summarizeVolumes(ClusterView view) {
+    List<VolumeView> volumes = view.getVolumes();
     List<VolumeView> changing = volumes.stream().filter(VolumeView::hasOutgoing).toList();
     List<VolumeView> moving =
         changing.stream().filter(volume -> !volume.isTargetComplete()).toList();
     return new VolumeSummary(
-        (int) volumes.stream().filter(VolumeView::isDegraded).count(),
+        (int)
+            volumes.stream()
+                .filter(volume ->
+                    volume.isDegraded() || view.hasPartition(volume.getVolume().replicas()))
+                .count(),
         moving.size(),
         (int) changing.stream().filter(VolumeView::isBlocked).count(),
         moving.stream().mapToLong(VolumeView::getBytesToCopy).sum(),

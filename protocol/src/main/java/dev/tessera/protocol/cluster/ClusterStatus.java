@@ -3,6 +3,8 @@ package dev.tessera.protocol.cluster;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param propagatedVersion the newest state version that a majority of every group has saved
  * @param coordinators the voters of the coordinator group
  * @param groups the report of each group's leader; a group without a live leader is absent
- * @param degradedGroupCount groups without a leader, three live and confirming voters, or a fence
- *     set that is all live
+ * @param degradedGroupCount groups without a leader, three live and confirming voters that reach
+ *     each other, or a fence set that is all live
  * @param replacementSuspended whether so many storage nodes are down that none is replaced
  * @param stalledGroupIds groups that have a leader, but a sealed epoch or no confirming majority
  * @param waitReason why the leader publishes no change, and the next step; null if it does
@@ -32,8 +34,41 @@ public record ClusterStatus(
     List<ClockSkew> clockSkews,
     @Nullable String waitReason,
     List<ImpairedNode> impairedNodes) {
-  /** A live node that has a slow disk, or does not respond to some other live nodes. */
-  public record ImpairedNode(String nodeName, int suspectingNodeCount, boolean slowDisk) {}
+  /** Returns the number of live gateways that can serve every request. */
+  public long countServingGateways() {
+    Set<Integer> failingIds =
+        impairedNodes.stream()
+            .filter(node -> !node.impairments().isEmpty())
+            .map(ImpairedNode::nodeId)
+            .collect(Collectors.toSet());
+    return nodes.stream()
+        .filter(
+            node -> node.info().role() == NodeInfo.Role.GATEWAY && node.health() == NodeHealth.LIVE)
+        .filter(node -> !failingIds.contains(node.info().ref().id()))
+        .count();
+  }
+
+  /**
+   * A live node that has an impairment, or that some other live nodes cannot reach.
+   *
+   * @param suspectingNodeNames a few of the {@code suspectingNodeCount} nodes that cannot reach it
+   */
+  public record ImpairedNode(
+      int nodeId,
+      String nodeName,
+      int suspectingNodeCount,
+      List<String> suspectingNodeNames,
+      List<Impairment> impairments) {}
+
+  /** A persistent fault of a live node. */
+  public enum Impairment {
+    SLOW_DISK,
+    FULL_DISK,
+    /** A gateway lacks current access keys or a route, or a disk awaits its verification. */
+    NOT_READY,
+    /** A gateway reaches too few storage nodes for some requests. */
+    STORAGE_UNREACHABLE
+  }
 
   /** A node whose wall clock is {@code offsetMillis} ahead of the coordinator leader's. */
   public record ClockSkew(String nodeName, long offsetMillis) {}
@@ -62,7 +97,8 @@ public record ClusterStatus(
   /**
    * Redundancy and repair progress over all volumes.
    *
-   * @param degradedCount volumes with fewer than three live replicas known to be complete
+   * @param degradedCount volumes with fewer than three live replicas known to be complete, or with
+   *     a partition between their replicas
    * @param movingCount volumes that are being copied to a new replica
    * @param blockedCount volumes that keep two unreachable replicas until those return or are
    *     decommissioned, because only they may hold blobs that were written with two copies

@@ -10,17 +10,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param groups null unless the node runs the metadata service
  * @param blobs null unless the node runs the blob service
- * @param suspectedAddresses peers that the node's failure detector suspects
- * @param slowDisk whether the node's disk was slow within the last minute
+ * @param unreachableNodeIds live nodes that have not responded for {@link #MIN_FAULT_MILLIS}
+ * @param slowDisk whether the node's disk is persistently slow
+ * @param unready whether the node has been unable to serve for {@link #MIN_FAULT_MILLIS}
  */
 public record NodeReport(
     @Nullable List<GroupStatus> groups,
     @Nullable BlobReport blobs,
-    List<String> suspectedAddresses,
-    boolean slowDisk) {
+    List<Integer> unreachableNodeIds,
+    boolean slowDisk,
+    boolean unready) {
+  /** How long a fault lasts before it changes the cluster's health. */
+  public static final long MIN_FAULT_MILLIS = 5_000;
+
   public static final NodeReport EMPTY = new NodeReport(null, null);
 
   public NodeReport(@Nullable List<GroupStatus> groups, @Nullable BlobReport blobs) {
-    this(groups, blobs, List.of(), false);
+    this(groups, blobs, List.of(), false, false);
   }
 }

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 /** Whether the disk of a process is slow or nearly full. Thread-safe. */
 final class DiskHealth {
   static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-  private static final long SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(60);
+  static final long SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   /** Half of what blobs leave free, so that small objects still fit after blobs have stopped. */
   private static final int RESERVE_PERCENT = 1;
@@ -21,6 +21,7 @@ final class DiskHealth {
   /** What a replica tells its peers. */
   record Condition(boolean slow, boolean full) {}
 
+  private final WriteStalls stalls = new WriteStalls();
   private final Timer writeTimer;
   private final FileStore fileSystem;
   private final long reserveBytes;
@@ -36,11 +37,25 @@ final class DiskHealth {
             Math.min(fileSystem.getTotalSpace() / 100 * RESERVE_PERCENT, MAX_RESERVE_BYTES));
   }
 
-  void recordWrite(long durationNanos) {
+  /** Returns the argument for {@link #recordWriteEnd}. */
+  long recordWriteStart() {
+    long startNanos = System.nanoTime();
+    stalls.recordStart(startNanos);
+    return startNanos;
+  }
+
+  void recordWriteEnd(long startNanos) {
+    long endNanos = System.nanoTime();
+    stalls.recordEnd(startNanos, endNanos);
+    long durationNanos = endNanos - startNanos;
     writeTimer.record(durationNanos, TimeUnit.NANOSECONDS);
     if (durationNanos > SLOW_WRITE_NANOS) {
       markSlow();
     }
+  }
+
+  boolean isPersistentlySlow() {
+    return stalls.isPersistent(System.nanoTime());
   }
 
   void markSlow() {

@@ -190,9 +190,9 @@ public final class JraftHost implements RaftHost, LogRecovery {
     return replica == null ? null : replica.findVoterReset();
   }
 
-  /** Returns whether the disk was slow within the last minute. Callable from any thread. */
+  /** Returns whether the disk is persistently slow. Callable from any thread. */
   public boolean isDiskSlow() {
-    return resources.diskHealth().getCondition().slow();
+    return resources.diskHealth().isPersistentlySlow();
   }
 
   /** Returns the replicas that are open now. Callable from any thread. */

@@ -134,9 +134,12 @@ final class SegmentLogStorage implements LogStorage {
       }
       payloads.add(V2Encoder.INSTANCE.encode(entry));
     }
-    long startNanos = System.nanoTime();
-    log.append(payloads);
-    diskHealth.recordWrite(System.nanoTime() - startNanos);
+    long startNanos = diskHealth.recordWriteStart();
+    try {
+      log.append(payloads);
+    } finally {
+      diskHealth.recordWriteEnd(startNanos);
+    }
     lastAppendNanos = startNanos;
     entries.forEach(recentEntries::add);
     disk.setDurableIndex(log.getLastIndex());
