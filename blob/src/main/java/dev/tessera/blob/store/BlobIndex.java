@@ -231,6 +231,10 @@ public final class BlobIndex implements AutoCloseable {
         });
   }
 
+  void addEmptySegment(int segmentId) {
+    applyUpdate(update -> update.segments.put(segmentId, getSegment(segmentId)));
+  }
+
   /** Queues a commit. The commits of one segment must arrive in order. */
   void addCommit(Commit commit) {
     countQueuedCommit(commit, 1);

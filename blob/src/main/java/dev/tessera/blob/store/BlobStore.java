@@ -32,6 +32,7 @@ public final class BlobStore implements AutoCloseable {
   private final SegmentLog largeLog;
   private final SegmentLog copyLog;
   private final CorruptRecords corruptRecords;
+  private final boolean lostOpenSegment;
 
   /**
    * Opens the store, and indexes what a crash left unindexed.
@@ -50,7 +51,7 @@ public final class BlobStore implements AutoCloseable {
     channels = new ReadChannels(files);
     index = new BlobIndex(indexDirectory);
     corruptRecords = new CorruptRecords(index, metrics);
-    new SegmentRecovery(this, segmentBytes).recoverSegments();
+    lostOpenSegment = new SegmentRecovery(this, segmentBytes).recoverSegments();
     space = new DiskSpace(files, index, maxDiskBytes);
     spares = new SpareFiles(files, space, segmentBytes);
     AtomicInteger nextId =
@@ -79,6 +80,10 @@ public final class BlobStore implements AutoCloseable {
 
   public SegmentLog getCopyLog() {
     return copyLog;
+  }
+
+  boolean hasLostOpenSegment() {
+    return lostOpenSegment;
   }
 
   SegmentFiles getFiles() {

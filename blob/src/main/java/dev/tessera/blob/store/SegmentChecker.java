@@ -29,14 +29,14 @@ public final class SegmentChecker {
   public SegmentChecker(BlobStore store) {
     this.store = store;
     compareLengths();
-    if (store.getCorruptRecords().countCorrupt() > 0) {
+    if (store.hasLostOpenSegment() || store.getCorruptRecords().countCorrupt() > 0) {
       faultCount.incrementAndGet();
     }
   }
 
   /**
    * Returns a count that rises with each differing segment, and starts above 0 if the store opened
-   * with corrupt records. Thread-safe.
+   * with corrupt records or without an open segment. Thread-safe.
    */
   public int getFaultCount() {
     return faultCount.get();

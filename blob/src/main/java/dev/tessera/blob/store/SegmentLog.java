@@ -225,6 +225,8 @@ public final class SegmentLog implements AutoCloseable {
     if (segment == null) {
       segmentId = nextSegmentId.getAndIncrement();
       segment = new OpenSegment(files, spares, segmentId);
+      // The next start can then notice the loss of this file, even if no record was indexed.
+      index.addEmptySegment(segmentId);
     }
     List<NewRecord> records = fillBuffer(group, segment);
     int length = buffer.position();

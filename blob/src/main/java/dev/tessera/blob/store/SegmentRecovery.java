@@ -28,7 +28,8 @@ final class SegmentRecovery {
     maxLength = segmentBytes + MAX_OVERSHOOT_BYTES;
   }
 
-  void recoverSegments() throws IOException {
+  /** Returns whether the file of an open segment is missing, with records that may be unknown. */
+  boolean recoverSegments() throws IOException {
     SegmentReader reader = new SegmentReader(store);
     for (int segmentId : store.getFiles().listSegmentIds()) {
       if (store.getIndex().getSegment(segmentId).sealed()) {
@@ -43,6 +44,18 @@ final class SegmentRecovery {
       }
       indexTail(segmentId);
     }
+    List<SegmentState> missing =
+        store.getIndex().listSegments().stream().filter(segment -> !segment.sealed()).toList();
+    for (SegmentState segment : missing) {
+      LOG.warn("The file of the open segmentId={} is missing", segment.id());
+      store
+          .getIndex()
+          .addCommit(
+              new BlobIndex.Commit(
+                  segment.id(), segment.length(), segment.length(), true, List.of()));
+    }
+    store.getIndex().indexQueuedCommits();
+    return !missing.isEmpty();
   }
 
   /** Indexes the records after a segment's indexed length, and seals it with any torn tail. */

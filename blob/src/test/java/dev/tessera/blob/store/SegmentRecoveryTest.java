@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Fuzzes the start of a store on corrupt segments. {@code -Drecovery.seedCount} sets the number of
@@ -118,6 +119,22 @@ class SegmentRecoveryTest {
       for (Path path : paths.toList()) {
         Files.copy(path, image.resolve(name).resolve(path.getFileName()));
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noticesTheLossOfASegmentWithoutIndexedRecords(boolean isLost, @TempDir Path image)
+      throws IOException {
+    try (BlobStore store = openStore(directory)) {
+      writeBlob(store, new byte[100]);
+      copyFiles("index", image);
+      if (!isLost) {
+        copyFiles("segments", image);
+      }
+    }
+    try (BlobStore store = openStore(image)) {
+      assertThat(new SegmentChecker(store).getFaultCount()).isEqualTo(isLost ? 1 : 0);
     }
   }
 
