@@ -34,7 +34,9 @@ final class BlobWriter {
           MAX_BATCH_BYTES,
           new BatchPacer.Pacing(6, 4, BatchPacer.Pacing.WRITE_TICK_MILLIS));
   private static final long MAX_PENDING_BYTES = 256 << 20;
-  private static final long WRITE_TIMEOUT_MILLIS = 15_000;
+
+  /** Applies while the nodes respond, so that a stalled disk does not fail a long upload. */
+  private static final long SLOW_NODES_TIMEOUT_MILLIS = 3 * HedgePolicy.CALL_TIMEOUT_MILLIS;
 
   private final WriteContext context;
   private final BlobCache cache;
@@ -45,11 +47,16 @@ final class BlobWriter {
   private long nextBatchId;
   private long pendingBytes;
 
+  /**
+   * Whether all nodes of a target were suspected since the last success. In a large cluster, the
+   * failure detector may know nothing about the next target.
+   */
+  private boolean clusterWasUnreachable;
+
   /** Halves when a node rejects a batch, because sending one again wastes more than waiting. */
   private double inFlightLimit = MAX_BATCHES_IN_FLIGHT;
 
-  private record PendingBlob(
-      ByteBuf data, long deadlineMillis, CompletableFuture<BlobRef> result) {}
+  private record PendingBlob(ByteBuf data, long startMillis, CompletableFuture<BlobRef> result) {}
 
   BlobWriter(
       WriteContext context,
@@ -80,10 +87,7 @@ final class BlobWriter {
               RpcException.Code.OVERLOADED, "Blob write queue has pendingBytes=" + pendingBytes));
     }
     PendingBlob blob =
-        new PendingBlob(
-            data,
-            context.scheduler().getMillis() + WRITE_TIMEOUT_MILLIS,
-            new CompletableFuture<>());
+        new PendingBlob(data, context.scheduler().getMillis(), new CompletableFuture<>());
     pendingBytes += data.readableBytes();
     queue.add(blob);
     return blob.result();
@@ -99,12 +103,12 @@ final class BlobWriter {
     private final List<ByteBuf> contents = new ArrayList<>();
     private final List<CompletableFuture<BlobRef>> futures = new ArrayList<>();
     private final CompletableFuture<Empty> finished = new CompletableFuture<>();
-    private final long deadlineMillis;
+    private final long startMillis;
     private int byteCount;
     private int attemptCount;
 
     Batch(List<PendingBlob> blobs) {
-      deadlineMillis = blobs.getFirst().deadlineMillis();
+      startMillis = blobs.getFirst().startMillis();
       for (PendingBlob blob : blobs) {
         contents.add(blob.data());
         futures.add(blob.result());
@@ -114,17 +118,34 @@ final class BlobWriter {
 
     void startAttempt() {
       Target target = context.selector().selectTarget();
+      long timeoutMillis =
+          target == null
+                  || clusterWasUnreachable
+                  || target.nodes().stream().anyMatch(context.health()::isSuspected)
+              ? HedgePolicy.WRITE_TIMEOUT_MILLIS
+              : SLOW_NODES_TIMEOUT_MILLIS;
+      long remainingMillis =
+          startMillis
+              + timeoutMillis
+              - HedgePolicy.MAX_RETRY_DELAY_MILLIS
+              - context.scheduler().getMillis();
       if (context.selector().isFull()) {
         failBatch(new StorageFullException("Every volume has a replica whose disk is full"));
-      } else if (context.scheduler().getMillis() > deadlineMillis) {
+      } else if (remainingMillis <= 0) {
         failBatch(
             new RpcException(
                 RpcException.Code.UNAVAILABLE,
-                "No volume stored two copies within timeoutMillis=" + WRITE_TIMEOUT_MILLIS));
+                "No volume stored two copies within timeoutMillis=" + timeoutMillis));
       } else if (target == null) {
         scheduleAttempt();
       } else {
-        WriteAttempt attempt = new WriteAttempt(context, target, nextBatchId++, contents);
+        WriteAttempt attempt =
+            new WriteAttempt(
+                context,
+                target,
+                nextBatchId++,
+                contents,
+                Math.min(remainingMillis, HedgePolicy.CALL_TIMEOUT_MILLIS));
         Futures.onComplete(
             attempt.start(),
             stored -> {
@@ -134,6 +155,10 @@ final class BlobWriter {
                       1,
                       MAX_BATCHES_IN_FLIGHT);
               queue.setMaxFullBatchesInFlight((int) inFlightLimit);
+              clusterWasUnreachable =
+                  !stored
+                      && (clusterWasUnreachable
+                          || target.nodes().stream().allMatch(context.health()::isSuspected));
               if (stored) {
                 completeBatch(target, attempt.getBlobs());
               } else {

@@ -44,6 +44,7 @@ final class WriteAttempt {
 
   private final long minSlowMillis;
   private final long startMillis;
+  private final long timeoutMillis;
   private final CompletableFuture<Boolean> stored = new CompletableFuture<>();
   private Scheduler.@Nullable Timer slowTimer;
 
@@ -52,7 +53,13 @@ final class WriteAttempt {
 
   private int rejectionCount;
 
-  WriteAttempt(WriteContext context, Target target, long batchId, List<ByteBuf> contents) {
+  WriteAttempt(
+      WriteContext context,
+      Target target,
+      long batchId,
+      List<ByteBuf> contents,
+      long timeoutMillis) {
+    this.timeoutMillis = timeoutMillis;
     this.context = context;
     this.target = target;
     this.batchId = batchId;
@@ -113,7 +120,7 @@ final class WriteAttempt {
             small && context.scheduler().getPacingLevel() > 0);
     var method = small ? BlobRpc.WRITE_SMALL_BLOBS : BlobRpc.WRITE_LARGE_BLOBS;
     CompletableFuture<WriteResult> call =
-        context.client().call(node.address(), method, request, HedgePolicy.CALL_TIMEOUT_MILLIS);
+        context.client().call(node.address(), method, request, timeoutMillis);
     calls.put(node, call);
     Futures.onComplete(
         call,
@@ -158,7 +165,7 @@ final class WriteAttempt {
       // Time outside a node's queue says nothing about its disk, so it does not make the node slow.
       long delayMillis = HedgePolicy.getRetryDelayMillis(++rejectionCount);
       extendWait(delayMillis + 2 * minSlowMillis);
-      if (getElapsedMillis() < HedgePolicy.CALL_TIMEOUT_MILLIS) {
+      if (getElapsedMillis() < timeoutMillis) {
         context.scheduler().schedule(delayMillis, () -> sendRequest(node, false));
       } else {
         finishAttempt(false);
@@ -168,7 +175,7 @@ final class WriteAttempt {
       sendRequest(node, false);
     } else if (waitingNodes.size() == target.nodes().size()
         && RpcException.hasCode(failure, RpcException.Code.TIMEOUT)) {
-      // No replica has answered, so the first timeout is no reason to skip that one alone.
+      // No replica has responded, so the first timeout is no reason to skip that one alone.
       finishAttempt(false);
     } else {
       abandonNode(node, PeerState.FAILING);

@@ -40,6 +40,10 @@ final class WriteTargets {
     return rejection == null ? policy.getState(node) : rejection;
   }
 
+  boolean isSuspected(NodeRef node) {
+    return policy.isSuspected(node);
+  }
+
   /** Returns whether {@code node} is left out of writes, and so may lack recent blobs. */
   boolean isLagging(NodeRef node) {
     PeerState state = getState(node);

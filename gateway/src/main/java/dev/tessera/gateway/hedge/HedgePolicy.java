@@ -38,6 +38,9 @@ public final class HedgePolicy {
   /** The longest time for which a read is retried before it fails. */
   public static final long READ_TIMEOUT_MILLIS = 2 * CALL_TIMEOUT_MILLIS;
 
+  /** The same for a write. Longer than any failover, during which a group's clock stands still. */
+  public static final long WRITE_TIMEOUT_MILLIS = 7_000;
+
   private static final int HEDGE_TO_LATENCY_RATIO = 4;
 
   private static final int LATENCY_SAMPLE_COUNT = 16;
@@ -113,6 +116,7 @@ public final class HedgePolicy {
 
   /** Avoids {@code node} because of {@code call}, which has just become overdue. */
   public void markOverdue(NodeRef node, CompletableFuture<?> call) {
+    removeRecoveredNodes(); // A policy that watches no call has no tick.
     SlowNode slow = slowNodes.computeIfAbsent(node, _ -> new SlowNode());
     if (slow.overdueCount++ == 0 && scheduler.getMillis() >= slow.backoffEndMillis) {
       slow.backoffFactor =
@@ -140,12 +144,16 @@ public final class HedgePolicy {
   private void runTick() {
     tickScheduled = false;
     watchedCalls.removeIf(watched -> watched.call.isDone());
+    removeRecoveredNodes();
+    List.copyOf(watchedCalls).forEach(WatchedCall::checkOverdue);
+    scheduleTick();
+  }
+
+  private void removeRecoveredNodes() {
     long resetMillis = scheduler.getMillis() - BACKOFF_RESET_FACTOR * minHedgeMillis;
     slowNodes
         .values()
         .removeIf(slow -> slow.overdueCount == 0 && slow.backoffEndMillis < resetMillis);
-    List.copyOf(watchedCalls).forEach(WatchedCall::checkOverdue);
-    scheduleTick();
   }
 
   private static final class SlowNode {

@@ -1,5 +1,6 @@
 package dev.tessera.gateway.metadata;
 
+import dev.tessera.gateway.hedge.HedgePolicy;
 import java.util.Map;
 
 /**
@@ -7,8 +8,6 @@ import java.util.Map;
  * group's deadline, and is not sent after the local one.
  */
 public record WriteDeadline(Map<Integer, Long> groupClocks, long localClockMillis) {
-  /** Longer than any failover, during which the group's clock stands still. */
-  private static final long LOCAL_LIFETIME_MILLIS = 7_000;
 
   /** A group that was unknown then had a clock of at least 0. */
   long getGroupClock(int groupId) {
@@ -16,6 +15,6 @@ public record WriteDeadline(Map<Integer, Long> groupClocks, long localClockMilli
   }
 
   long getLocalDeadlineMillis() {
-    return localClockMillis + LOCAL_LIFETIME_MILLIS;
+    return localClockMillis + HedgePolicy.WRITE_TIMEOUT_MILLIS;
   }
 }

@@ -57,6 +57,7 @@ class ZoneLossTest implements RpcClient {
 
   private boolean dropsPackets;
   private int failedCallCount;
+  private int slowDiskNodeId;
 
   /** The latency of a call to a node that is up. */
   private LongSupplier latencyMillis = () -> 2;
@@ -137,6 +138,41 @@ class ZoneLossTest implements RpcClient {
     assertThat(getTwoCopyCount()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 1", "false, 256", "true, 256"})
+  void failsEachWriteWithinItsTimeoutIfNoNodeIsReachable(boolean partition, int zoneSize) {
+    map = createMap(zoneSize);
+    dropsPackets = partition;
+    isDown = _ -> true;
+    List<CompletableFuture<Long>> latencies = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      long startMillis = scheduler.getMillis();
+      latencies.add(
+          client
+              .writeBlob(Unpooled.wrappedBuffer(new byte[16]))
+              .handle((_, failure) ->
+                  failure == null ? Long.MAX_VALUE : scheduler.getMillis() - startMillis));
+      scheduler.advanceClock(200);
+    }
+    scheduler.advanceClock(30_000);
+    assertThat(latencies.stream().mapToLong(CompletableFuture::resultNow).max().orElseThrow())
+        .isLessThanOrEqualTo(7_000);
+  }
+
+  @Test
+  void returnsToThreeCopiesAsQuicklyAfterEachDiskStall() {
+    map = createMap(1);
+    for (int round = 0; round < 8; round++) {
+      double previousCount = getTwoCopyCount();
+      slowDiskNodeId = 1;
+      writeBlobs(2);
+      assertThat(getTwoCopyCount()).isGreaterThan(previousCount);
+      slowDiskNodeId = 0;
+      writeBlobs(2);
+      assertThat(countNewTwoCopyWrites()).as("round=%d", round).isZero();
+    }
+  }
+
   private double countNewTwoCopyWrites() {
     double previousCount = getTwoCopyCount();
     writeBlobs(5);
@@ -180,7 +216,8 @@ class ZoneLossTest implements RpcClient {
       @SuppressWarnings("unchecked")
       R response =
           (R) (request instanceof Empty ? request : new WriteResult(WriteStatus.STORED, 0));
-      scheduler.schedule(latencyMillis.getAsLong(), () -> result.complete(response));
+      boolean isSlow = Integer.parseInt(address) == slowDiskNodeId && !(request instanceof Empty);
+      scheduler.schedule(isSlow ? 900 : latencyMillis.getAsLong(), () -> result.complete(response));
       scheduler.schedule(
           timeoutMillis,
           () ->
