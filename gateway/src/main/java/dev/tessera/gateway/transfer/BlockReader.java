@@ -49,6 +49,7 @@ final class BlockReader {
   /** The bytes that have arrived since the last slow chunk. */
   private long fastBytes;
 
+  private boolean hasFullReadAhead;
   private boolean reading;
   private boolean finished;
 
@@ -85,6 +86,11 @@ final class BlockReader {
   void releaseBlock(Block block) {
     releaseReservations(block.reservations);
     continueReading();
+  }
+
+  /** Ignores the write window's limit from now on, because the remaining blocks pass its queue. */
+  void allowFullReadAhead() {
+    hasFullReadAhead = true;
   }
 
   void continueReading() {
@@ -126,7 +132,9 @@ final class BlockReader {
     return Math.min(
         (long) (MAX_BUFFERED_BYTES * Math.min(1, 2 * freeFraction)),
         Math.max(
-            resources.budgets().writeWindow().getReadAheadBytes(),
+            hasFullReadAhead
+                ? MAX_BUFFERED_BYTES
+                : resources.budgets().writeWindow().getReadAheadBytes(),
             getMinBlockBytes() + MAX_UNRESERVED_BYTES));
   }
 
@@ -160,7 +168,7 @@ final class BlockReader {
     resources
         .budgets()
         .minimumBlocks()
-        .reserveBytes(limitChunkBytes((int) minBlockBytes - blockBytes), null, resources.loop())
+        .reserveBytes(limitChunkBytes((int) minBlockBytes - blockBytes), resources.loop())
         .whenComplete((reservation, failure) -> {
           if (failure == null) {
             readChunk(reservation);

@@ -18,7 +18,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +38,11 @@ public final class ContentWriter {
   private static final byte[] NO_BYTES = new byte[0];
 
   private final TransferResources resources;
-  private final ByteSource source;
   private final PayloadDigests digests;
   private final Supplier<Map<String, String>> trailers;
   private final Limits limits;
   private final BlockReader reader;
+  private final UploadPriority priority;
   private final Runnable onQuickRemainder;
 
   private final NavigableMap<Long, BlobRef> blobsByOffset = new TreeMap<>();
@@ -55,8 +54,6 @@ public final class ContentWriter {
 
   private byte[] inlineBytes = NO_BYTES;
   private long size;
-  private @Nullable Long urgentSinceNanos;
-  private long urgentOffset;
   private int blocksInFlight;
 
   /**
@@ -91,10 +88,10 @@ public final class ContentWriter {
       Limits limits,
       Runnable onQuickRemainder) {
     this.resources = resources;
-    this.source = source;
     this.digests = digests;
     this.trailers = trailers;
     this.limits = limits;
+    priority = new UploadPriority(source);
     this.onQuickRemainder = onQuickRemainder;
     reader =
         new BlockReader(resources, source, limits.maxShortBlockCount, result, this::writeBlock);
@@ -172,38 +169,42 @@ public final class ContentWriter {
     if (last && offset == 0 && size <= limits.inlineBytes) {
       inlineBytes = ByteBufUtil.getBytes(block);
     } else if (block.isReadable() && !result.isDone()) {
-      return writeBlob(block, offset).thenAccept(blob -> blobsByOffset.put(offset, blob));
+      return writeBlob(block).thenAccept(blob -> blobsByOffset.put(offset, blob));
     }
     block.release();
     return completedFuture(true);
   }
 
-  private CompletableFuture<BlobRef> writeBlob(ByteBuf block, long offset) {
+  private CompletableFuture<BlobRef> writeBlob(ByteBuf block) {
     if (reader.isFinished() && size <= BlobRef.MAX_SMALL_LENGTH) {
       return resources.blobs().writeBlob(block);
-    }
-    // Waits near the end count toward the ReadDelay and the deadline, so ends are stored in turn.
-    // Content of unknown length may end anywhere, and takes a new turn for each such span.
-    if ((urgentSinceNanos == null || offset - urgentOffset > 2 * ReadDelay.MAX_BUFFERED_BYTES)
-        && source.getLength() - size <= ReadDelay.MAX_BUFFERED_BYTES + BlobRef.MAX_LENGTH / 2) {
-      urgentSinceNanos = resources.loop().ticker().nanoTime();
-      urgentOffset = offset;
-    }
-    if (reader.isFinished()) {
-      // The deadline is running, so this passes every block that can still meet its ReadDelay.
-      urgentSinceNanos =
-          resources.loop().ticker().nanoTime()
-              - TimeUnit.MILLISECONDS.toNanos(ReadDelay.MAX_DELAY_MILLIS);
     }
     return resources
         .budgets()
         .writeWindow()
-        .submitWrite(block, urgentSinceNanos, resources.loop(), resources.blobs()::writeBlob);
+        .submitWrite(
+            block,
+            priority.computePriority(size, resources.loop().ticker().nanoTime()),
+            resources.loop(),
+            this::startWrite);
+  }
+
+  private CompletableFuture<BlobRef> startWrite(ByteBuf block) {
+    if (result.isDone()) {
+      block.release();
+      return CompletableFuture.failedFuture(result.exceptionNow());
+    }
+    priority.markStarted();
+
+    return resources.blobs().writeBlob(block);
   }
 
   private void finishBlock(BlockReader.Block block, @Nullable Throwable failure) {
     if (failure != null) {
       result.completeExceptionally(failure);
+    }
+    if (priority.isNearEnd(size)) {
+      reader.allowFullReadAhead();
     }
     reader.releaseBlock(block);
     if (--blocksInFlight == 0 && reader.isFinished() && !result.isDone()) {

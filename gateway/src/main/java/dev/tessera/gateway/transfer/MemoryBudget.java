@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A process-wide limit on buffered bytes. Thread-safe. */
 public final class MemoryBudget {
-  private static final long MAX_WAIT_MILLIS = 20_000;
+  static final long MAX_WAIT_MILLIS = 20_000;
 
   /** An ordinary waiter goes first once it has waited this many times as long as any urgent one. */
   private static final int URGENT_WEIGHT = 2;
@@ -34,6 +34,15 @@ public final class MemoryBudget {
         budget.releaseBytes(byteCount);
       }
     }
+  }
+
+  /**
+   * How a reservation waits.
+   *
+   * @param urgentSinceNanos the time by which urgent waiters are ordered, or null for arrival order
+   */
+  record Priority(@Nullable Long urgentSinceNanos, long timeoutMillis) {
+    static final Priority ORDINARY = new Priority(null, MAX_WAIT_MILLIS);
   }
 
   private record Waiter(
@@ -69,13 +78,14 @@ public final class MemoryBudget {
     return !urgentWaiters.isEmpty() || !otherWaiters.isEmpty();
   }
 
-  /**
-   * Reserves {@code byteCount} bytes. The future completes on {@code loop}, the calling thread.
-   *
-   * @param urgentSinceNanos the time by which urgent waiters are ordered, or null for arrival order
-   */
+  CompletableFuture<Reservation> reserveBytes(int byteCount, EventExecutor loop) {
+    return reserveBytes(byteCount, Priority.ORDINARY, loop);
+  }
+
+  /** Reserves {@code byteCount} bytes. The future completes on {@code loop}, the calling thread. */
   CompletableFuture<Reservation> reserveBytes(
-      int byteCount, @Nullable Long urgentSinceNanos, EventExecutor loop) {
+      int byteCount, Priority priority, EventExecutor loop) {
+    Long urgentSinceNanos = priority.urgentSinceNanos;
     Waiter waiter;
     synchronized (this) {
       if (!hasWaiters() && tryReserveBytes(byteCount)) {
@@ -86,8 +96,11 @@ public final class MemoryBudget {
       (urgentSinceNanos != null ? urgentWaiters : otherWaiters).add(waiter);
     }
     Future<?> timeout =
-        loop.schedule(() -> expireWaiter(waiter), MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS);
-    waiter.result.thenRun(() -> timeout.cancel(false));
+        loop.schedule(
+            () -> expireWaiter(waiter, priority.timeoutMillis),
+            priority.timeoutMillis,
+            TimeUnit.MILLISECONDS);
+    waiter.result.whenComplete((_, _) -> timeout.cancel(false));
     return waiter.result;
   }
 
@@ -99,6 +112,13 @@ public final class MemoryBudget {
     }
     reservedBytes = total;
     return true;
+  }
+
+  synchronized void failWaiters(Throwable failure) {
+    while (hasWaiters()) {
+      Waiter waiter = selectQueue().removeFirst();
+      waiter.loop.execute(() -> waiter.result.completeExceptionally(failure));
+    }
   }
 
   private synchronized void releaseBytes(int byteCount) {
@@ -126,7 +146,7 @@ public final class MemoryBudget {
         : otherWaiters;
   }
 
-  private void expireWaiter(Waiter waiter) {
+  private void expireWaiter(Waiter waiter, long timeoutMillis) {
     synchronized (this) {
       if (!urgentWaiters.remove(waiter) && !otherWaiters.remove(waiter)) {
         return;
@@ -134,7 +154,6 @@ public final class MemoryBudget {
       releaseBytes(0);
     }
     waiter.result.completeExceptionally(
-        S3Error.SLOW_DOWN.withMessage(
-            "No transfer buffer was free for " + MAX_WAIT_MILLIS + " ms."));
+        S3Error.SLOW_DOWN.withMessage("No transfer buffer was free for " + timeoutMillis + " ms."));
   }
 }

@@ -30,7 +30,7 @@ public record TransferResources(
   public CompletableFuture<Reservation> reserveRequestDocument(int byteCount) {
     return byteCount <= TransferBudgets.MAX_UNRESERVED_BYTES
         ? completedFuture(new Reservation(null, byteCount))
-        : budgets.requestDocuments().reserveBytes(byteCount, null, loop);
+        : budgets.requestDocuments().reserveBytes(byteCount, loop);
   }
 
   /** Accounts for the XML body of {@code response} until it is sent. Returns whether it fits. */

@@ -2,13 +2,13 @@ package dev.tessera.gateway.transfer;
 
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the bytes of large uploads that a gateway has in flight to storage nodes. The limit
@@ -53,12 +53,12 @@ public final class WriteWindow {
    */
   <T> CompletableFuture<T> submitWrite(
       ByteBuf block,
-      @Nullable Long urgentSinceNanos,
+      MemoryBudget.Priority priority,
       EventExecutor loop,
       Function<ByteBuf, CompletableFuture<T>> write) {
     int byteCount = block.readableBytes();
     return budget
-        .reserveBytes(byteCount, urgentSinceNanos, loop)
+        .reserveBytes(byteCount, priority, loop)
         .whenComplete((_, failure) -> {
           if (failure != null) {
             block.release();
@@ -70,6 +70,9 @@ public final class WriteWindow {
               .whenComplete((_, failure) -> {
                 if (failure == null) {
                   adjustLimit(byteCount, loop.ticker().nanoTime() - startNanos);
+                } else if (RpcException.hasCode(failure, RpcException.Code.UNAVAILABLE)) {
+                  // Each window of waiting blocks would otherwise add another timeout.
+                  budget.failWaiters(failure);
                 }
                 reservation.release();
               });

@@ -7,6 +7,8 @@ import dev.tessera.gateway.blob.BlobClient;
 import dev.tessera.gateway.transfer.ContentWriter.Limits;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.object.Content;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcException;
 import dev.tessera.s3.ByteRange;
 import dev.tessera.s3.payload.ByteSource;
 import dev.tessera.s3.payload.PayloadDigests;
@@ -70,8 +72,7 @@ class ConcurrentTransfersTest {
 
   @Test
   void limitsTheBlobsOfAPartWhileMemoryIsExhausted() {
-    var reservation =
-        budgets.uploads().reserveBytes(32 * MIB, null, channel.eventLoop()).resultNow();
+    var reservation = budgets.uploads().reserveBytes(32 * MIB, channel.eventLoop()).resultNow();
 
     Content first =
         waitForResult(startUpload(new Source(5 * MIB, MIB, Integer.MAX_VALUE), Limits.ofPart(1)));
@@ -120,6 +121,30 @@ class ConcurrentTransfersTest {
 
     storage.latencyMillis = 5;
     uploads.forEach(upload -> checkContent(waitForResult(upload), 3 * MIB));
+  }
+
+  @Test
+  void storesNoByteOfTheUploadsThatABacklogRejects() {
+    budgets = TransferBudgets.create(8192L * MIB);
+    storage.bytesPerMilli = 80_000;
+    var video = startUpload(40 * MIB, FAST_BYTES_PER_MILLI);
+    var photos =
+        Stream.generate(() -> startUpload(6 * MIB, FAST_BYTES_PER_MILLI)).limit(400).toList();
+    waitForResult(video);
+    int storedCount = waitForResult(Futures.collectSuccesses(photos)).size();
+    assertThat(storedCount).isBetween(90, 399);
+    assertThat(storage.writtenBytes).isEqualTo((40 + 6L * storedCount) * MIB);
+  }
+
+  @Test
+  void failsQueuedUploadsWithTheFirstWriteThatFindsStorageUnavailable() {
+    budgets = TransferBudgets.create(8192L * MIB);
+    storage.latencyMillis = 7_000;
+    storage.failure = new RpcException(RpcException.Code.UNAVAILABLE, "Injected failure");
+    var uploads =
+        Stream.generate(() -> startUpload(40 * MIB, FAST_BYTES_PER_MILLI)).limit(10).toList();
+    advanceMillis(7_100);
+    assertThat(uploads).allMatch(CompletableFuture::isCompletedExceptionally);
   }
 
   @Test
@@ -264,6 +289,7 @@ class ConcurrentTransfersTest {
           byteCount / bytesPerMilli,
           () -> {
             offset += byteCount;
+
             return createBuffer(DATA, offset - byteCount, byteCount);
           });
     }
@@ -274,19 +300,37 @@ class ConcurrentTransfersTest {
     long latencyMillis = 5;
     long peakInFlightBytes;
     int readCount;
+    long writtenBytes;
+    RpcException failure;
+
+    /** Unless 0, the rate of a disk that writes one blob at a time, and discards its bytes. */
+    int bytesPerMilli;
+
     private long inFlightBytes;
+    private double idleAtMillis;
+
+    private long queueWrite(int byteCount) {
+      long nowMillis = createResources().getMillis();
+      idleAtMillis =
+          Math.max(idleAtMillis, (double) nowMillis) + (double) byteCount / bytesPerMilli;
+      return (long) idleAtMillis - nowMillis;
+    }
 
     @Override
     public CompletableFuture<BlobRef> writeBlob(ByteBuf data) {
       BlobRef blob = new BlobRef(1, 1, blobs.size(), data.readableBytes());
-      blobs.add(ByteBufUtil.getBytes(data));
+      blobs.add(bytesPerMilli == 0 ? ByteBufUtil.getBytes(data) : null);
+      writtenBytes += blob.length();
       data.release();
       inFlightBytes += blob.length();
       peakInFlightBytes = Math.max(peakInFlightBytes, inFlightBytes);
       return supplyAfter(
-          latencyMillis,
+          latencyMillis + (bytesPerMilli == 0 ? 0 : queueWrite(blob.length())),
           () -> {
             inFlightBytes -= blob.length();
+            if (failure != null) {
+              throw failure;
+            }
             return blob;
           });
     }

@@ -15,9 +15,9 @@ class MemoryBudgetTest {
   void servesWaitersInOrderWithinTheCapacity() {
     EventExecutor loop = new DefaultEventExecutor();
     MemoryBudget budget = new MemoryBudget(100);
-    var first = budget.reserveBytes(60, null, loop).resultNow();
-    var large = budget.reserveBytes(95, null, loop);
-    var small = budget.reserveBytes(10, null, loop);
+    var first = budget.reserveBytes(60, loop).resultNow();
+    var large = budget.reserveBytes(95, loop);
+    var small = budget.reserveBytes(10, loop);
     assertThat(budget.getReservedBytes()).isEqualTo(60);
     first.release();
     assertThat(budget.getReservedBytes()).isEqualTo(95);
@@ -35,11 +35,15 @@ class MemoryBudgetTest {
     EmbeddedChannel channel = new EmbeddedChannel();
     channel.freezeTime();
     MemoryBudget budget = new MemoryBudget(100);
-    var holder = budget.reserveBytes(100, null, channel.eventLoop()).resultNow();
-    var other = budget.reserveBytes(100, null, channel.eventLoop());
+    var holder = budget.reserveBytes(100, channel.eventLoop()).resultNow();
+    var other = budget.reserveBytes(100, channel.eventLoop());
     channel.advanceTimeBy(delaySeconds, TimeUnit.SECONDS);
     var urgent =
-        budget.reserveBytes(100, channel.eventLoop().ticker().nanoTime(), channel.eventLoop());
+        budget.reserveBytes(
+            100,
+            new MemoryBudget.Priority(
+                channel.eventLoop().ticker().nanoTime(), MemoryBudget.MAX_WAIT_MILLIS),
+            channel.eventLoop());
     channel.advanceTimeBy(1, TimeUnit.SECONDS);
 
     holder.release();
