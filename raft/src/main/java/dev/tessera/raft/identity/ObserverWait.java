@@ -5,7 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a restarted node has heard enough from its {@link DisklessObserver}s: one that saw
- * its earlier run has responded, or else every one that accepts connections. Thread-safe.
+ * its earlier run has responded, or else at least half of them and every one that accepts
+ * connections. The others may be partitioned, but requiring all would stop a cluster that restarts
+ * with one dead machine. Thread-safe.
  */
 final class ObserverWait {
   /**
@@ -13,16 +15,20 @@ final class ObserverWait {
    */
   private static final int ROUND_COUNT_AFTER_TIMEOUT = 12;
 
-  private boolean hasResponse;
+  private int responseCount;
+  private int failureCount;
   private boolean sawEarlierGeneration;
   private int remainingRoundCount;
 
   synchronized void recordOutcome(
       GenerationExchange.@Nullable Response response, @Nullable Throwable failure) {
     if (response != null) {
-      hasResponse = true;
+      responseCount++;
       sawEarlierGeneration |= response.sawEarlierGeneration();
-    } else if (failure != null && RpcException.hasCode(failure, RpcException.Code.TIMEOUT)) {
+      return;
+    }
+    failureCount++;
+    if (failure != null && RpcException.hasCode(failure, RpcException.Code.TIMEOUT)) {
       remainingRoundCount = ROUND_COUNT_AFTER_TIMEOUT;
     }
   }
@@ -30,6 +36,9 @@ final class ObserverWait {
   /** Returns whether the wait ends with this round. */
   synchronized boolean finishRound() {
     remainingRoundCount = Math.max(0, remainingRoundCount - 1);
-    return sawEarlierGeneration || (hasResponse && remainingRoundCount == 0);
+    boolean hasQuorum = responseCount > 0 && responseCount >= failureCount;
+    responseCount = 0;
+    failureCount = 0;
+    return sawEarlierGeneration || (hasQuorum && remainingRoundCount == 0);
   }
 }

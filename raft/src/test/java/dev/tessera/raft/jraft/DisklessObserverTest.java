@@ -140,6 +140,30 @@ class DisklessObserverTest {
   }
 
   @Test
+  void restartedObserverDoesNotEndTheWaitForAnUnreachableMajority() throws Exception {
+    TestNode unreachable = new TestNode(directory.resolve("unreachable"));
+    unreachable.startObserver();
+    restored.identity.setObserverAddresses(
+        List.of(observer.address, unreachable.address, absentAddress));
+    awaitGenerationReport();
+    group.close();
+    TestNode restarted = new TestNode(directory.resolve("restarted"));
+    restarted.address = absentAddress;
+    restarted.startObserver();
+    group.addCoordinator();
+    observer.stopNetwork();
+    unreachable.stopNetwork();
+    restored.startHost();
+
+    Thread.sleep(1_000); // Several rounds.
+    assertThat(restored.identity.getVerification().isVerifiedFor(List.of(absentAddress))).isFalse();
+
+    observer.startObserver();
+    waitUntil(() -> restored.identity.getVerification().isVerifiedFor(List.of(absentAddress)));
+    restarted.stopNetwork();
+  }
+
+  @Test
   void observerDoesNotCountAsACoordinator() throws IOException {
     group.close();
     restored.coordinatorAddresses = List.of(observer.address);
