@@ -46,6 +46,8 @@ import org.slf4j.LoggerFactory;
 public final class NodeIdentity implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
   private static final long GENERATION_PERIOD_MILLIS = 1000;
+  private static final long EARLY_RETRY_MILLIS = 100;
+  private static final int MAX_EARLY_RETRY_COUNT = 30;
   private static final int MAX_REMEMBERED_CONTACTS = 32;
   private static final String LATER_GENERATION_SEEN =
       "another node has seen a later generation, or knows that the ID was declared lost";
@@ -136,8 +138,8 @@ public final class NodeIdentity implements AutoCloseable {
    * takes a new ID if so, and starts to report the generation. Blocks for at most about two
    * seconds. Call it once, before anything uses the ID or the data directory.
    *
-   * <p>A node that does not answer now is asked again each second. Replicas wait until {@link
-   * #getVerification} has enough answers.
+   * <p>A node that does not answer now is asked again at least each second. Replicas wait until
+   * {@link #getVerification} has enough answers.
    */
   public void verifyDisk(
       String ownAddress,
@@ -190,6 +192,24 @@ public final class NodeIdentity implements AutoCloseable {
         GENERATION_PERIOD_MILLIS,
         GENERATION_PERIOD_MILLIS,
         TimeUnit.MILLISECONDS);
+    retryAwaitedContacts(exchange, contacts, scheduler, MAX_EARLY_RETRY_COUNT);
+  }
+
+  /** After a power loss, the other nodes start to listen well within one generation period. */
+  private void retryAwaitedContacts(
+      GenerationExchange exchange, Set<String> contacts, Scheduler scheduler, int retryCount) {
+    Set<String> awaited = Set.copyOf(getVerification().filterAwaited(contacts));
+    if (retryCount > 0 && !awaited.isEmpty() && !retiring.get() && !executor.isShutdown()) {
+      scheduler.schedule(
+          EARLY_RETRY_MILLIS,
+          () ->
+              exchange
+                  .sendReports(awaited)
+                  .thenAccept(result -> {
+                    retireIfRolledBack(result);
+                    retryAwaitedContacts(exchange, contacts, scheduler, retryCount - 1);
+                  }));
+    }
   }
 
   /** Returns the node's ID and address. Valid after {@link #verifyDisk}. */

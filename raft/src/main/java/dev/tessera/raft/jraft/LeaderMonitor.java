@@ -30,6 +30,7 @@ final class LeaderMonitor implements AutoCloseable {
   private final ScheduledExecutorService control;
   private volatile FailureDetector.Subscription subscription = () -> {};
   private volatile long lastAppendNanos = System.nanoTime();
+  private volatile long startupDeadlineNanos = System.nanoTime();
   private volatile @Nullable Leader leader;
   private volatile @Nullable Suspicion suspicion;
 
@@ -45,6 +46,10 @@ final class LeaderMonitor implements AutoCloseable {
   }
 
   void start() {
+    if (disk.getRecord().term() > 0) {
+      startupDeadlineNanos =
+          System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(ReplicaOptions.ELECTION_TIMEOUT_MILLIS);
+    }
     subscription = detector.addListener(control, this::updateSuspicion);
   }
 
@@ -62,6 +67,16 @@ final class LeaderMonitor implements AutoCloseable {
 
   boolean hasAppendSince(long nanos) {
     return lastAppendNanos - nanos > 0;
+  }
+
+  /**
+   * Returns whether a replica that has just restarted has not heard from a leader. It need not wait
+   * for one, because the other replicas reject its pre-votes if they have a leader.
+   */
+  boolean hasRestartedWithoutLeader() {
+    return leader == null
+        && startupDeadlineNanos - System.nanoTime() > 0
+        && node.getNodeState() == State.STATE_FOLLOWER;
   }
 
   boolean isLeaderSuspected() {

@@ -77,6 +77,8 @@ final class ReplicaOptions extends NodeOptions {
   /** JRaft reads this whenever it decides whether to request or grant a pre-vote. */
   @Override
   public int getElectionTimeoutMs() {
-    return leaderMonitor.isLeaderSuspected() ? 0 : ELECTION_TIMEOUT_MILLIS;
+    return leaderMonitor.isLeaderSuspected() || leaderMonitor.hasRestartedWithoutLeader()
+        ? 0
+        : ELECTION_TIMEOUT_MILLIS;
   }
 }
