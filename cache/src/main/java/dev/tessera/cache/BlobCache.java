@@ -10,13 +10,19 @@ public final class BlobCache implements AutoCloseable {
   private static final int BYTES_PER_INDEX_SLOT = 2048;
   private static final int KEY_LENGTH = Long.BYTES + 2 * Integer.BYTES;
 
-  private final Arena arena = Arena.ofShared();
+  private final Arena arena;
   private final RingCache entries;
 
   /** Creates a cache of {@code capacityBytes}, or of 8 MiB if that is more. */
+  @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the cache.
   public BlobCache(long capacityBytes) {
-    entries =
-        new RingCache(Math.max(MIN_CAPACITY_BYTES, capacityBytes), BYTES_PER_INDEX_SLOT, arena);
+    this(Math.max(MIN_CAPACITY_BYTES, capacityBytes), Arena.ofShared());
+  }
+
+  /** Creates a cache in {@code arena}. It skips blobs above an eighth of {@code capacityBytes}. */
+  public BlobCache(long capacityBytes, Arena arena) {
+    this.arena = arena;
+    entries = new RingCache(capacityBytes, BYTES_PER_INDEX_SLOT, arena);
   }
 
   /** Stores a copy of the remaining bytes of {@code value} for a small blob. */

@@ -15,8 +15,9 @@ import dev.tessera.rpc.netty.NettyScheduler;
 import dev.tessera.s3.server.S3Server;
 import dev.tessera.s3.server.ServerSettings;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.core.instrument.config.MeterFilter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -27,15 +28,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The S3 endpoint of a gateway process. */
 public final class Gateway implements AutoCloseable {
+
+  private static final int PACED_WARM_UP_ROUND_PERIOD = 4;
 
   private final GatewaySettings settings;
   private final EventLoopGroup loops;
@@ -93,25 +97,37 @@ public final class Gateway implements AutoCloseable {
   /**
    * Serves synthetic requests on a temporary loopback port while {@code shouldContinue}, and
    * returns their number. It blocks. Call it before {@link #start}.
+   *
+   * @param discardedMetrics of the same class as the gateway's registry, so that compiled code
+   *     stays valid
    */
-  public int warmUp(BooleanSupplier shouldContinue) throws IOException {
-    WarmUp warmUp = new WarmUp();
+  public int warmUp(BooleanSupplier shouldContinue, MeterRegistry discardedMetrics)
+      throws IOException {
     ServerSettings loopbackSettings =
         new ServerSettings(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             null,
             settings.server().maxConnections(),
             settings.server().idleTimeoutMillis());
-    MeterRegistry discardedMetrics = new SimpleMeterRegistry();
-    try (S3Server temporary =
-        startServer(
-            loopbackSettings,
-            warmUp::isolateBackends,
-            warmUp::findAccessKey,
-            () -> new RequestRecorder(discardedMetrics, false, null))) {
+    RequestRecorder.Sampler discardingSampler =
+        sampler == null ? null : new RequestRecorder.Sampler(sampler.period(), (_, _) -> {});
+    // Each event loop has its own caches, whose gauges would have the same ID.
+    discardedMetrics.config().meterFilter(MeterFilter.deny(id -> id.getType() == Meter.Type.GAUGE));
+    AtomicInteger roundCount = new AtomicInteger();
+    IntSupplier pacingLevel = () -> roundCount.get() % PACED_WARM_UP_ROUND_PERIOD == 0 ? 1 : 0;
+    try (WarmUp warmUp = new WarmUp();
+        S3Server temporary =
+            startServer(
+                loopbackSettings,
+                loop ->
+                    warmUp.isolateBackends(
+                        new NettyScheduler(loop, pacingLevel), getBackends(loop), discardedMetrics),
+                warmUp::findAccessKey,
+                () -> new RequestRecorder(discardedMetrics, false, discardingSampler))) {
       int requestCount = 0;
       while (shouldContinue.getAsBoolean()) {
-        requestCount += warmUp.sendRequests(temporary.getAddress());
+        roundCount.incrementAndGet();
+        requestCount += warmUp.sendRequests(temporary.getAddress(), shouldContinue);
       }
       return requestCount;
     }
@@ -122,7 +138,7 @@ public final class Gateway implements AutoCloseable {
     S3Server started =
         startServer(
             settings.server(),
-            UnaryOperator.identity(),
+            this::getBackends,
             accessKeys,
             () -> new RequestRecorder(metrics, settings.accessLog(), sampler));
     server = started;
@@ -167,7 +183,7 @@ public final class Gateway implements AutoCloseable {
 
   private S3Server startServer(
       ServerSettings serverSettings,
-      UnaryOperator<Backends> decorator,
+      Function<EventLoop, Backends> backendsOfLoop,
       Function<String, @Nullable AccessKey> keys,
       Supplier<RequestRecorder> recorderFactory) {
     return new S3Server(
@@ -175,7 +191,7 @@ public final class Gateway implements AutoCloseable {
         loops,
         EventLoops.getServerChannelType(),
         loop -> {
-          Backends backends = decorator.apply(getBackends(loop));
+          Backends backends = backendsOfLoop.apply(loop);
           return new Dispatcher(
               settings.operations(),
               backends,

@@ -1,9 +1,9 @@
 package dev.tessera.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessera.rpc.RpcException;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -11,12 +11,16 @@ import org.junit.jupiter.api.Test;
 class WarmUpTest extends GatewayFixture {
   @Test
   void servesItsRequestsWithoutWritingOrCountingThem() throws IOException {
-    AtomicInteger roundCount = new AtomicInteger();
+    AtomicInteger checkCount = new AtomicInteger();
+    SimpleMeterRegistry warmUpMetrics = new SimpleMeterRegistry();
 
-    assertThat(gateway.warmUp(() -> roundCount.incrementAndGet() == 1)).isGreaterThan(1_000);
+    assertThat(gateway.warmUp(() -> checkCount.incrementAndGet() < 80, warmUpMetrics))
+        .isGreaterThan(1_000);
 
     assertThat(metadata.writeDeadlines).isEmpty();
     assertThat(blobs.writtenBytes).hasValue(0);
+    assertThat(warmUpMetrics.get("tessera.cache.hits").counter().count()).isPositive();
+    assertThat(warmUpMetrics.get("tessera.audit.mismatches").counter().count()).isZero();
     assertThat(auditEvents).isEmpty();
     assertThat(metrics.find("tessera.s3.requests").timers()).isEmpty();
     put("key", createRandomBytes(3000));
@@ -25,11 +29,12 @@ class WarmUpTest extends GatewayFixture {
   }
 
   @Test
-  void endsWhenTheClusterIsUnavailable() {
+  void servesItsRequestsWhileTheClusterIsUnavailable() throws IOException {
     metadata.failure = new RpcException(RpcException.Code.UNAVAILABLE, "no leader");
 
-    assertThatThrownBy(() -> gateway.warmUp(() -> true))
-        .isInstanceOf(IOException.class)
-        .hasMessageContaining("503");
+    AtomicInteger checkCount = new AtomicInteger();
+
+    assertThat(gateway.warmUp(() -> checkCount.incrementAndGet() < 16, new SimpleMeterRegistry()))
+        .isGreaterThan(1_000);
   }
 }

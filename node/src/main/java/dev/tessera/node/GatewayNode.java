@@ -26,6 +26,8 @@ import dev.tessera.rpc.netty.EventLoops;
 import dev.tessera.rpc.netty.NettyScheduler;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -54,6 +56,9 @@ public final class GatewayNode extends NodeCommand {
   private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
   private static final Duration MAX_LISTEN_DELAY = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** With fewer, a warm-up would delay the nodes on this machine that the gateway waits for. */
+  private static final int MIN_EARLY_WARM_UP_PROCESSORS = 3;
 
   @Option(
       names = "--s3-listen",
@@ -141,9 +146,14 @@ public final class GatewayNode extends NodeCommand {
     BooleanSupplier canServe =
         () -> coordinator.isFormed() && coordinator.isKeySetCurrent() && directory.isReady();
     coordinator.reportReadiness(canServe);
-    waitUntilReady(canServe);
+    long deadlineNanos = System.nanoTime() + MAX_LISTEN_DELAY.toNanos();
+    // A rejected connection goes to another gateway at once, but an accepted request would wait.
+    // The wait is bounded, so that one unavailable group does not block the keys of the others.
+    BooleanSupplier awaitsCluster =
+        () -> !canServe.getAsBoolean() && System.nanoTime() - deadlineNanos < 0;
     warmUpGateway(
         gateway,
+        awaitsCluster,
         () ->
             canServe.getAsBoolean()
                 && TrafficReporter.hasBusyPeer(controlLoop, coordinator.getMap(), self));
@@ -152,31 +162,35 @@ public final class GatewayNode extends NodeCommand {
     node.getLifecycle().setReadiness(canServe);
   }
 
-  /**
-   * A rejected connection goes to another gateway at once, whereas an accepted request would wait.
-   * The wait is bounded, because one unavailable group must not keep the others' keys from clients.
-   */
-  private static void waitUntilReady(BooleanSupplier canServe) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + MAX_LISTEN_DELAY.toNanos();
-    while (!canServe.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
-      Thread.sleep(POLL_INTERVAL);
+  private static void warmUpGateway(
+      Gateway gateway, BooleanSupplier awaitsCluster, BooleanSupplier hasBusyPeer)
+      throws InterruptedException {
+    if (Runtime.getRuntime().availableProcessors() < MIN_EARLY_WARM_UP_PROCESSORS) {
+      waitWhile(awaitsCluster);
     }
-  }
-
-  private static void warmUpGateway(Gateway gateway, BooleanSupplier hasBusyPeer) {
     CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-    if (compiler == null) {
-      return;
-    }
     WarmUpPolicy policy =
         new WarmUpPolicy(
-            () -> System.nanoTime() / 1_000_000, compiler::getTotalCompilationTime, hasBusyPeer);
+            () -> System.nanoTime() / 1_000_000,
+            () -> compiler == null ? 0 : compiler.getTotalCompilationTime(),
+            awaitsCluster,
+            hasBusyPeer);
     try {
       if (policy.shouldContinue()) {
-        LOG.info("Warmed up with requestCount={}", gateway.warmUp(policy::shouldContinue));
+        int requestCount =
+            gateway.warmUp(
+                policy::shouldContinue, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+        LOG.info("Warmed up with requestCount={}", requestCount);
       }
     } catch (IOException exception) {
       LOG.info("The warm-up ended early: {}", exception.toString());
+    }
+    waitWhile(awaitsCluster);
+  }
+
+  private static void waitWhile(BooleanSupplier condition) throws InterruptedException {
+    while (condition.getAsBoolean()) {
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 

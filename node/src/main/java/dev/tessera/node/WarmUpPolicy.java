@@ -4,8 +4,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Decides how long a gateway warms up before it listens. It does so only while another gateway is
- * busy: otherwise the load is low enough for a cold JVM, or clients are waiting for this gateway.
+ * Decides how long a gateway warms up before it listens. It does so while it waits for the cluster,
+ * and then while another gateway is busy: otherwise the load is low enough for a cold JVM, or
+ * clients are waiting for this gateway.
  */
 final class WarmUpPolicy {
   static final long MAX_DURATION_MILLIS = 10_000;
@@ -16,13 +17,19 @@ final class WarmUpPolicy {
 
   private final LongSupplier clockMillis;
   private final LongSupplier compilationMillis;
+  private final BooleanSupplier awaitsCluster;
   private final BooleanSupplier hasBusyPeer;
   private final long startMillis;
+  private boolean hasEnded;
   private long nextCheckMillis;
   private long previousCompilationMillis = -MIN_COMPILATION_MILLIS;
 
   WarmUpPolicy(
-      LongSupplier clockMillis, LongSupplier compilationMillis, BooleanSupplier hasBusyPeer) {
+      LongSupplier clockMillis,
+      LongSupplier compilationMillis,
+      BooleanSupplier awaitsCluster,
+      BooleanSupplier hasBusyPeer) {
+    this.awaitsCluster = awaitsCluster;
     this.clockMillis = clockMillis;
     this.compilationMillis = compilationMillis;
     this.hasBusyPeer = hasBusyPeer;
@@ -32,15 +39,16 @@ final class WarmUpPolicy {
 
   boolean shouldContinue() {
     long nowMillis = clockMillis.getAsLong();
-    if (nowMillis - startMillis >= MAX_DURATION_MILLIS) {
+    if (hasEnded || nowMillis - startMillis >= MAX_DURATION_MILLIS) {
       return false;
     }
-    if (nowMillis < nextCheckMillis) {
+    if (nowMillis < nextCheckMillis || awaitsCluster.getAsBoolean()) {
       return true;
     }
     nextCheckMillis = nowMillis + PERIOD_MILLIS;
     long recentMillis = compilationMillis.getAsLong() - previousCompilationMillis;
     previousCompilationMillis += recentMillis;
-    return recentMillis >= MIN_COMPILATION_MILLIS && hasBusyPeer.getAsBoolean();
+    hasEnded = recentMillis < MIN_COMPILATION_MILLIS || !hasBusyPeer.getAsBoolean();
+    return !hasEnded;
   }
 }

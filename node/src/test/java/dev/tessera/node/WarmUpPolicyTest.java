@@ -8,6 +8,14 @@ import org.junit.jupiter.api.Test;
 
 class WarmUpPolicyTest {
   private long nowMillis;
+  private long clusterReadyMillis;
+
+  @Test
+  void runsOnlyUntilTheClusterIsReadyWithoutABusyPeer() {
+    clusterReadyMillis = 2_300;
+
+    assertThat(measureDurationMillis(() -> nowMillis, () -> false)).isEqualTo(2_300);
+  }
 
   @Test
   void skipsTheWarmUpWithoutABusyPeer() {
@@ -32,10 +40,13 @@ class WarmUpPolicyTest {
   }
 
   private long measureDurationMillis(LongSupplier compilationMillis, BooleanSupplier hasBusyPeer) {
-    WarmUpPolicy policy = new WarmUpPolicy(() -> nowMillis, compilationMillis, hasBusyPeer);
+    WarmUpPolicy policy =
+        new WarmUpPolicy(
+            () -> nowMillis, compilationMillis, () -> nowMillis < clusterReadyMillis, hasBusyPeer);
     while (policy.shouldContinue()) {
       nowMillis += 100;
     }
+    assertThat(policy.shouldContinue()).isFalse();
     return nowMillis;
   }
 }

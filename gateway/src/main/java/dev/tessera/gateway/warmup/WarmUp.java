@@ -6,6 +6,8 @@ import dev.tessera.gateway.operation.Backends;
 import dev.tessera.gateway.warmup.WarmUpRequests.EncodedRequest;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.rpc.netty.NettyScheduler;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
@@ -16,11 +18,13 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The client, the access key and the bucket of a temporary S3 server on loopback. */
-public final class WarmUp {
+public final class WarmUp implements AutoCloseable {
   private static final String NAME = "warm-up";
   private static final String CONTENT_LENGTH = "content-length:";
   private static final int CONNECTION_COUNT = 128;
@@ -37,21 +41,34 @@ public final class WarmUp {
       new Bucket(NAME, new SecureRandom().nextLong(1, Long.MAX_VALUE), 0, 0, false, List.of(), 0);
   private final List<EncodedRequest> requests = new WarmUpRequests(accessKey).createRequests(NAME);
 
+  private final List<WarmUpBackends> backends = new CopyOnWriteArrayList<>();
+
   public @Nullable AccessKey findAccessKey(String id) {
     return id.equals(accessKey.id()) ? accessKey : null;
   }
 
   /** Returns backends that neither change {@code cluster} nor return any of its data. */
-  public Backends isolateBackends(Backends cluster) {
-    return new WarmUpBackends(cluster.metadata()).createBackends(bucket);
+  public Backends isolateBackends(
+      NettyScheduler scheduler, Backends cluster, MeterRegistry metrics) {
+    WarmUpBackends isolated = new WarmUpBackends(scheduler, cluster.metadata());
+    backends.add(isolated);
+    return isolated.createBackends(bucket, metrics);
+  }
+
+  /** Stops the timers of the backends. */
+  @Override
+  public void close() {
+    backends.forEach(WarmUpBackends::close);
   }
 
   /**
-   * Sends one round of requests on new connections, and returns their number. It blocks.
+   * Sends one round of requests on new connections while {@code shouldContinue}, and returns their
+   * number. It blocks.
    *
    * @throws IOException also if a request is rejected
    */
-  public int sendRequests(InetSocketAddress address) throws IOException {
+  public int sendRequests(InetSocketAddress address, BooleanSupplier shouldContinue)
+      throws IOException {
     List<Socket> sockets = new ArrayList<>();
     List<BufferedReader> readers = new ArrayList<>();
     try {
@@ -63,7 +80,8 @@ public final class WarmUp {
             new BufferedReader(
                 new InputStreamReader(sockets.getLast().getInputStream(), ISO_8859_1)));
       }
-      for (int count = 0; count < REQUESTS_PER_CONNECTION; count++) {
+      int count = 0;
+      do {
         List<EncodedRequest> sent = new ArrayList<>();
         for (Socket socket : sockets) {
           sent.add(requests.get(ThreadLocalRandom.current().nextInt(requests.size())));
@@ -72,8 +90,8 @@ public final class WarmUp {
         for (int index = 0; index < CONNECTION_COUNT; index++) {
           readResponse(readers.get(index), sent.get(index).isHead());
         }
-      }
-      return CONNECTION_COUNT * REQUESTS_PER_CONNECTION;
+      } while (++count < REQUESTS_PER_CONNECTION && shouldContinue.getAsBoolean());
+      return CONNECTION_COUNT * count;
     } finally {
       for (Socket socket : sockets) {
         socket.close();

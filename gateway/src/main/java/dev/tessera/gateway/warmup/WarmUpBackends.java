@@ -2,69 +2,76 @@ package dev.tessera.gateway.warmup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tessera.gateway.blob.BlobClient;
+import dev.tessera.cache.BlobCache;
+import dev.tessera.gateway.blob.ReplicatedBlobClient;
+import dev.tessera.gateway.metadata.GroupDirectory;
+import dev.tessera.gateway.metadata.MetadataCache;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.Requester;
+import dev.tessera.gateway.metadata.ValidatingMetadataClient;
 import dev.tessera.gateway.operation.Backends;
 import dev.tessera.protocol.ObjectKey;
-import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
-import dev.tessera.protocol.metadata.Mutation;
-import dev.tessera.protocol.metadata.MutationResult;
-import dev.tessera.protocol.metadata.ObjectPage;
-import dev.tessera.protocol.object.ObjectRecord;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.HeartbeatDetector;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.netty.NettyScheduler;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.foreign.Arena;
 import java.lang.reflect.Proxy;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.SplittableRandom;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /**
- * The backends of one event loop during the warm-up. Writes stay in memory. A sample of the reads
- * also goes to the cluster, for a bucket ID that it does not have, which opens the connections.
+ * The backends of one event loop during the warm-up: the usual clients, on a {@link WarmUpCluster}.
+ * Some reads also go to the real cluster, for a bucket ID that it does not have, which opens the
+ * connections. No request waits for those.
  */
-final class WarmUpBackends {
-  private static final int CLUSTER_READ_PERIOD = 4;
-  private static final int PAGE_ENTRY_COUNT = 30;
+final class WarmUpBackends implements AutoCloseable {
+  private static final int MAX_PENDING_CLUSTER_READS = 4;
+  private static final long METADATA_CACHE_BYTES = 1 << 20;
 
+  /** Smaller than the objects together, so that some reads miss. */
+  private static final long BLOB_CACHE_BYTES = 1 << 20;
+
+  private final NettyScheduler scheduler;
   private final MetadataClient cluster;
-  private final Map<ObjectKey, ObjectRecord> objects = new HashMap<>();
+  private int pendingClusterReadCount;
 
-  WarmUpBackends(MetadataClient cluster) {
+  /** {@code scheduler} is not shared with {@code cluster}, but has the same event loop. */
+  WarmUpBackends(NettyScheduler scheduler, MetadataClient cluster) {
+    this.scheduler = scheduler;
     this.cluster = cluster;
   }
 
-  Backends createBackends(Bucket bucket) {
-    Runnable noAction = () -> {};
+  Backends createBackends(Bucket bucket, MeterRegistry metrics) {
+    // Compiled code is discarded when a call site sees a new class, so this is the usual wrapper.
+    RpcClient inMemory = new WarmUpCluster(scheduler, this::readFromCluster);
+    RpcClient client = new HeartbeatDetector(scheduler, inMemory).monitorClient(inMemory);
+    GroupDirectory directory =
+        new GroupDirectory(scheduler, client, () -> WarmUpCluster.MAP, () -> completedFuture(true));
+    directory.start();
+    RandomGenerator random = new SplittableRandom();
     return new Backends(
-        implementMethods(
-            MetadataClient.class,
-            Map.of(
-                "getObject",
-                    arguments -> getObject((ObjectKey) arguments[0], (Requester) arguments[1]),
-                "listObjects",
-                    arguments ->
-                        listObjects(
-                            (ObjectKey) arguments[0],
-                            (byte[]) arguments[2],
-                            (Requester) arguments[4]),
-                "writeMutation", arguments -> writeMutation((Mutation) arguments[0]),
-                "correctTime", arguments -> cluster.correctTime((long) arguments[0]),
-                "createDeadline", _ -> cluster.createDeadline())),
-        implementMethods(
-            BlobClient.class,
-            Map.of(
-                "writeBlob", arguments -> discardBlob((ByteBuf) arguments[0]),
-                "readBlob", arguments -> readZeros((int) arguments[2]),
-                "beginUpload", _ -> noAction)),
+        new ValidatingMetadataClient(
+            scheduler,
+            client,
+            directory,
+            new MetadataCache(METADATA_CACHE_BYTES, Arena.ofAuto(), metrics),
+            random,
+            metrics),
+        new ReplicatedBlobClient(
+            scheduler,
+            client,
+            random,
+            () -> WarmUpCluster.MAP,
+            () -> completedFuture(Empty.INSTANCE),
+            new BlobCache(BLOB_CACHE_BYTES, Arena.ofAuto()),
+            metrics),
         implementMethods(
             BucketRegistry.class,
             Map.of("getCachedBucket", _ -> bucket, "getFormerIds", _ -> List.of())),
@@ -72,53 +79,18 @@ final class WarmUpBackends {
         _ -> completedFuture(true));
   }
 
-  private CompletableFuture<Optional<ObjectRecord>> getObject(ObjectKey key, Requester requester) {
-    return sampleRead(() -> cluster.getObject(key, requester))
-        .thenApply(_ ->
-            Optional.ofNullable(objects.get(key))
-                .map(ObjectRecord.CODEC::encode)
-                .map(ObjectRecord.CODEC::decode));
+  @Override
+  public void close() {
+    scheduler.cancelRepeatingTasks();
   }
 
-  private CompletableFuture<ObjectPage> listObjects(
-      ObjectKey prefix, byte[] delimiter, Requester requester) {
-    List<ObjectPage.Entry> entries =
-        objects.entrySet().stream()
-            .limit(PAGE_ENTRY_COUNT)
-            .map(object -> createEntry(object.getKey(), object.getValue()))
-            .toList();
-    byte[] page = ObjectPage.CODEC.encode(new ObjectPage(entries, null));
-    return sampleRead(
-            () -> cluster.listObjects(prefix, prefix, delimiter, PAGE_ENTRY_COUNT, requester))
-        .thenApply(_ -> ObjectPage.CODEC.decode(page));
-  }
-
-  private static ObjectPage.Entry createEntry(ObjectKey key, ObjectRecord object) {
-    return new ObjectPage.Entry(
-        Arrays.copyOfRange(key.bytes(), Long.BYTES, key.bytes().length), object.summary());
-  }
-
-  private static CompletableFuture<?> sampleRead(Supplier<CompletableFuture<?>> read) {
-    return ThreadLocalRandom.current().nextInt(CLUSTER_READ_PERIOD) == 0
-        ? read.get()
-        : completedFuture(true);
-  }
-
-  private CompletableFuture<MutationResult> writeMutation(Mutation mutation) {
-    if (mutation instanceof Mutation.PutObject put) {
-      objects.put(put.key(), put.object());
+  private void readFromCluster(ObjectKey key) {
+    if (pendingClusterReadCount < MAX_PENDING_CLUSTER_READS) {
+      pendingClusterReadCount++;
+      cluster
+          .getObject(key, Requester.ALWAYS_WAITING)
+          .whenComplete((_, _) -> pendingClusterReadCount--);
     }
-    return completedFuture(MutationResult.OK);
-  }
-
-  private static CompletableFuture<BlobRef> discardBlob(ByteBuf data) {
-    BlobRef blob = new BlobRef(0, 0, 0, data.readableBytes());
-    data.release();
-    return completedFuture(blob);
-  }
-
-  private static CompletableFuture<ByteBuf> readZeros(int length) {
-    return completedFuture(ByteBufAllocator.DEFAULT.directBuffer(length).writeZero(length));
   }
 
   /** Returns a {@code type} whose methods throw unless {@code methodsByName} has them. */

@@ -24,7 +24,9 @@ import java.util.zip.CRC32;
 
 /** Creates signed requests in the proportions of interactive traffic. Bodies consist of zeros. */
 final class WarmUpRequests {
-  private static final int OBJECT_COUNT = 64;
+  private static final int OBJECT_COUNT = 256;
+
+  private static final int MAX_OBJECT_BYTES = 200_000;
 
   record EncodedRequest(byte[] bytes, boolean isHead) {}
 
@@ -46,7 +48,7 @@ final class WarmUpRequests {
     List<EncodedRequest> requests = new ArrayList<>();
     for (int index = 0; index < OBJECT_COUNT; index++) {
       String path = "/" + bucketName + "/album/IMG_" + index + ".jpg";
-      byte[] body = new byte[100 + index * index * index / 8];
+      byte[] body = new byte[MAX_OBJECT_BYTES / (1 + index)];
       String etag = '"' + computeHexDigest("MD5", index % 4 == 0 ? new byte[0] : body) + '"';
       Map<String, String> putHeaders =
           Map.of(

@@ -16,6 +16,7 @@ import java.util.function.IntSupplier;
 public final class NettyScheduler implements Scheduler {
   private final EventLoop eventLoop;
   private final IntSupplier pacingLevel;
+  private volatile boolean repeatsTasks = true;
 
   public NettyScheduler(EventLoop eventLoop) {
     this(eventLoop, () -> 0);
@@ -58,6 +59,18 @@ public final class NettyScheduler implements Scheduler {
       ignoreAfterShutdown(exception);
       return () -> {};
     }
+  }
+
+  @Override
+  public void scheduleRepeating(long periodMillis, Runnable task) {
+    if (repeatsTasks) {
+      Scheduler.super.scheduleRepeating(periodMillis, task);
+    }
+  }
+
+  /** Ends each repeating task after its next run. Callable from any thread. */
+  public void cancelRepeatingTasks() {
+    repeatsTasks = false;
   }
 
   private void ignoreAfterShutdown(RejectedExecutionException exception) {
