@@ -23,6 +23,7 @@
       <outputDirectory>bin</outputDirectory>
       <includes>
         <include>tessera</include>
+        <include>create-aot-caches</include>
         <include>find-jdk.sh</include>
       </includes>
       <fileMode>0755</fileMode>

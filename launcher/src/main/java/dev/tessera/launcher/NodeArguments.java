@@ -5,6 +5,7 @@ import dev.tessera.command.config.Converters;
 import dev.tessera.launcher.ClusterLayout.Member;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -27,6 +29,7 @@ final class NodeArguments {
   private static final long MIN_CACHE_MIB = 64;
   private static final long MAX_CACHE_MIB = 8192;
   private static final Pattern MAX_HEAP_FLAG = Pattern.compile("-xmx(\\d{1,9})([mg])");
+  private static final Pattern COLLECTOR_FLAG = Pattern.compile("-XX:\\+Use\\w+GC");
   private static final long MIN_PRE_TOUCH_SHARE_MIB = 8192;
 
   /**
@@ -34,7 +37,8 @@ final class NodeArguments {
    */
   private static final List<Pattern> EXCLUSIVE_FLAG_GROUPS =
       List.of(
-          Pattern.compile("-XX:\\+Use\\w+GC"),
+          COLLECTOR_FLAG,
+          Pattern.compile("-(XX:AOT|XX:SharedArchive|Xshare).*"),
           Pattern.compile("-Xm[snx].*|-XX:SoftMaxHeapSize=.*"));
 
   /** A witness table, on a witness or on a storage node that stands in for one, and some slack. */
@@ -88,6 +92,8 @@ final class NodeArguments {
     arguments.add("-Djava.library.path=" + System.getProperty("java.library.path"));
     arguments.addAll(buildJvmFlags(layout, member.role()));
     List<String> userFlags = selectFlags(jvmFlags, member.role());
+    findAotCache(jar, member.role(), Stream.concat(arguments.stream(), userFlags.stream()))
+        .ifPresent(file -> arguments.add("-XX:AOTCache=" + file));
     for (Pattern flagGroup : EXCLUSIVE_FLAG_GROUPS) {
       if (userFlags.stream().anyMatch(flagGroup.asMatchPredicate())) {
         arguments.removeIf(flagGroup.asMatchPredicate());
@@ -103,6 +109,17 @@ final class NodeArguments {
         .forEach(flag -> flagsByName.put(flag.replaceFirst("=.*", ""), flag));
     arguments.addAll(flagsByName.values());
     return arguments;
+  }
+
+  /**
+   * Returns the file from {@code bin/create-aot-caches} for the last collector in {@code flags}.
+   */
+  static Optional<Path> findAotCache(Path jar, Role role, Stream<String> flags) {
+    String collector =
+        flags.filter(COLLECTOR_FLAG.asMatchPredicate()).reduce("", (_, last) -> last);
+    String suffix = collector.equals("-XX:+UseZGC") ? "-zgc.aot" : ".aot";
+    return Optional.of(jar.resolveSibling(ClusterLayout.formatRole(role) + suffix))
+        .filter(Files::exists);
   }
 
   private List<String> buildJvmFlags(ClusterLayout layout, Role role) {
@@ -146,8 +163,14 @@ final class NodeArguments {
     }
     // A blob write waits for all three replicas, so their pauses would add up in its latency.
     if (role == Role.STORAGE && shareMib >= MIN_PRE_TOUCH_SHARE_MIB) {
+      // Touching a larger initial heap would delay each start by 1 s per GiB.
       flags.addAll(
-          List.of("-XX:+UseZGC", "-Xms1g", "-XX:SoftMaxHeapSize=1g", "-XX:+AlwaysPreTouch"));
+          List.of(
+              "-XX:+UseZGC",
+              "-Xms256m",
+              "-XX:-ZUncommit",
+              "-XX:SoftMaxHeapSize=1g",
+              "-XX:+AlwaysPreTouch"));
     }
     // The page faults of a new table would delay validations. The kernel closes the sockets of a
     // killed process only after it has freed the heap: 30 ms with huge pages, 110 ms without.
