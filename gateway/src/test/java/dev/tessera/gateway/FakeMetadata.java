@@ -1,6 +1,5 @@
 package dev.tessera.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.disk.InMemoryKeyValueStore;
@@ -24,10 +23,8 @@ import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
-import dev.tessera.protocol.metadata.ObjectPage;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
-import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
@@ -42,7 +39,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -119,45 +115,6 @@ final class FakeMetadata {
               }
               return result;
             });
-      }
-
-      @Override
-      public CompletableFuture<Optional<ObjectRecord>> getObject(
-          ObjectKey key, Requester requester) {
-        return readQuery(new Query.GetObject(key), requester).thenApply(QueryResult::findObject);
-      }
-
-      @Override
-      public CompletableFuture<ObjectPage> listObjects(
-          ObjectKey prefix,
-          ObjectKey start,
-          byte[] delimiter,
-          int maxEntries,
-          Requester requester) {
-        return readQuery(
-                new Query.ListObjects(
-                    prefix, getRange(prefix, start), new String(delimiter, UTF_8), maxEntries),
-                requester)
-            .thenApply(result -> ((QueryResult.ObjectSegment) result).decodePage());
-      }
-
-      @Override
-      public CompletableFuture<Optional<Upload>> getUpload(
-          ObjectKey key, String uploadId, boolean includeParts) {
-        return readUploads(new Query.GetUpload(key, uploadId, includeParts))
-            .thenApply(uploads -> uploads.stream().findAny());
-      }
-
-      @Override
-      public CompletableFuture<List<Upload>> listUploads(
-          ObjectKey prefix, ObjectKey start, String afterUploadId, int maxEntries) {
-        return readUploads(
-            new Query.ListUploads(prefix, getRange(prefix, start), afterUploadId, maxEntries));
-      }
-
-      private CompletableFuture<List<Upload>> readUploads(Query query) {
-        return readQuery(query, Requester.ALWAYS_WAITING)
-            .thenApply(result -> ((QueryResult.UploadSegment) result).uploads());
       }
 
       @Override
@@ -273,12 +230,6 @@ final class FakeMetadata {
     return new QueryEvaluator(machine.getStore(), machine.getState().record())
         .evaluateAll(List.of(query))
         .getFirst();
-  }
-
-  /** A {@code start} beyond the prefix gives a range without keys. */
-  private static KeyRange getRange(ObjectKey prefix, ObjectKey start) {
-    KeyRange range = KeyRange.ofPrefix(prefix).intersect(new KeyRange(start, ObjectKey.MAX));
-    return range.isEmpty() ? KeyRange.ofKey(ObjectKey.of(prefix.getBucketId(), "")) : range;
   }
 
   private static final class IgnoredEvents implements GroupStateMachine.Listener {

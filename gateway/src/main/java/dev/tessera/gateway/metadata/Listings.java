@@ -18,9 +18,9 @@ import java.util.stream.Stream;
  * Joins the segments of a listing that spans ranges. Each is validated, and they tile the interval.
  */
 final class Listings {
-  private final ValidatedReads reads;
+  private final MetadataClient reads;
 
-  Listings(ValidatedReads reads) {
+  Listings(MetadataClient reads) {
     this.reads = reads;
   }
 

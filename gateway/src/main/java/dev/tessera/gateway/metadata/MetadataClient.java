@@ -24,7 +24,9 @@ import java.util.function.Function;
  */
 public interface MetadataClient {
   /** Returns the latest version, which may be a delete marker. */
-  CompletableFuture<Optional<ObjectRecord>> getObject(ObjectKey key, Requester requester);
+  default CompletableFuture<Optional<ObjectRecord>> getObject(ObjectKey key, Requester requester) {
+    return readQuery(new Query.GetObject(key), requester).thenApply(QueryResult::findObject);
+  }
 
   /** Answers {@code query} for the part of its range that the owner of its first position holds. */
   CompletableFuture<QueryResult> readQuery(Query query, Requester requester);
@@ -35,20 +37,27 @@ public interface MetadataClient {
    * @param start the first position to consider; one before {@code prefix} starts at {@code prefix}
    * @param delimiter UTF-8 bytes, or empty for none
    */
-  CompletableFuture<ObjectPage> listObjects(
-      ObjectKey prefix, ObjectKey start, byte[] delimiter, int maxEntries, Requester requester);
+  default CompletableFuture<ObjectPage> listObjects(
+      ObjectKey prefix, ObjectKey start, byte[] delimiter, int maxEntries, Requester requester) {
+    return new Listings(this).listObjects(prefix, start, delimiter, maxEntries, requester);
+  }
 
   /** Returns an upload, with all of its parts if {@code includeParts}. */
-  CompletableFuture<Optional<Upload>> getUpload(
-      ObjectKey key, String uploadId, boolean includeParts);
+  default CompletableFuture<Optional<Upload>> getUpload(
+      ObjectKey key, String uploadId, boolean includeParts) {
+    return readQuery(new Query.GetUpload(key, uploadId, includeParts), Requester.ALWAYS_WAITING)
+        .thenApply(result -> ((QueryResult.UploadSegment) result).uploads().stream().findAny());
+  }
 
   /**
    * Lists uploads by key, then by upload ID. Fewer than {@code maxEntries} means that none remain.
    *
    * @param afterUploadId skips the uploads of key {@code start} up to this ID; empty skips none
    */
-  CompletableFuture<List<Upload>> listUploads(
-      ObjectKey prefix, ObjectKey start, String afterUploadId, int maxEntries);
+  default CompletableFuture<List<Upload>> listUploads(
+      ObjectKey prefix, ObjectKey start, String afterUploadId, int maxEntries) {
+    return new Listings(this).listUploads(prefix, start, afterUploadId, maxEntries);
+  }
 
   /** Returns the wall clock reading {@code localMillis}, or the storage nodes' if it is wrong. */
   long correctTime(long localMillis);

@@ -1,20 +1,16 @@
 package dev.tessera.gateway.metadata;
 
 import dev.tessera.protocol.KeyRange;
-import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
-import dev.tessera.protocol.metadata.ObjectPage;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
-import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -25,7 +21,6 @@ public final class ValidatingMetadataClient implements MetadataClient {
   private final GroupDirectory directory;
   private final MetadataCache cache;
   private final ValidatedReads reads;
-  private final Listings listings;
   private final RoutedWrites writes;
 
   /**
@@ -43,33 +38,7 @@ public final class ValidatingMetadataClient implements MetadataClient {
     this.directory = directory;
     this.cache = cache;
     this.reads = new ValidatedReads(calls, cache, random, metrics);
-    this.listings = new Listings(reads);
     this.writes = new RoutedWrites(calls, random, this::cacheWrite);
-  }
-
-  @Override
-  public CompletableFuture<Optional<ObjectRecord>> getObject(ObjectKey key, Requester requester) {
-    return reads.readQuery(new Query.GetObject(key), requester).thenApply(QueryResult::findObject);
-  }
-
-  @Override
-  public CompletableFuture<ObjectPage> listObjects(
-      ObjectKey prefix, ObjectKey start, byte[] delimiter, int maxEntries, Requester requester) {
-    return listings.listObjects(prefix, start, delimiter, maxEntries, requester);
-  }
-
-  @Override
-  public CompletableFuture<Optional<Upload>> getUpload(
-      ObjectKey key, String uploadId, boolean includeParts) {
-    return reads
-        .readQuery(new Query.GetUpload(key, uploadId, includeParts), Requester.ALWAYS_WAITING)
-        .thenApply(result -> ((QueryResult.UploadSegment) result).uploads().stream().findAny());
-  }
-
-  @Override
-  public CompletableFuture<List<Upload>> listUploads(
-      ObjectKey prefix, ObjectKey start, String afterUploadId, int maxEntries) {
-    return listings.listUploads(prefix, start, afterUploadId, maxEntries);
   }
 
   @Override
