@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.orphan.UploadGeneration;
 import dev.tessera.blob.repair.MissedWrites;
+import dev.tessera.blob.store.BlobLog;
 import dev.tessera.blob.store.BlobStore;
-import dev.tessera.blob.store.SegmentLog;
 import dev.tessera.cache.BlobCache;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
@@ -68,18 +68,18 @@ final class WriteHandler {
 
   private CompletableFuture<WriteStatus> appendBlobs(WriteBlobs request, boolean small) {
     peers.checkReceiver(request.nodeId());
-    List<SegmentLog.Entry> entries = parseEntries(request);
+    List<BlobLog.Entry> entries = parseEntries(request);
     if (isFenced(request)) {
       return completedFuture(WriteStatus.STALE_MEMBERSHIP);
     }
     if (generation.advanceTo(request.generation()) > request.generation()) {
       return completedFuture(WriteStatus.STALE_GENERATION);
     }
-    SegmentLog log = store.getWriteLog(small);
+    BlobLog log = store.getWriteLog(small);
     log.getPacer().addDeferrableRecords(request.deferrable() ? entries.size() : 0);
     CompletableFuture<Boolean> appended = log.appendEntries(entries);
     // Copying here overlaps with the commit. Nobody knows the blobs' names before it completes.
-    for (SegmentLog.Entry entry : entries) {
+    for (BlobLog.Entry entry : entries) {
       if (request.cache() && entry.blob().isSmall()) {
         cache.put(entry.blob(), entry.encodedBlob());
       }
@@ -107,7 +107,7 @@ final class WriteHandler {
         < store.getIndex().getVolume(request.volumeId()).membershipVersion();
   }
 
-  private static List<SegmentLog.Entry> parseEntries(WriteBlobs request) {
+  private static List<BlobLog.Entry> parseEntries(WriteBlobs request) {
     int[] lengths = request.lengths();
     ByteBuffer payload = request.payload().nioBuffer();
     if (lengths.length > BlobRef.SLOTS_PER_BATCH
@@ -117,7 +117,7 @@ final class WriteHandler {
           "Batch is too large: blobCount=%d payloadBytes=%d"
               .formatted(lengths.length, payload.remaining()));
     }
-    List<SegmentLog.Entry> entries = new ArrayList<>(lengths.length);
+    List<BlobLog.Entry> entries = new ArrayList<>(lengths.length);
     int offset = payload.position();
     for (int slot = 0; slot < lengths.length; slot++) {
       BlobRef blob =
@@ -131,7 +131,7 @@ final class WriteHandler {
       if (!range.verify(encoded)) {
         throw new RpcException(RpcException.Code.INVALID, "Wrong checksum of blob=" + blob);
       }
-      entries.add(new SegmentLog.Entry(blob, encoded, null));
+      entries.add(new BlobLog.Entry(blob, encoded, null));
       offset += range.getEncodedLength();
     }
     return entries;

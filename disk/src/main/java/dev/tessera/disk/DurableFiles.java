@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -19,6 +20,9 @@ import org.apache.commons.io.FileUtils;
 
 /** File operations that are durable when they return. */
 public final class DurableFiles {
+  /** Keeps the disk's queue short, so that small commits do not wait behind large transfers. */
+  public static final int MAX_BULK_TRANSFER_BYTES = 1 << 20;
+
   private DurableFiles() {}
 
   /** Calls fsync on a file or directory. */
@@ -26,6 +30,12 @@ public final class DurableFiles {
     try (FileChannel channel = FileChannel.open(path, READ)) {
       channel.force(true);
     }
+  }
+
+  /** Creates an empty file, which must not exist. */
+  public static void createFile(Path file) throws IOException {
+    Files.createFile(file);
+    syncPath(getParent(file));
   }
 
   public static void createDirectories(Path directory) throws IOException {
@@ -71,6 +81,27 @@ public final class DurableFiles {
     long position = offset;
     while (content.hasRemaining()) {
       position += channel.write(content, position);
+    }
+  }
+
+  /**
+   * Fills the remaining bytes of {@code output}, or throws {@link EOFException} if the file ends
+   * before.
+   */
+  public static void readFully(FileChannel channel, ByteBuffer output, long offset)
+      throws IOException {
+    long position = offset;
+    while (output.hasRemaining()) {
+      int count =
+          channel.read(
+              output.slice(
+                  output.position(), Math.min(MAX_BULK_TRANSFER_BYTES, output.remaining())),
+              position);
+      if (count < 0) {
+        throw new EOFException("The file ends at offset=" + position);
+      }
+      position += count;
+      output.position(output.position() + count);
     }
   }
 

@@ -2,8 +2,8 @@ package dev.tessera.blob.repair;
 
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.store.BlobLocation;
+import dev.tessera.blob.store.BlobLog;
 import dev.tessera.blob.store.BlobStore;
-import dev.tessera.blob.store.SegmentLog;
 import dev.tessera.blob.store.Throttle;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
@@ -96,14 +96,13 @@ final class BlobCopier {
       Map<BlobRef, BlobLocation> replacedLocations,
       Result outcome) {
     long byteCount = 0;
-    List<SegmentLog.Entry> entries = new ArrayList<>();
+    List<BlobLog.Entry> entries = new ArrayList<>();
     for (int index = 0; index < ranges.size(); index++) {
       BlobRange range = ranges.get(index);
       ByteBuffer encoded = result.payload().readSlice(range.getEncodedLength()).nioBuffer().slice();
       ReadStatus status = result.statuses().get(index);
       if (status == ReadStatus.FOUND && range.verify(encoded)) {
-        entries.add(
-            new SegmentLog.Entry(range.blob(), encoded, replacedLocations.get(range.blob())));
+        entries.add(new BlobLog.Entry(range.blob(), encoded, replacedLocations.get(range.blob())));
         byteCount += range.blob().length();
       } else if (status == ReadStatus.DELETED) {
         outcome.deletedBlobs.add(range.blob());

@@ -1,6 +1,6 @@
 package dev.tessera.blob.store;
 
-import dev.tessera.blob.store.SegmentLog.Purpose;
+import dev.tessera.blob.store.BlobLog.Purpose;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
@@ -28,9 +28,9 @@ public final class BlobStore implements AutoCloseable {
   private final BlobIndex index;
   private final DiskSpace space;
   private final SpareFiles spares;
-  private final SegmentLog smallLog;
-  private final SegmentLog largeLog;
-  private final SegmentLog copyLog;
+  private final BlobLog smallLog;
+  private final BlobLog largeLog;
+  private final BlobLog copyLog;
   private final CorruptRecords corruptRecords;
   private final boolean lostOpenSegment;
 
@@ -58,11 +58,10 @@ public final class BlobStore implements AutoCloseable {
         new AtomicInteger(
             index.listSegments().stream().mapToInt(SegmentState::id).max().orElse(0) + 1);
     smallLog =
-        new SegmentLog(Purpose.SMALL, files, spares, index, space, nextId, segmentBytes, metrics);
+        new BlobLog(Purpose.SMALL, files, spares, index, space, nextId, segmentBytes, metrics);
     largeLog =
-        new SegmentLog(Purpose.LARGE, files, spares, index, space, nextId, segmentBytes, metrics);
-    copyLog =
-        new SegmentLog(Purpose.COPY, files, spares, index, space, nextId, segmentBytes, metrics);
+        new BlobLog(Purpose.LARGE, files, spares, index, space, nextId, segmentBytes, metrics);
+    copyLog = new BlobLog(Purpose.COPY, files, spares, index, space, nextId, segmentBytes, metrics);
   }
 
   public BlobIndex getIndex() {
@@ -74,11 +73,11 @@ public final class BlobStore implements AutoCloseable {
   }
 
   /** Returns the log for new blobs of one size class. */
-  public SegmentLog getWriteLog(boolean small) {
+  public BlobLog getWriteLog(boolean small) {
     return small ? smallLog : largeLog;
   }
 
-  public SegmentLog getCopyLog() {
+  public BlobLog getCopyLog() {
     return copyLog;
   }
 
@@ -207,7 +206,7 @@ public final class BlobStore implements AutoCloseable {
   /** Closes the store. No other method may be running. */
   @Override
   public void close() {
-    List.of(smallLog, largeLog, copyLog).forEach(SegmentLog::close);
+    List.of(smallLog, largeLog, copyLog).forEach(BlobLog::close);
     channels.close();
     index.close();
   }

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 
-/** The new or reused file to which a {@link SegmentLog} appends, on that log's thread. */
+/** The new or reused file to which a {@link BlobLog} appends, on that log's thread. */
 final class OpenSegment {
   /**
    * Synchronizing a file that has grown takes twice as long, because its metadata is written too.

@@ -1,5 +1,6 @@
 package dev.tessera.blob.store;
 
+import dev.tessera.disk.DurableFiles;
 import dev.tessera.rpc.FileRange;
 import java.io.EOFException;
 import java.io.IOException;
@@ -33,11 +34,11 @@ final class ReadChannels implements AutoCloseable {
   /** Fills the remaining bytes of {@code output} from {@code offset} of a segment. */
   void readFully(int segmentId, ByteBuffer output, long offset) throws IOException {
     try {
-      SegmentFiles.readFully(getChannel(segmentId), output.slice(), offset);
+      DurableFiles.readFully(getChannel(segmentId), output.slice(), offset);
     } catch (IOException _) {
       // Another thread may have closed the channel, which must not be reported as corruption.
       try (FileChannel segment = files.openCached(segmentId)) {
-        SegmentFiles.readFully(segment, output.slice(), offset);
+        DurableFiles.readFully(segment, output.slice(), offset);
       }
     }
   }

@@ -1,7 +1,6 @@
 package dev.tessera.blob.store;
 
 import dev.tessera.disk.DurableFiles;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -20,9 +19,6 @@ public class SegmentFiles {
   private static final String SPARE_SUFFIX = ".spare";
   private static final OpenOption DIRECT = loadDirectOption();
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
-
-  /** Keeps the disk's queue short, so that small commits do not wait behind large transfers. */
-  static final int MAX_BULK_TRANSFER_BYTES = 1 << 20;
 
   private final Path directory;
   private final FileStore fileSystem;
@@ -88,8 +84,7 @@ public class SegmentFiles {
 
   /** Creates a segment durably, and opens it for writes that bypass the page cache. */
   FileChannel createSegment(int segmentId) throws IOException {
-    Files.createFile(getPath(segmentId));
-    DurableFiles.syncPath(directory);
+    DurableFiles.createFile(getPath(segmentId));
     return openDirect(getPath(segmentId), StandardOpenOption.WRITE);
   }
 
@@ -115,23 +110,6 @@ public class SegmentFiles {
   /** Opens a segment for aligned reads that neither use nor fill the page cache. */
   FileChannel openUncached(int segmentId) throws IOException {
     return openDirect(getPath(segmentId), StandardOpenOption.READ);
-  }
-
-  /** Fills the remaining bytes of {@code output}, or fails if the segment ends before. */
-  static void readFully(FileChannel segment, ByteBuffer output, long offset) throws IOException {
-    long position = offset;
-    while (output.hasRemaining()) {
-      int count =
-          segment.read(
-              output.slice(
-                  output.position(), Math.min(MAX_BULK_TRANSFER_BYTES, output.remaining())),
-              position);
-      if (count < 0) {
-        throw new EOFException("Segment ends at offset=" + position);
-      }
-      position += count;
-      output.position(output.position() + count);
-    }
   }
 
   /** Returns a buffer of at least {@code capacity} bytes that suits uncached reads and writes. */

@@ -1,5 +1,6 @@
 package dev.tessera.blob.store;
 
+import dev.tessera.disk.DurableFiles;
 import dev.tessera.protocol.blob.BlobRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,7 +18,7 @@ final class SegmentReader {
   /** Receives the intact records of one read, whose buffers are valid until it returns. */
   interface Visitor {
     /** Returns whether to continue. */
-    boolean visitRecords(List<SegmentLog.Entry> records, int byteCount) throws InterruptedException;
+    boolean visitRecords(List<BlobLog.Entry> records, int byteCount) throws InterruptedException;
   }
 
   /** Reading a gap of this length costs less than another request. */
@@ -26,7 +27,7 @@ final class SegmentReader {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentReader.class);
 
   private final BlobStore store;
-  private final ByteBuffer buffer = SegmentFiles.allocateAligned(SegmentLog.MAX_APPEND_BYTES);
+  private final ByteBuffer buffer = SegmentFiles.allocateAligned(BlobLog.MAX_APPEND_BYTES);
 
   SegmentReader(BlobStore store) {
     this.store = store;
@@ -43,7 +44,7 @@ final class SegmentReader {
               / SegmentFormat.ALIGNMENT
               * SegmentFormat.ALIGNMENT;
       while (next < records.size()
-          && getEnd(records.get(next)) - start < SegmentLog.MAX_APPEND_BYTES
+          && getEnd(records.get(next)) - start < BlobLog.MAX_APPEND_BYTES
           && records.get(next).location().offset() - getEnd(records.get(next - 1))
               <= MAX_GAP_BYTES) {
         next++;
@@ -94,7 +95,7 @@ final class SegmentReader {
   private void readBlocks(int segmentId, int start, int length) throws InterruptedException {
     buffer.clear().limit(length);
     try (FileChannel segment = store.getFiles().openUncached(segmentId)) {
-      SegmentFiles.readFully(segment, buffer, start);
+      DurableFiles.readFully(segment, buffer, start);
     } catch (IOException failure) {
       // An interrupt closes the channel, which says nothing about the records.
       if (Thread.interrupted()) {
@@ -104,15 +105,15 @@ final class SegmentReader {
     }
   }
 
-  private List<SegmentLog.Entry> verifyRecords(List<LocatedBlob> records, int start) {
-    List<SegmentLog.Entry> entries = new ArrayList<>();
+  private List<BlobLog.Entry> verifyRecords(List<LocatedBlob> records, int start) {
+    List<BlobLog.Entry> entries = new ArrayList<>();
     List<LocatedBlob> corrupt = new ArrayList<>();
     for (LocatedBlob record : records) {
       BlobRange range = BlobRange.ofBlob(record.blob());
       int offset = record.location().offset() - start + SegmentFormat.HEADER_LENGTH;
       ByteBuffer encoded = buffer.slice(offset, range.getEncodedLength());
       if (getEnd(record) - start <= buffer.position() && range.verify(encoded)) {
-        entries.add(new SegmentLog.Entry(record.blob(), encoded, record.location()));
+        entries.add(new BlobLog.Entry(record.blob(), encoded, record.location()));
       } else {
         corrupt.add(record);
       }

@@ -1,6 +1,7 @@
 package dev.tessera.blob.store;
 
 import dev.tessera.blob.store.BlobIndex.NewRecord;
+import dev.tessera.disk.DurableFiles;
 import dev.tessera.protocol.blob.BlobRef;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SegmentRecovery {
   /** Exceeds the last commit of a segment, so any byte beyond it is garbage. */
-  private static final int MAX_OVERSHOOT_BYTES = 2 * SegmentLog.MAX_COMMIT_BYTES;
+  private static final int MAX_OVERSHOOT_BYTES = 2 * BlobLog.MAX_COMMIT_BYTES;
 
   private static final Logger LOG = LoggerFactory.getLogger(SegmentRecovery.class);
 
@@ -74,7 +75,7 @@ final class SegmentRecovery {
         for (int end = 0; end < tail.capacity(); end = tail.position()) {
           // The JDK reads into the heap through a direct buffer of the same size, and keeps that.
           tail.limit(Math.min(tail.capacity(), end + BlobRef.MAX_SMALL_LENGTH));
-          SegmentFiles.readFully(segment, tail, (long) indexedLength + end);
+          DurableFiles.readFully(segment, tail, (long) indexedLength + end);
         }
       } catch (IOException failure) {
         if (!segment.isOpen()) {

@@ -145,9 +145,7 @@ class BlobStoreTest {
     return store
         .getWriteLog(true)
         .appendEntries(
-            blobs.stream()
-                .map(blob -> new SegmentLog.Entry(blob, encodeBlob(blob), null))
-                .toList());
+            blobs.stream().map(blob -> new BlobLog.Entry(blob, encodeBlob(blob), null)).toList());
   }
 
   private List<BlobRef> createBlobs(int count, int length) {

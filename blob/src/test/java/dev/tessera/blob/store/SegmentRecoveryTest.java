@@ -77,7 +77,7 @@ class SegmentRecoveryTest {
   private BlobRef writeBlob(BlobStore store, byte[] content) {
     BlobRef blob = new BlobRef(1, 0, nextId++, content.length);
     contents.put(blob, content);
-    var entry = new SegmentLog.Entry(blob, encodeBlob(blob, content), null);
+    var entry = new BlobLog.Entry(blob, encodeBlob(blob, content), null);
     assertThat(store.getWriteLog(true).appendEntries(List.of(entry)).join()).isTrue();
     return blob;
   }

@@ -1,6 +1,8 @@
 package dev.tessera.disk.log;
 
 import dev.tessera.disk.CorruptDataException;
+import dev.tessera.disk.DurableFiles;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -103,10 +105,9 @@ final class Segment {
       record = ByteBuffer.allocate(offsets[(int) (index - firstIndex) + 1] - offset);
     }
     try (FileChannel channel = FileChannel.open(file)) {
-      int readBytes = 0;
-      while (record.hasRemaining() && readBytes >= 0) {
-        readBytes = channel.read(record, (long) offset + record.position());
-      }
+      DurableFiles.readFully(channel, record, offset);
+    } catch (EOFException _) {
+      // The incomplete record fails its verification.
     } catch (NoSuchFileException removed) {
       return null;
     }

@@ -46,8 +46,7 @@ public final class SegmentLog implements AutoCloseable {
   /** Creates an empty log whose first index is 1. */
   public static void create(Path directory) throws IOException {
     DurableFiles.createDirectories(directory);
-    Files.createFile(Segment.ofNewFile(directory, 1).file);
-    DurableFiles.syncPath(directory);
+    DurableFiles.createFile(Segment.ofNewFile(directory, 1).file);
   }
 
   /**
@@ -177,8 +176,7 @@ public final class SegmentLog implements AutoCloseable {
     close();
     Segment segment = Segment.ofNewFile(directory, firstIndex);
     if (recycled == null) {
-      Files.createFile(segment.file);
-      DurableFiles.syncPath(directory);
+      DurableFiles.createFile(segment.file);
     } else {
       DurableFiles.renamePath(recycled.file, segment.file);
     }

@@ -3,6 +3,7 @@ package dev.tessera.blob.store;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.blob.store.BlobIndex.NewRecord;
+import dev.tessera.disk.DurableFiles;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.Counter;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * The log then acknowledges nothing more, and its thread ends with the exception, which halts a
  * node.
  */
-public final class SegmentLog implements AutoCloseable {
+public final class BlobLog implements AutoCloseable {
   /**
    * One blob to append.
    *
@@ -44,8 +45,8 @@ public final class SegmentLog implements AutoCloseable {
   enum Purpose {
     /** Long commits with one write each keep up when the disk's latency rises. */
     SMALL(MAX_COMMIT_BYTES, MAX_COMMIT_BYTES),
-    LARGE(MAX_APPEND_BYTES, SegmentFiles.MAX_BULK_TRANSFER_BYTES),
-    COPY(MAX_APPEND_BYTES, SegmentFiles.MAX_BULK_TRANSFER_BYTES);
+    LARGE(MAX_APPEND_BYTES, DurableFiles.MAX_BULK_TRANSFER_BYTES),
+    COPY(MAX_APPEND_BYTES, DurableFiles.MAX_BULK_TRANSFER_BYTES);
 
     private final int maxCommitBytes;
     private final int maxWriteBytes;
@@ -72,7 +73,7 @@ public final class SegmentLog implements AutoCloseable {
 
   private static final long IDLE_SECONDS = 10;
   private static final long MAX_QUEUED_BYTES = 96 << 20;
-  private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
+  private static final Logger LOG = LoggerFactory.getLogger(BlobLog.class);
 
   private final Purpose purpose;
   private final SegmentFiles files;
@@ -93,7 +94,7 @@ public final class SegmentLog implements AutoCloseable {
   private volatile int segmentId;
   private long nextCommitNanos = System.nanoTime();
 
-  SegmentLog(
+  BlobLog(
       Purpose purpose,
       SegmentFiles files,
       SpareFiles spares,
