@@ -2,18 +2,15 @@ package dev.tessera.rpc.netty;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcException.Code;
 import dev.tessera.rpc.RpcMethod;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,80 +28,11 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(60)
-class TransportTest {
-  record Text(String value) {}
-
-  record Chunk(ByteBuf bytes) {}
-
-  static final RpcMethod<Text, Text> ECHO = RpcMethod.of(1, "Echo", Text.class, Text.class);
-  static final RpcMethod<Text, Text> CUSTOM = RpcMethod.of(2, "Custom", Text.class, Text.class);
-  static final RpcMethod<Chunk, Chunk> COPY =
-      RpcMethod.of(3, "Copy", Chunk.class, Chunk.class).onBulkLane();
-  static final long LONG_TIMEOUT_MILLIS = 30_000;
-  static final Text HELLO = new Text("plaintext-marker");
-  static ClusterCredentials credentials;
-  static ClusterCredentials otherCredentials;
-
-  final EventLoopGroup serverGroup = EventLoops.createGroup("server", 1);
-  final EventLoopGroup clientGroup = EventLoops.createGroup("client", 1);
-  final NettyScheduler scheduler = new NettyScheduler(clientGroup.next());
-  NettyRpcServer server;
-  NettyRpcClient client;
-
-  @BeforeAll
-  static void generateCredentials() throws IOException {
-    credentials = ClusterCredentials.generate();
-    otherCredentials = ClusterCredentials.generate();
-  }
-
-  @BeforeEach
-  void startPlaintext() throws IOException {
-    start(credentials, credentials, "127.0.0.1:0");
-  }
-
-  void start(
-      ClusterCredentials serverCredentials, ClusterCredentials clientCredentials, String address)
-      throws IOException {
-    server = new NettyRpcServer(serverGroup, address, serverCredentials);
-    server.register(ECHO, CompletableFuture::completedFuture);
-    server.register(COPY, CompletableFuture::completedFuture);
-    client = new NettyRpcClient(scheduler, clientCredentials);
-  }
-
-  @AfterEach
-  void stop() {
-    server.close();
-    serverGroup.shutdownGracefully(0, 0, SECONDS);
-    clientGroup.shutdownGracefully(0, 0, SECONDS);
-  }
-
-  <Q, R> CompletableFuture<R> call(
-      String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
-    return Futures.composeAsync(
-        () -> client.call(address, method, request, timeoutMillis), scheduler);
-  }
-
-  <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request) {
-    return call(server.getAddress(), method, request, LONG_TIMEOUT_MILLIS);
-  }
-
-  static RpcException getFailure(CompletableFuture<?> result) {
-    return (RpcException) Futures.unwrap(result.handle((_, failure) -> failure).join());
-  }
-
-  static void blockUntil(CountDownLatch latch) {
-    await().until(() -> latch.getCount() == 0);
-  }
-
+class TransportTest extends TransportFixture {
   @Test
   void discardsUnsentRequestsWhenATlsConnectionCloses() throws IOException {
     ClusterCredentials encrypted = credentials.withLoopbackEncryption();
@@ -298,12 +226,6 @@ class TransportTest {
     assertThat(call(address, ECHO, HELLO, LONG_TIMEOUT_MILLIS).join()).isEqualTo(HELLO);
   }
 
-  TcpProxy startTlsServerBehindProxy() throws IOException {
-    ClusterCredentials encrypting = credentials.withLoopbackEncryption();
-    start(encrypting, encrypting, "127.0.0.1:0");
-    return new TcpProxy(server.getAddress());
-  }
-
   @Test
   void requiresTlsForEveryAddressExceptLoopback() {
     assertThat(credentials.requiresTls(Addresses.resolve("192.0.2.1:1"))).isTrue();
@@ -387,89 +309,6 @@ class TransportTest {
     assertThat(call(address, ECHO, HELLO, LONG_TIMEOUT_MILLIS).join()).isEqualTo(HELLO);
     assertThat(getFailure(call("no port", ECHO, HELLO, LONG_TIMEOUT_MILLIS)))
         .hasMessageContaining("not host:port");
-  }
-
-  @Test
-  void closesConnectionThatLosesItsPackets() {
-    try (LossyServer lossy = new LossyServer(serverGroup, credentials, ECHO)) {
-      call(lossy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS).join();
-      lossy.dropPacketsOfOpenConnections();
-
-      assertThat(getFailure(call(lossy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS)))
-          .hasMessageContaining("acknowledges no packets");
-      await()
-          .ignoreExceptions()
-          .until(() -> call(lossy.getAddress(), ECHO, HELLO, 1000).join().equals(HELLO));
-    }
-  }
-
-  @Test
-  void closesConnectionWhoseProxyDiscardsItsBytes() throws IOException {
-    try (TcpProxy proxy = startTlsServerBehindProxy()) {
-      call(proxy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS).join();
-      proxy.discardTrafficOfOpenConnections();
-
-      assertThat(getFailure(call(proxy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS)))
-          .hasMessageContaining("no answer to a ping");
-      await()
-          .ignoreExceptions()
-          .until(() -> call(proxy.getAddress(), ECHO, HELLO, 1000).join().equals(HELLO));
-    }
-  }
-
-  @Test
-  void opensNoFurtherConnectionWhileServerIsPaused() throws IOException {
-    try (TcpProxy proxy = startTlsServerBehindProxy()) {
-      call(proxy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS).join();
-      CountDownLatch resumed = new CountDownLatch(1);
-      serverGroup.execute(() -> blockUntil(resumed));
-      for (int count = 0; count < 5; count++) {
-        assertThat(getFailure(call(proxy.getAddress(), ECHO, HELLO, 200)).getCode())
-            .isEqualTo(Code.TIMEOUT);
-      }
-      resumed.countDown();
-
-      assertThat(call(proxy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS).join())
-          .isEqualTo(HELLO);
-      assertThat(proxy.getConnectionCount()).isOne();
-    }
-  }
-
-  @Test
-  void keepsConnectionAndCallsWhilePausedServerHasFullReceiveBuffer() {
-    call(ECHO, HELLO).join();
-    CountDownLatch resumed = new CountDownLatch(1);
-    serverGroup.execute(() -> blockUntil(resumed));
-    Text large = new Text("x".repeat(16 << 20));
-    CompletableFuture<Text> pending = call(ECHO, large);
-    assertThat(getFailure(call(server.getAddress(), ECHO, HELLO, 2_500)).getCode())
-        .isEqualTo(Code.TIMEOUT);
-    resumed.countDown();
-
-    assertThat(pending.join().equals(large)).isTrue();
-  }
-
-  @Test
-  void readsResponseBeforeExpiringCallAfterLocalPause() {
-    call(ECHO, HELLO).join();
-    CountDownLatch responded = new CountDownLatch(1);
-    server.register(
-        CUSTOM,
-        request -> {
-          serverGroup.schedule(responded::countDown, 200, MILLISECONDS);
-          return completedFuture(request);
-        });
-    CompletableFuture<Text> result =
-        CompletableFuture.supplyAsync(
-                () -> {
-                  CompletableFuture<Text> pending =
-                      client.call(server.getAddress(), CUSTOM, HELLO, 20);
-                  scheduler.execute(() -> blockUntil(responded));
-                  return pending;
-                },
-                scheduler)
-            .join();
-    assertThat(result.join()).isEqualTo(HELLO);
   }
 
   @Test
