@@ -30,7 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Answers reads of one size class: from the cache on the event loop, and otherwise from the disk on
+ * Serves reads of one size class: from the cache on the event loop, and otherwise from the disk on
  * a pool, several ranges of a request at a time.
  */
 final class ReadHandler {

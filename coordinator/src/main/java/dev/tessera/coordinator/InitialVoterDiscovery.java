@@ -14,9 +14,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Agrees on the node IDs of the coordinators that create the Raft group. Only the coordinator with
- * the lowest address decides, and only when <i>every</i> other one answers that it knows no initial
+ * the lowest address decides, and only when <i>every</i> other one reports that it knows no initial
  * voters. Each saves the list before it opens its replica. A coordinator with a wiped disk has a
- * new ID and learns the old list, so it neither founds a second cluster nor counts as a voter.
+ * new ID and learns the old list, so it neither bootstraps a second cluster nor counts as a voter.
  */
 final class InitialVoterDiscovery {
   static final RpcMethod<NodeRef, DiscoveryResponse> DISCOVER =
@@ -76,7 +76,7 @@ final class InitialVoterDiscovery {
             .map(address ->
                 context.client().call(address, DISCOVER, context.getSelf(), TIMEOUT_MILLIS))
             .toList();
-    // If the decider was wiped during this round, an answer may come from its predecessor, and
+    // If the decider was wiped during this round, a response may come from its predecessor, and
     // this node has since told the new one that it knows no initial voters.
     Futures.onComplete(
         Futures.collectSuccesses(calls),

@@ -130,7 +130,7 @@ final class StateWriter {
     Edit edit = pending.decide.apply(state);
     long version = edit.changes().isEmpty() ? state.version() : getNextVersion(state);
     CommandResult result = new CommandResult(version, edit.bucket());
-    // A command without changes is still committed: that makes its answer linearizable and final.
+    // A command without changes is still committed: that makes its response linearizable and final.
     if (edit.changes().isEmpty() && pending.requestId == 0) {
       pending.result.complete(result);
       return;

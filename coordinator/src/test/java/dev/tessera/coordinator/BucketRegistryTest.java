@@ -76,7 +76,7 @@ class BucketRegistryTest {
             first.configureBucket(bucket, "cors", "rules", deadlineMillis),
             first.startDeletion(bucket, deadlineMillis))) {
       assertThatThrownBy(() -> network.await(change))
-          .hasMessageContaining("No coordinator leader answered");
+          .hasMessageContaining("No coordinator leader responded");
     }
     assertThat(network.await(second.listBuckets())).containsExactly(bucket);
   }

@@ -34,7 +34,7 @@ class MembershipTest {
   }
 
   @Test
-  void foundsOnlyWhenEveryCoordinatorAnswers() {
+  void bootstrapsOnlyWhenEveryCoordinatorResponds() {
     cluster.startNode("coordinator1");
     cluster.startNode("coordinator2");
     network.runFor(5_000);
@@ -61,7 +61,7 @@ class MembershipTest {
   }
 
   @Test
-  void wipedMajorityFoundsNoSecondCluster() {
+  void wipedMajorityBootstrapsNoSecondCluster() {
     cluster.startCluster(3);
     network.partition = (address, _) -> address.equals("coordinator3");
     cluster.startNode("coordinator1");

@@ -62,7 +62,7 @@ class BrowserRequestTest extends GatewayFixture {
   }
 
   @Test
-  void answersAFormAsItAsks() throws Exception {
+  void respondsToAFormAsItSpecifies() throws Exception {
     var created =
         send(
             createForm(

@@ -102,7 +102,7 @@ class BucketTest extends GatewayFixture {
   }
 
   @Test
-  void answersHeadBucketWithoutCoordinatorsButNeverFromAStaleCache() {
+  void servesHeadBucketWithoutCoordinatorsButNeverFromAStaleCache() {
     registry.available = false;
     s3.headBucket(request -> request.bucket(BUCKET));
     assertError(

@@ -22,7 +22,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.Grant;
 import software.amazon.awssdk.services.s3.model.Permission;
 
-/** Answers about features that Tessera lacks, on which common clients rely. */
+/** Responses about features that Tessera lacks, on which common clients rely. */
 class ClientExpectationTest extends GatewayFixture {
   @ParameterizedTest
   @CsvSource({
@@ -99,7 +99,7 @@ class ClientExpectationTest extends GatewayFixture {
   }
 
   @Test
-  void refusesToWatchEventsInsteadOfListing() throws Exception {
+  void rejectsAnEventWatchInsteadOfListing() throws Exception {
     var response = send(sign("GET", "/photos?events=b&events=a&ping=10", ""));
     assertThat(response.getOutcome()).isEqualTo("501 NotImplemented");
     assertThat(response.body()).contains("'events'");

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class ConnectionTest extends GatewayFixture {
   @Test
-  void answersPipelinedRequestsInOrder() throws Exception {
+  void servesPipelinedRequestsInOrder() throws Exception {
     try (RawConnection connection = new RawConnection(address)) {
       connection.send(
           sign("PUT", "/photos/key", "first")

@@ -129,7 +129,7 @@ abstract class GatewayFixture {
 
   private void appendAuditEvents(List<AuditEvent> events) {
     if (!auditLogAvailable) {
-      throw new RpcException(RpcException.Code.UNAVAILABLE, "No coordinator answers");
+      throw new RpcException(RpcException.Code.UNAVAILABLE, "No coordinator responds");
     }
     auditEvents.addAll(events);
   }

@@ -18,7 +18,7 @@ import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
 import software.amazon.awssdk.checksums.SdkChecksum;
 
 /**
- * Whatever a client stores is either refused with 400 or returned unchanged, in a response that
+ * Whatever a client stores is either rejected with 400 or returned unchanged, in a response that
  * parses. {@code -Dfuzz.seed=N} and {@code -Dfuzz.iterations=N} explore further.
  */
 class RoundTripFuzzTest extends GatewayFixture {

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterProbe implements AutoCloseable {
   private static final long CALL_TIMEOUT_MILLIS = 3_000;
 
-  /** How long to wait for the other nodes once one has answered. A paused node never does. */
+  /** How long to wait for the other nodes once one has responded. A paused node never does. */
   private static final long STRAGGLER_TIMEOUT_MILLIS = 700;
 
   private final ClusterLayout layout;

@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Why a local cluster cannot serve and what to do, from the nodes' answers and no coordinator. */
+/**
+ * Why a local cluster cannot serve and what to do, from the nodes' responses and no coordinator.
+ */
 final class LocalDiagnosis {
   private static final String NEXT_STEP =
       " Run 'tessera cluster start'. If two storage disks are lost, then run 'tessera group restart'.";

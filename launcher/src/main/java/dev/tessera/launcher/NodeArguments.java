@@ -222,7 +222,7 @@ final class NodeArguments {
     return flags;
   }
 
-  /** A node refuses a cache whose index does not fit the heap that the user chose. */
+  /** A node rejects a cache whose index does not fit the heap that the user chose. */
   private long getMaxCacheMib(Role role) {
     long maxMib = MAX_CACHE_MIB;
     for (String flag : selectFlags(jvmFlags, role)) {

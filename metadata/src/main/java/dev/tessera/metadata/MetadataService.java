@@ -40,8 +40,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
- * Routes a storage node's metadata requests to its replicas. Confirmations and fences are answered
- * on the connection's event loop, so they never queue behind reads or writes.
+ * Routes a storage node's metadata requests to its replicas. Confirmations and fences are served on
+ * the connection's event loop, so they never queue behind reads or writes.
  */
 public final class MetadataService {
   private static final long CHECK_PERIOD_MILLIS = 100;

@@ -77,7 +77,7 @@ public final class PeerCatchUp {
                 .toList());
   }
 
-  /** A peer that answers without a status for the group is still opening its replica. */
+  /** A peer that responds without a status for the group is still opening its replica. */
   private boolean isWaiting(GroupStatus local, Map<String, List<GroupStatus>> statusesByAddress) {
     List<String> responding =
         getPeers(local)

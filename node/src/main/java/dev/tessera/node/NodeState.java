@@ -6,7 +6,7 @@ import dev.tessera.rpc.RpcMethod;
 import java.util.List;
 
 /**
- * A node's answer to {@link #DESCRIBE}.
+ * A node's response to {@link #DESCRIBE}.
  *
  * @param ready the result of its readiness probe
  * @param mapVersion the version of its copy of the cluster map

@@ -5,7 +5,7 @@ import java.util.zip.CRC32C;
 
 /**
  * The hashes that stand for keys at the witness and in the change log. A collision costs a refill,
- * never a stale answer. Key and prefix hashes are non-negative; bucket state hashes are negative.
+ * never a stale response. Key and prefix hashes are non-negative; bucket state hashes are negative.
  */
 public final class KeyHashes {
   private KeyHashes() {}

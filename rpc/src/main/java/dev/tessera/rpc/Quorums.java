@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Calls that need answers from only some of their nodes. */
+/** Calls that need responses from only some of their nodes. */
 public final class Quorums {
   private Quorums() {}
 
   /**
-   * Calls every node. Completes when {@code quorumSize} of them have answered, and fails once that
+   * Calls every node. Completes when {@code quorumSize} of them have responded, and fails once that
    * is impossible. All calls must complete on one thread.
    */
   public static <R> CompletableFuture<Empty> callNodes(

@@ -120,9 +120,10 @@ final class RecordEncoding {
   private MethodHandle composeCounter() {
     MethodHandle counter = dropArguments(constant(int.class, 0), 0, type);
     for (int index = 0; index < components.size(); index++) {
-      MethodHandle throughIndex = dropArguments(constant(int.class, index + 1), 0, type);
+      MethodHandle componentCount = dropArguments(constant(int.class, index + 1), 0, type);
       MethodHandle isDefault = components.get(index).isDefault();
-      counter = isDefault == null ? throughIndex : guardWithTest(isDefault, counter, throughIndex);
+      counter =
+          isDefault == null ? componentCount : guardWithTest(isDefault, counter, componentCount);
     }
     return counter;
   }

@@ -8,7 +8,7 @@ public record ByteRange(long offset, long length) {
 
   /**
    * Resolves a {@code Range} header against an object of {@code size} bytes. Returns null for a
-   * malformed header or several ranges, which HTTP answers with the whole object.
+   * malformed header or several ranges, which HTTP serves with the whole object.
    */
   public static @Nullable ByteRange parse(String header, long size) {
     int dash = header.indexOf('-');

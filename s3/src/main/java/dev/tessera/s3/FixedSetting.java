@@ -3,8 +3,8 @@ package dev.tessera.s3;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bucket setting that cannot be changed. Reading it gives Amazon S3's answer for a bucket without
- * the feature, because clients take any other error for an unknown or enabled setting.
+ * A bucket setting that cannot be changed. Reading it gives Amazon S3's response for a bucket
+ * without the feature, because clients take any other error for an unknown or enabled setting.
  */
 public enum FixedSetting {
   ACCELERATE("accelerate"),

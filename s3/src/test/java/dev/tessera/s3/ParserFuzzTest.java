@@ -191,7 +191,7 @@ class ParserFuzzTest {
         """);
   }
 
-  /** A policy that is accepted has a valid range, expires, and refuses a field that it omits. */
+  /** A policy that is accepted has a valid range, expires, and rejects a field that it omits. */
   @MethodSource("createPolicies")
   @FuzzTest(maxDuration = "1m")
   void parsesPostPolicy(byte[] input) throws GeneralSecurityException {

@@ -228,7 +228,7 @@ final class Clients {
               && bucketClosedTime < startTime
               && !(description instanceof Mutation.AbortUpload)) {
             simulator.reportViolation(
-                Invariant.BUCKET_STATE, "A closed bucket answered " + description);
+                Invariant.BUCKET_STATE, "A closed bucket returned " + description);
           }
         },
         failure -> {

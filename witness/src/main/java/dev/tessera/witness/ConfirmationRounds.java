@@ -20,9 +20,9 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Asks storage nodes whether epochs are still open. Each node has at most one request in flight,
- * which covers all waiting answers of all groups, so a slow node delays no other.
+ * which covers all waiting responses of all groups, so a slow node delays no other.
  *
- * <p>Every request has a new round number. An answer counts only rounds that started after it
+ * <p>Every request has a new round number. A response counts only rounds that started after it
  * arrived: an earlier confirmation may predate a seal and a write that the reader must see.
  */
 final class ConfirmationRounds {
@@ -54,7 +54,7 @@ final class ConfirmationRounds {
     return confirmed;
   }
 
-  /** Asks the spare node if {@code round} is unconfirmed, and checks again while answers wait. */
+  /** Asks the spare node if {@code round} is unconfirmed, and checks again while responses wait. */
   private void hedgeRound(EpochConfirmation epoch, NodeRef node, long round) {
     if (epoch.isWaitingFor(round)) {
       channels.computeIfAbsent(node, NodeChannel::new).addEpoch(epoch);

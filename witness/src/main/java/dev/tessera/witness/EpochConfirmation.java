@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
-/** The answers of one shard that wait for a majority of the fence set to confirm their epoch. */
+/** The responses of one shard that wait for a majority of the fence set to confirm their epoch. */
 final class EpochConfirmation {
   private final GroupEpoch groupEpoch;
   private final EpochRecord record;
@@ -57,12 +57,12 @@ final class EpochConfirmation {
     return node.equals(record.leader()) && record.fenceSet().size() > record.getMajority();
   }
 
-  /** Returns whether an answer that arrived before {@code round} had started is waiting. */
+  /** Returns whether a response that arrived before {@code round} had started is waiting. */
   boolean isWaitingFor(long round) {
     return !waiters.isEmpty() && waiters.element().minRound() <= round;
   }
 
-  /** Returns whether a confirmation from {@code node} would help a waiting answer. */
+  /** Returns whether a confirmation from {@code node} would help a waiting response. */
   boolean needsConfirmationFrom(NodeRef node) {
     return !waiters.isEmpty() && confirmedRounds[record.fenceSet().indexOf(node)] < newestMinRound;
   }
@@ -87,7 +87,8 @@ final class EpochConfirmation {
   }
 
   /**
-   * Fails the answers that arrived before {@code cutoffMillis}, and returns whether there were any.
+   * Fails the responses that arrived before {@code cutoffMillis}, and returns whether there were
+   * any.
    */
   boolean expireWaiters(long cutoffMillis) {
     boolean expired = false;
@@ -109,7 +110,7 @@ final class EpochConfirmation {
     }
   }
 
-  /** Fails all present and future answers, because the epoch is sealed or the shard is gone. */
+  /** Fails all present and future responses, because the epoch is sealed or the shard is gone. */
   void endEpoch() {
     ended = true;
     while (!waiters.isEmpty()) {

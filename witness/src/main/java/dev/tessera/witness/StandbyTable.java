@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A marker table that follows a group's change log while another witness holds the shard, so that a
- * grant replays only the last records. It answers nothing until it is promoted.
+ * grant replays only the last records. It serves nothing until it is promoted.
  */
 final class StandbyTable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StandbyTable.class);
@@ -43,7 +43,7 @@ final class StandbyTable {
     this.table = emptyTable;
   }
 
-  /** Returns whether the last replay has succeeded, and a majority of the fence set answers. */
+  /** Returns whether the last replay has succeeded, and a majority of the fence set responds. */
   boolean isReady() {
     return replayed && connected;
   }

@@ -92,7 +92,7 @@ class ChangeLogReplayTest implements RpcClient {
     assertThat(table.getMarker(1, 1, -1)).isEqualTo(OPEN_VERSION);
   }
 
-  /** Answers with the next page, or fails if none remains. */
+  /** Responds with the next page, or fails if none remains. */
   @Override
   public <Q, R> CompletableFuture<R> call(
       String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {

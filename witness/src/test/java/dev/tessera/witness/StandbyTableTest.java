@@ -121,7 +121,7 @@ class StandbyTableTest implements RpcClient {
   }
 
   @Test
-  void isNotReadyUntilAMajorityOfTheFenceSetAnswers() {
+  void isNotReadyUntilAMajorityOfTheFenceSetResponds() {
     reachableAddresses = List.of("a");
     appendRecord(1, 1);
     followLog(1);
@@ -132,7 +132,9 @@ class StandbyTableTest implements RpcClient {
     assertThat(standby.isReady()).isTrue();
   }
 
-  /** Answers from the log as it is now, with pages of two records, once responses are delivered. */
+  /**
+   * Responds from the log as it is now, with pages of two records, once responses are delivered.
+   */
   @Override
   public <Q, R> CompletableFuture<R> call(
       String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {

@@ -28,7 +28,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A witness with memory for two tables, whose storage nodes never answer. */
+/** A witness with memory for two tables, whose storage nodes never respond. */
 class WitnessServiceTest implements Scheduler, RpcClient, RpcServer {
   private static final int SLOT_COUNT = 16;
   private static final NodeRef LEADER = new NodeRef(1, "leader");

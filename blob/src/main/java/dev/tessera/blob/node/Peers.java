@@ -83,7 +83,7 @@ public record Peers(
     return awaitResult(callNodeAsync(node, method, request));
   }
 
-  /** Calls {@code nodes} in parallel, and returns the responses of those that answered. */
+  /** Calls {@code nodes} in parallel, and returns the responses of those that responded. */
   public <Q, R> Map<NodeRef, R> callEachNode(
       Collection<NodeRef> nodes, RpcMethod<Q, R> method, Function<NodeRef, Q> requestFactory)
       throws InterruptedException {

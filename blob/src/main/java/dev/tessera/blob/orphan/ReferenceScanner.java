@@ -86,7 +86,7 @@ final class ReferenceScanner {
 
   private ScanPage scanGroup(int groupId, NodeRef leader, KeyRange range)
       throws InterruptedException {
-    // A restarted replica answers scans before it has applied the end of its log.
+    // A restarted replica serves scans before it has applied the end of its log.
     if (!currentReplicas.contains(new Replica(groupId, leader.id()))) {
       throw new RpcException(
           RpcException.Code.UNAVAILABLE,
@@ -105,7 +105,7 @@ final class ReferenceScanner {
         || range.end().isBefore(page.end())) {
       throw new RpcException(
           RpcException.Code.UNAVAILABLE,
-          "groupId=%d answered a scan of %s at minGeneration=%d with end=%s at minGeneration=%d"
+          "groupId=%d responded to a scan of %s at minGeneration=%d with end=%s at minGeneration=%d"
               .formatted(groupId, range, minGeneration, page.end(), page.minGeneration()));
     }
     return page;

@@ -28,7 +28,7 @@ public class SegmentFiles {
     this(directory, readBlockSize(directory));
   }
 
-  /** The JDK refuses direct I/O that is not aligned to the file system's {@code blockSize}. */
+  /** The JDK rejects direct I/O that is not aligned to the file system's {@code blockSize}. */
   SegmentFiles(Path directory, long blockSize) throws IOException {
     this.directory = directory.toAbsolutePath();
     fileSystem = Files.getFileStore(directory);

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SegmentFilesTest {
-  /** Only a channel with direct I/O refuses a transfer of one byte. */
+  /** Only a channel with direct I/O rejects a transfer of one byte. */
   @ParameterizedTest
   @CsvSource({"512, true", "4096, true", "16384, false", "131072, false"})
   void requiresAlignmentOnlyIfCommitsAreAlignedToTheBlockSize(

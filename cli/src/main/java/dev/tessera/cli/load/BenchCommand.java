@@ -32,7 +32,7 @@ import picocli.CommandLine.Spec;
 /** {@code tessera bench}: checked load against any S3 store. */
 @Command(
     name = "bench",
-    description = "Generate S3 load, check every answer, and report throughput and latency.",
+    description = "Generate S3 load, check every response, and report throughput and latency.",
     defaultValueProvider = Preset.DefaultProvider.class,
     exitCodeOnExecutionException = BenchCommand.EXIT_INCOMPLETE,
     exitCodeListHeading = "%nExit codes:%n",

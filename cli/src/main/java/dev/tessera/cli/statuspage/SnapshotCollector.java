@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 
 /**
  * Collects what the page shows. Groups and gateways are asked directly, so their figures are fresh,
- * and stay so while no coordinator answers. Confined to one thread, which it blocks.
+ * and stay so while no coordinator responds. Confined to one thread, which it blocks.
  */
 final class SnapshotCollector {
   private static final long TIMEOUT_MILLIS = 250;

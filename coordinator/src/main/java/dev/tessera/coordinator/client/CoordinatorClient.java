@@ -42,7 +42,7 @@ public final class CoordinatorClient {
   /** The longest time for which a gateway still honors a key after its revocation propagated. */
   public static final long REVOCATION_BOUND_MILLIS = 10_000;
 
-  /** A coordinator answers heartbeats for this long after it last confirmed its leadership. */
+  /** A coordinator serves heartbeats for this long after it last confirmed its leadership. */
   public static final long LEADER_LEASE_MILLIS = 2_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
@@ -53,7 +53,7 @@ public final class CoordinatorClient {
 
   private static final long STARTUP_MILLIS = 10_000;
 
-  /** Without an answer for this long, the coordinators count as unavailable. */
+  /** Without a response for this long, the coordinators count as unavailable. */
   private static final long OUTAGE_MILLIS = 2 * HEARTBEAT_PERIOD_MILLIS;
 
   private static final long HEARTBEAT_TIMEOUT_MILLIS = 1_000;
@@ -259,7 +259,7 @@ public final class CoordinatorClient {
         connection.callOnce(CoordinatorRpc.HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_MILLIS),
         leaderVersion -> {
           if (inOutage) {
-            LOG.info("The coordinator answers heartbeats");
+            LOG.info("The coordinator serves heartbeats");
           }
           inOutage = false;
           lastResponseMillis = scheduler.getMillis();

@@ -78,7 +78,7 @@ final class CoordinatorConnection {
         timeoutMillis);
   }
 
-  /** Repeats an idempotent request until the leader answers or {@code timeoutMillis} pass. */
+  /** Repeats an idempotent request until the leader responds or {@code timeoutMillis} pass. */
   <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, long timeoutMillis) {
     return new Call<>(method, request, timeoutMillis, true).sendAttempt();
   }
@@ -161,7 +161,7 @@ final class CoordinatorConnection {
       result.completeExceptionally(
           new RpcException(
               Code.UNAVAILABLE,
-              "No coordinator leader answered at addresses=%s: %s"
+              "No coordinator leader responded at addresses=%s: %s"
                   .formatted(addresses, lastFailure.getMessage())));
     }
   }

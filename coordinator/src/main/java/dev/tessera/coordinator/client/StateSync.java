@@ -102,7 +102,9 @@ final class StateSync {
     return sync.get().thenRun(() -> extendKeyLease(requestMillis));
   }
 
-  /** The lease counts from the request, so an answer that waited through a pause renews nothing. */
+  /**
+   * The lease counts from the request, so a response that waited through a pause renews nothing.
+   */
   private void extendKeyLease(long requestMillis) {
     keyLeaseEndMillis = Math.max(keyLeaseEndMillis, requestMillis + KEY_LEASE_MILLIS);
   }

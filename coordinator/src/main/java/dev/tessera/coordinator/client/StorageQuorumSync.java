@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Updates a gateway's state from a majority of one group's replicas, for when no coordinator
- * answers. A revocation counts as propagated once a majority of every group has saved it, so a
+ * responds. A revocation counts as propagated once a majority of every group has saved it, so a
  * successful round has seen every propagated revocation. See journal/key-revocation.md.
  */
 final class StorageQuorumSync {
@@ -36,7 +36,7 @@ final class StorageQuorumSync {
     RpcException noMajority =
         new RpcException(
             RpcException.Code.UNAVAILABLE,
-            "Neither a coordinator nor a majority of a group's storage nodes answered");
+            "Neither a coordinator nor a majority of a group's storage nodes responded");
     if (groups.isEmpty()) {
       return failedFuture(noMajority);
     }

@@ -86,7 +86,7 @@ final class BlobReader {
     private final List<NodeRef> askedNodes = new ArrayList<>(2);
     private int outstandingCount;
     private int roundCount;
-    private boolean unanswered;
+    private boolean lacksResponse;
     private boolean deleted;
     private boolean uncached;
     private boolean mapRefreshed;
@@ -123,7 +123,7 @@ final class BlobReader {
     @Override
     public void handleMiss(@Nullable ReadStatus status) {
       outstandingCount--;
-      unanswered |= status == null;
+      lacksResponse |= status == null;
       deleted |= status == ReadStatus.DELETED;
       tryNextReplica();
     }
@@ -140,7 +140,7 @@ final class BlobReader {
         return true;
       }
       if (node == null && deleted && outstandingCount == 1) {
-        // The other replicas have answered, and a deletion is final.
+        // The other replicas have responded, and a deletion is final.
         failRead(new BlobMissingException(range.blob()));
       }
       return false;
@@ -197,7 +197,7 @@ final class BlobReader {
     }
 
     private void finishRound() {
-      boolean allResponded = !unanswered && selectReplica() == null;
+      boolean allResponded = !lacksResponse && selectReplica() == null;
       if (allResponded && !deleted && !mapRefreshed) {
         // The writer may have had a newer map, with a volume or replicas that this one lacks.
         mapRefreshed = true;
@@ -213,7 +213,7 @@ final class BlobReader {
                     .formatted(range.blob(), HedgePolicy.READ_TIMEOUT_MILLIS)));
       } else {
         askedNodes.clear();
-        unanswered = false;
+        lacksResponse = false;
         scheduler.schedule(HedgePolicy.getRetryDelayMillis(++roundCount), this::tryNextReplica);
       }
     }

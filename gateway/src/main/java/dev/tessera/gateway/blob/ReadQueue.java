@@ -40,7 +40,7 @@ final class ReadQueue {
     /** Receives the verified bytes of the range, and releases them. */
     void handleData(ByteBuf data);
 
-    /** Receives the reason for which there are no bytes; null if the node did not answer. */
+    /** Receives the reason for which there are no bytes; null if the node did not respond. */
     void handleMiss(@Nullable ReadStatus status);
 
     /** Called at each tick while the request is overdue, until it returns true. */

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to store a batch on every node of a target. A replica counts as slow only in
- * comparison with one that has answered, so overload, which delays all of them, is no failure.
+ * comparison with one that has responded, so overload, which delays all of them, is no failure.
  */
 final class WriteAttempt {
   private static final int SLOW_LATENCY_FACTOR = 3;
@@ -190,7 +190,7 @@ final class WriteAttempt {
     slowTimer = context.scheduler().schedule(HedgePolicy.TICK_MILLIS, this::checkSlowNodes);
   }
 
-  /** Gives up on the nodes that have not answered, if the batch can be stored without them. */
+  /** Gives up on the nodes that have not responded, if the batch can be stored without them. */
   private void checkSlowNodes() {
     remainingMillis -= HedgePolicy.TICK_MILLIS;
     if (remainingMillis <= 0

@@ -119,7 +119,7 @@ final class GroupCalls {
   static RpcException createTimeoutException(ObjectKey key) {
     return new RpcException(
         RpcException.Code.UNAVAILABLE,
-        "The metadata group of key=" + key + " did not answer in time");
+        "The metadata group of key=" + key + " did not respond in time");
   }
 
   private <Q, R> CompletableFuture<R> callWhile(

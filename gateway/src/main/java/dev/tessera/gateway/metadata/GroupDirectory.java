@@ -34,7 +34,9 @@ public final class GroupDirectory {
   /** With more nodes than this, each period polls the next few of them. */
   private static final int MIN_POLLS_PER_PERIOD = 4;
 
-  /** Keeps each clock's step below the limit of {@link GroupClocks} if only one replica answers. */
+  /**
+   * Keeps each clock's step below the limit of {@link GroupClocks} if only one replica responds.
+   */
   private static final int MAX_PERIODS_PER_CYCLE = 6;
 
   /** 1,000 reads/s. Above that, the witness's shared confirmation rounds save too many messages. */

@@ -71,8 +71,8 @@ public final class MetadataCache {
    * or later, and was read or renewed at {@code floor} or later. It is then renewed at {@code
    * renewalVersion}.
    *
-   * <p>A renewal rests on a witness's answer, so it never counts against {@code minVersion}: a
-   * witness that has a write rejects the older entry, whatever an earlier witness answered.
+   * <p>A renewal rests on a witness's response, so it never counts against {@code minVersion}: a
+   * witness that has a write rejects the older entry, whatever an earlier witness returned.
    */
   @Nullable CacheEntry findValidEntry(
       Query query, byte[] key, int groupId, long minVersion, long floor, long renewalVersion) {

@@ -28,7 +28,7 @@ public interface MetadataClient {
     return readQuery(new Query.GetObject(key), requester).thenApply(QueryResult::findObject);
   }
 
-  /** Answers {@code query} for the part of its range that the owner of its first position holds. */
+  /** Serves {@code query} for the part of its range that the owner of its first position holds. */
   CompletableFuture<QueryResult> readQuery(Query query, Requester requester);
 
   /**

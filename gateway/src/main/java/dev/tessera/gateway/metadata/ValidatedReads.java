@@ -17,9 +17,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The read path of one event loop. Every read gets a marker from the witness, and is answered by a
- * cache entry or a refill that is at least as new. A scan is answered for the part of its range
- * that the owner of its first position holds.
+ * The read path of one event loop. Every read gets a marker from the witness, and is served by a
+ * cache entry or a refill that is at least as new. A scan is served for the part of its range that
+ * the owner of its first position holds.
  *
  * <p>No client sees a write before the epoch's leader has applied it. So the leader's current state
  * is fresh enough for any read that has arrived, and no read waits for a pending write.

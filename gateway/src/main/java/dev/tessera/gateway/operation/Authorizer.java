@@ -44,7 +44,7 @@ final class Authorizer {
 
   /**
    * Returns whether the request asks to bypass governance retention, and may. Without the right the
-   * header has no effect, so only a locked version is refused.
+   * header has no effect, so only a locked version is rejected.
    */
   static boolean bypassesGovernance(Request request, String name) {
     return LockDocuments.parseFlag(request.head, LockDocuments.BYPASS_GOVERNANCE)

@@ -115,7 +115,7 @@ record BucketOperations(
   }
 
   /** Clients such as rclone create the bucket before an upload, and continue only if it exists. */
-  CompletableFuture<S3Response> refuseCreation(Request request) {
+  CompletableFuture<S3Response> rejectCreation(Request request) {
     String name = request.head.bucket();
     return requireBucket(request)
         .handle((_, failure) -> {

@@ -76,7 +76,7 @@ final class Cors {
         .thenCompose(_ -> storeConfiguration(request, null, 204));
   }
 
-  /** Answers without authentication. {@link #addHeaders} then adds the rule's headers. */
+  /** Responds without authentication. {@link #addHeaders} then adds the rule's headers. */
   CompletableFuture<S3Response> respondToPreflight(Request request) {
     S3Request head = request.head;
     if (!head.headers().contains(HttpHeaderNames.ORIGIN)

@@ -155,7 +155,7 @@ public final class Dispatcher implements RequestHandler {
         _ -> {
           Operation operation = routeRequest(request);
           if (operation == Operation.CREATE_BUCKET && BucketOperations.canOnlyUseBucket(request)) {
-            return buckets.refuseCreation(request);
+            return buckets.rejectCreation(request);
           }
           request.checkAuthorization(
               () -> Authorizer.authorizeRequest(request, operation, request.head));

@@ -52,7 +52,7 @@ record ObjectReads(Store store) {
   private record ReadOptions(
       Preconditions preconditions, @Nullable String range, boolean includesChecksum) {}
 
-  /** Answers GET or HEAD. All headers and bytes come from one version. */
+  /** Serves GET or HEAD. All headers and bytes come from one version. */
   CompletableFuture<S3Response> getObject(Request request) {
     S3Request head = request.head;
     ReadOptions options =

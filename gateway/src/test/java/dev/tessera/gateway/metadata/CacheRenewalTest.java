@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * An object is cached at sequence number 10, the gateway has seen 30 commit, and a refill finds the
- * object deleted. Each read gets a scripted answer from the witness.
+ * object deleted. Each read gets a scripted response from the witness.
  */
 class CacheRenewalTest extends MockGroup {
   private static final long OPEN_VERSION = Versions.getOpenVersion(1);

@@ -24,7 +24,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 
-/** One group that owns every key, in virtual time. Subclasses answer the reads and writes. */
+/** One group that owns every key, in virtual time. Subclasses serve the reads and writes. */
 abstract class MockGroup implements RpcClient {
   private static final NodeRef REPLICA = new NodeRef(1, "replica");
   static final EpochRecord RECORD =

@@ -44,7 +44,7 @@ public record ChaosReport(
                 "P2 freshness",
                 requestCount > 0,
                 staleCount > 0,
-                format("%,d stale or invalid answers in %,d requests", staleCount, requestCount)),
+                format("%,d stale or invalid responses in %,d requests", staleCount, requestCount)),
             PromiseResult.of(
                 "P3 monotonic reads",
                 requestCount > 0,
@@ -71,7 +71,7 @@ public record ChaosReport(
         !phases.isEmpty() && bench.error() == null,
         wrongCount + lostCount > 0,
         format(
-            "%,d lost or corrupt objects read; %,d wrong answers in %,d requests after a restart of all nodes",
+            "%,d lost or corrupt objects read; %,d wrong responses in %,d requests after a restart of all nodes",
             lostCount, wrongCount, phases.stream().mapToLong(PhaseReport::countSucceeded).sum()));
   }
 

@@ -1,6 +1,6 @@
 package dev.tessera.loadtest.check;
 
-/** A kind of answer that the checker reports. */
+/** A kind of response that the checker reports. */
 public enum Anomaly {
   /** A read returned a version older than one acknowledged before the read started. */
   STALE_READ,

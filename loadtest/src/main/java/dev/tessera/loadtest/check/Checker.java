@@ -11,7 +11,7 @@ import java.io.IOException;
  *
  * <p>A reader takes the key's state before it sends the first byte, and a writer updates the state
  * after it has received the acknowledgement. Both errors in timing widen the set of permitted
- * answers, so a linearizable store without late writes causes no violation.
+ * responses, so a linearizable store without late writes causes no violation.
  */
 public final class Checker {
   /** The value of a read that found no object. Every other value is the version of a PUT. */

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 public final class Findings {
   private static final int MAX_EXAMPLES_PER_ANOMALY = 10;
 
-  /** One wrong answer. */
+  /** One wrong response. */
   public record Finding(Anomaly anomaly, long epochMillis, String key, String description) {}
 
   /**

@@ -1,4 +1,4 @@
-/** The online checker: decides whether some linearizable store could have given each answer. */
+/** The online checker: decides whether some linearizable store could have given each response. */
 @NullMarked
 package dev.tessera.loadtest.check;
 

@@ -55,7 +55,7 @@ final class ServerMonitor {
   }
 
   /**
-   * Returns the hit rate since the start, over the servers that answered twice without a restart.
+   * Returns the hit rate since the start, over the servers that responded twice without a restart.
    */
   @Nullable Double fetchCacheHitRate() {
     double hits = 0;

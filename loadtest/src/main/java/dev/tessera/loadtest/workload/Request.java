@@ -2,7 +2,7 @@ package dev.tessera.loadtest.workload;
 
 import dev.tessera.loadtest.client.Call;
 
-/** A call that checks its own answer, and describes itself for statistics and the history. */
+/** A call that checks its own response, and describes itself for statistics and the history. */
 public interface Request extends Call {
   Operation getOperation();
 

@@ -1,6 +1,6 @@
 /**
  * What is sent: data sets, the choice of operations and keys, and requests that check their
- * answers.
+ * responses.
  */
 @NullMarked
 package dev.tessera.loadtest.workload;

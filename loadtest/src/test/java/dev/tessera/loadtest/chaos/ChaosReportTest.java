@@ -81,7 +81,7 @@ class ChaosReportTest {
   }
 
   private PromiseResult.Outcome evaluateLateWrite(long attemptSeconds, long healSeconds) {
-    verificationFindings.addLateWrite("key", "answer", attemptSeconds * 1000);
+    verificationFindings.addLateWrite("key", "response", attemptSeconds * 1000);
     return createReport(Map.of(), createInjection(Fault.PAUSE_GATEWAY, 2, healSeconds))
         .verdicts()
         .getLast()
@@ -91,7 +91,7 @@ class ChaosReportTest {
   @Test
   void failsOnEveryKindOfViolation() {
     for (Anomaly anomaly : Anomaly.values()) {
-      loadFindings.add(anomaly, "key", "answer");
+      loadFindings.add(anomaly, "key", "response");
       assertThat(createReport(Map.of()).hasFailure()).as(anomaly.name()).isTrue();
     }
   }

@@ -8,7 +8,7 @@ import dev.tessera.loadtest.data.KeyShape;
 import dev.tessera.loadtest.data.SizeDistribution;
 import org.junit.jupiter.api.Test;
 
-/** Exact histories of one key at the boundary between permitted and forbidden answers. */
+/** Exact histories of one key at the boundary between permitted and forbidden responses. */
 class CheckerTest {
   private static final int KEY = 0;
 

@@ -53,7 +53,7 @@ final class GroupCaller {
               : failedFuture(
                   new RpcException(
                       RpcException.Code.UNAVAILABLE,
-                      "No leader of groupId=" + groupId + " answered: " + errors));
+                      "No leader of groupId=" + groupId + " responded: " + errors));
         });
   }
 }

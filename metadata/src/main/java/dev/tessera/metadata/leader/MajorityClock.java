@@ -26,7 +26,7 @@ final class MajorityClock {
   }
 
   /**
-   * Returns 0 until a majority has answered in this term. Between polls, the time advances only as
+   * Returns 0 until a majority has responded in this term. Between polls, the time advances only as
    * far as both the wall clock and the monotonic clock of this node do.
    */
   long getMinMillis() {

@@ -8,7 +8,7 @@ import dev.tessera.rpc.RpcMethod;
 public final class ReplicaRpc {
   /**
    * To the leader: succeeds if the node is not a replica, and no earlier change can make it one.
-   * Only a replica that answers the leader after this call can become a member again.
+   * Only a replica that responds to the leader after this call can become a member again.
    */
   public static final RpcMethod<RemovalRequest, Empty> CONFIRM_REMOVAL =
       RpcMethod.of(64, "confirmRemoval", RemovalRequest.class, Empty.class);

@@ -44,7 +44,7 @@ final class WitnessSelector {
   private final LeaderTerm term;
   private final Map<NodeRef, Exclusion> exclusions = new HashMap<>();
 
-  /** The last answer of each address that keeps a standby table. */
+  /** The last response of each address that keeps a standby table. */
   private final Map<String, StandbyState> standbys = new HashMap<>();
 
   /** Ready twice in a row. By then the gateways have reconnected to a witness that was cut off. */
@@ -69,7 +69,7 @@ final class WitnessSelector {
   }
 
   /**
-   * Returns the first that answers of: a better witness, the current one, a ready standby, any
+   * Returns the first that responds of: a better witness, the current one, a ready standby, any
    * other witness process unless the leader's own node has a table, and that node.
    */
   CompletableFuture<WitnessIdentity> selectWitness(NodeRef current) {
@@ -93,7 +93,7 @@ final class WitnessSelector {
     return findBetterWitness(current, rankWitnesses()).isPresent();
   }
 
-  /** Asks the likely next witnesses to follow the change log. Completes when all have answered. */
+  /** Asks the likely next witnesses to follow the change log. Completes when all have responded. */
   CompletableFuture<?> prepareStandbys() {
     EpochRecord record = term.getState().record();
     if (record.sealed()) {
@@ -147,7 +147,7 @@ final class WitnessSelector {
         .findFirst();
   }
 
-  /** Probes the candidates at once, and returns the first in order that answers. */
+  /** Probes the candidates at once, and returns the first in order that responds. */
   private CompletableFuture<WitnessIdentity> probeInOrder(List<String> candidates) {
     CompletableFuture<WitnessIdentity> selected = failedFuture(createNoWitnessException());
     for (String candidate : candidates) {

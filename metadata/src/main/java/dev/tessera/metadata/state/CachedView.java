@@ -51,7 +51,7 @@ record CachedView(CacheGeneration cache, KeyValueView view, long version, boolea
       return ObjectPage.CODEC.encode(scan.get());
     }
     EncodedPage cached = cache.findPage(query.prefix(), version);
-    if (cached != null && cached.answersQuery(query)) {
+    if (cached != null && cached.coversQuery(query)) {
       return cached.encodeObjectPage();
     }
     ObjectPage scanned = scan.get();

@@ -73,7 +73,7 @@ record EncodedPage(String delimiter, int[] entryEnds, byte[] entries) {
   }
 
   /** Returns whether this is the result of {@code query}, a cacheable query of its prefix. */
-  boolean answersQuery(Query.ListObjects query) {
+  boolean coversQuery(Query.ListObjects query) {
     return delimiter.equals(query.delimiter()) && entryEnds.length <= query.maxEntries();
   }
 

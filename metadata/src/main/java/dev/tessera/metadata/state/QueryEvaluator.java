@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Answers queries from one snapshot of a group. */
+/** Serves queries from one snapshot of a group. */
 public final class QueryEvaluator {
   private static final QueryResult ABSENT = new QueryResult.Absent();
 

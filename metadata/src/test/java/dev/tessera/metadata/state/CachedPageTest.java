@@ -84,7 +84,7 @@ class CachedPageTest {
   }
 
   @Test
-  void answersWithoutTheStoreAfterOneScanAndFollowsWrites() {
+  void servesWithoutTheStoreAfterOneScanAndFollowsWrites() {
     Query listing = createListing("a/", "/", 1000);
     group.write(createPut("a/1", "first"));
     assertThat(group.evaluateFromCache(listing)).isNull();

@@ -56,7 +56,7 @@ class ObjectRowCacheTest {
   }
 
   @Test
-  void answersOnlyForItsOwnGenerationAndVersions() {
+  void servesOnlyItsOwnGenerationAndVersions() {
     WriteSet changes = new WriteSet();
     changes.put(ROWS.getFirst(), new byte[] {7});
     CacheGeneration generation = cache.startGeneration(0);

@@ -204,7 +204,7 @@ public final class TestGroup implements GroupStateMachine.Listener {
     return expected;
   }
 
-  /** Returns null unless the cache alone answers {@code query}. */
+  /** Returns null unless the cache alone serves {@code query}. */
   QueryResult evaluateFromCache(Query query) {
     return machine.readCache(createReader(query));
   }

@@ -127,7 +127,7 @@ public record ClusterState(
     return changes;
   }
 
-  /** Returns the answer for a node that is not behind this state. */
+  /** Returns the response for a node that is not behind this state. */
   public StateDelta toEmptyDelta() {
     return new StateDelta(clusterId, version, version, List.of());
   }

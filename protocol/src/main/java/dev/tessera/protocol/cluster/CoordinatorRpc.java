@@ -109,7 +109,7 @@ public final class CoordinatorRpc {
   /**
    * A request for the changes after {@code state}.
    *
-   * @param linearizable whether the answer must include every change committed before the request
+   * @param linearizable whether the response must include every change committed before the request
    */
   public record SyncRequest(StateVersion state, boolean linearizable) {}
 

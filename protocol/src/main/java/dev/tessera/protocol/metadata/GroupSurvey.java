@@ -15,7 +15,7 @@ public final class GroupSurvey {
   private GroupSurvey() {}
 
   /**
-   * Calls each address once, and returns the statuses from the nodes that answered within {@code
+   * Calls each address once, and returns the statuses from the nodes that responded within {@code
    * timeoutMillis}. The future does not fail.
    */
   public static CompletableFuture<List<GroupStatus>> describeGroups(
@@ -24,7 +24,7 @@ public final class GroupSurvey {
         .thenApply(statuses -> statuses.values().stream().flatMap(List::stream).toList());
   }
 
-  /** Like {@link #describeGroups}, with an entry for each address that answered, in call order. */
+  /** Like {@link #describeGroups}, with an entry for each address that responded, in call order. */
   public static CompletableFuture<Map<String, List<GroupStatus>>> describeGroupsByAddress(
       RpcClient rpc, Stream<NodeRef> nodes, long timeoutMillis) {
     return Futures.collectSuccesses(

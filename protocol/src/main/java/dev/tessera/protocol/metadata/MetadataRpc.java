@@ -61,7 +61,7 @@ public final class MetadataRpc {
   public record GroupStatuses(List<GroupStatus> groups, long wallClockMillis) {}
 
   /**
-   * Queries to answer from one snapshot of the replica's applied state.
+   * Queries to evaluate from one snapshot of the replica's applied state.
    *
    * @param maxWaitMillis a request that has waited longer fails with {@code OVERLOADED},
    *     unevaluated

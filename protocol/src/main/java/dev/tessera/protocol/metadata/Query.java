@@ -75,13 +75,13 @@ public sealed interface Query {
   }
 
   /**
-   * The latest version, which may be a delete marker. Answered by {@link QueryResult.FoundObject}
+   * The latest version, which may be a delete marker. The result is {@link QueryResult.FoundObject}
    * or {@link QueryResult.Absent}.
    */
   @Tag(1)
   record GetObject(ObjectKey key) implements Point {}
 
-  /** Answered by {@link QueryResult.ObjectSegment}. */
+  /** The result is {@link QueryResult.ObjectSegment}. */
   @Tag(2)
   record ListObjects(ObjectKey prefix, KeyRange range, String delimiter, int maxEntries)
       implements Scan {
@@ -93,11 +93,11 @@ public sealed interface Query {
     }
   }
 
-  /** Answered by {@link QueryResult.UploadSegment}, with at most one upload. */
+  /** The result is {@link QueryResult.UploadSegment}, with at most one upload. */
   @Tag(3)
   record GetUpload(ObjectKey key, String uploadId, boolean includeParts) implements Point {}
 
-  /** Answered by {@link QueryResult.UploadSegment}. */
+  /** The result is {@link QueryResult.UploadSegment}. */
   @Tag(4)
   record ListUploads(ObjectKey prefix, KeyRange range, String afterUploadId, int maxEntries)
       implements Scan {
@@ -109,12 +109,12 @@ public sealed interface Query {
     }
   }
 
-  /** Answered by {@link QueryResult.FoundObject} or {@link QueryResult.Absent}. */
+  /** The result is {@link QueryResult.FoundObject} or {@link QueryResult.Absent}. */
   @Tag(5)
   record GetVersion(ObjectKey key, VersionId versionId) implements Point {}
 
   /**
-   * Answered by {@link QueryResult.VersionSegment}.
+   * The result is {@link QueryResult.VersionSegment}.
    *
    * @param afterVersion skips the versions of the first position down to this one; null skips none
    */
@@ -135,7 +135,7 @@ public sealed interface Query {
     }
   }
 
-  /** The settings in a part of a bucket. Answered by {@link QueryResult.SettingsSegment}. */
+  /** The settings in a part of a bucket. The result is {@link QueryResult.SettingsSegment}. */
   @Tag(7)
   record GetSettings(KeyRange range) implements Scan {
     @Override

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A replica's answer to a {@link Query}. Cached results stay encoded, and are decoded for each use:
- * one array costs the collector and the CPU caches far less than the dozens of objects that it
+ * A replica's response to a {@link Query}. Cached results stay encoded, and are decoded for each
+ * use: one array costs the collector and the CPU caches far less than the dozens of objects that it
  * stands for.
  */
 public sealed interface QueryResult {

@@ -37,7 +37,7 @@ public final class WitnessRpc {
    */
   public record PrepareRequest(int groupId, EpochRecord record, long version) {}
 
-  /** The witness that answered, and the state of its standby table. */
+  /** The witness that responded, and the state of its standby table. */
   public record PrepareResponse(NodeRef node, StandbyState state) {}
 
   /** How soon a witness could serve a shard. */
@@ -79,7 +79,7 @@ public final class WitnessRpc {
   }
 
   /**
-   * The answer under a confirmed epoch.
+   * The response under a confirmed epoch.
    *
    * @param highWatermark the version up to which the witness has seen every write
    * @param markers for each read, an upper bound on the version of the last write that affects it,

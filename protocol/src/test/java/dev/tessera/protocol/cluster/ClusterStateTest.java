@@ -15,7 +15,7 @@ class ClusterStateTest {
   private final ClusterState version1 =
       ClusterState.EMPTY.apply(new StateDelta(CLUSTER_ID, 0, 1, List.of(createFirst)));
 
-  /** Two concurrent downloads start from one version, and the leader answers at different ones. */
+  /** Two concurrent downloads start from one version, and the leader responds at different ones. */
   @Test
   void keepsTheWireVersionInSnapshotsAndNeverLowersIt() {
     ClusterState raised =

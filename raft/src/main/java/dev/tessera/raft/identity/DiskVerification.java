@@ -52,7 +52,7 @@ public final class DiskVerification {
     return filterAwaited(voterAddresses);
   }
 
-  /** Returns those of {@code addresses} whose answer could still complete the verification. */
+  /** Returns those of {@code addresses} whose response could still complete the verification. */
   List<String> filterAwaited(Set<String> addresses) {
     return addresses.stream().filter(each -> !isVerifiedFor(List.of(each))).sorted().toList();
   }
@@ -82,7 +82,7 @@ public final class DiskVerification {
     }
   }
 
-  /** Notes that one diskless observer has answered, and each other one answered or failed. */
+  /** Notes that one diskless observer has responded, and each other one responded or failed. */
   synchronized void recordDisklessObserversAsked() {
     disklessObserversAsked = true;
     checkObservers();

@@ -16,7 +16,7 @@ public final class DisklessObserver {
 
   private DisklessObserver() {}
 
-  /** Answers the generation reports that {@code server} receives. */
+  /** Responds to the generation reports that {@code server} receives. */
   public static void start(RpcServer server, Scheduler scheduler) {
     PeerLedger ledger = new PeerLedger(List.of(), scheduler::getMillis);
     GenerationExchange.registerHandler(server, ledger, () -> null);

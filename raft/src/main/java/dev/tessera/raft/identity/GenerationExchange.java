@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reports this node's generation to other nodes, and answers their reports. */
+/** Reports this node's generation to other nodes, and responds to their reports. */
 final class GenerationExchange {
   private static final long TIMEOUT_MILLIS = 1000;
   private static final long DISKLESS_OBSERVER_TIMEOUT_MILLIS = 3000;
@@ -29,7 +29,7 @@ final class GenerationExchange {
   record Report(NodeRef sender, Progress progress) {}
 
   /**
-   * The answer to a report.
+   * The response to a report.
    *
    * @param responder null for a {@link DisklessObserver}
    * @param ofCaller what the responder has recorded about the caller
@@ -70,7 +70,7 @@ final class GenerationExchange {
     registerHandler(server, ledger, ownReport);
   }
 
-  /** Records each report that {@code server} receives in {@code ledger}, and answers it. */
+  /** Records each report that {@code server} receives in {@code ledger}, and responds to it. */
   static void registerHandler(
       RpcServer server, PeerLedger ledger, Supplier<? extends @Nullable Report> ownReport) {
     Map<Integer, Long> firstGenerations = new ConcurrentHashMap<>();
@@ -125,7 +125,7 @@ final class GenerationExchange {
     return result;
   }
 
-  /** Completes when each of {@code addresses} has answered, failed or timed out. */
+  /** Completes when each of {@code addresses} has responded, failed or timed out. */
   CompletableFuture<ExchangeResult> sendReports(Set<String> addresses) {
     return sendReports(addresses, TIMEOUT_MILLIS, (_, _) -> {});
   }

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The first error of a replica. From then on the replica sends, answers and applies nothing. */
+/** The first error of a replica. From then on the replica sends, serves and applies nothing. */
 final class ReplicaFailure {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaFailure.class);
 

@@ -153,7 +153,7 @@ final class ClientConnection extends FrameReader {
         && channel.tcpInfo().retransmits() >= MAX_RETRANSMISSION_TIMEOUTS) {
       close("the peer's host acknowledges no packets");
     } else if (checkCount >= MAX_PROBE_CHECKS) {
-      close("no answer to a ping within " + checkCount * PROBE_CHECK_PERIOD_MILLIS + " ms");
+      close("no response to a ping within " + checkCount * PROBE_CHECK_PERIOD_MILLIS + " ms");
     } else {
       scheduler.schedule(PROBE_CHECK_PERIOD_MILLIS, () -> checkProbe(checkCount + 1));
     }

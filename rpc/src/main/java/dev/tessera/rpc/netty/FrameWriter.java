@@ -26,7 +26,7 @@ final class FrameWriter {
   static final int CHECKED_OFFSET = 8;
   static final int HEADER_BYTES = 18;
 
-  /** The method ID of a request that the transport itself answers. */
+  /** The method ID of a request that the transport itself serves. */
   static final int PING_METHOD_ID = 0;
 
   /** The status of a successful response. Other statuses are 1 + the ordinal of the error code. */

@@ -6,8 +6,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 
 /**
- * Answers a plaintext client of a TLS server with a TLS alert, from which the client can tell the
- * cause. The TLS handler, which follows this one, would close the connection without a byte.
+ * Responds to a plaintext client of a TLS server with a TLS alert, from which the client can tell
+ * the cause. The TLS handler, which follows this one, would close the connection without a byte.
  */
 final class PlaintextDetector extends ChannelInboundHandlerAdapter {
   private static final byte ALERT_TYPE = 21;

@@ -33,7 +33,7 @@ class ConnectionLivenessTest extends TransportFixture {
       proxy.discardTrafficOfOpenConnections();
 
       assertThat(getFailure(call(proxy.getAddress(), ECHO, HELLO, LONG_TIMEOUT_MILLIS)))
-          .hasMessageContaining("no answer to a ping");
+          .hasMessageContaining("no response to a ping");
       await()
           .ignoreExceptions()
           .until(() -> call(proxy.getAddress(), ECHO, HELLO, 1000).join().equals(HELLO));

@@ -89,7 +89,7 @@ class TransportTest extends TransportFixture {
   }
 
   @Test
-  void answersRequestsBetweenHandshakesOfManyConnections() throws IOException {
+  void servesRequestsBetweenHandshakesOfManyConnections() throws IOException {
     List<Socket> sockets = new CopyOnWriteArrayList<>();
     server.register(
         CUSTOM,

@@ -77,7 +77,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean malformed;
   private int idleCheckCount;
 
-  /** A connection that is not {@code admitted} answers its first request with 503. */
+  /** A connection that is not {@code admitted} responds to its first request with 503. */
   Connection(
       Channel channel,
       LoopState loop,

@@ -36,7 +36,9 @@ public final class S3Server implements AutoCloseable {
 
   private static final int ACCEPT_BACKLOG = 4096;
 
-  /** Connections above the limit get a 503; above this excess they are closed unanswered. */
+  /**
+   * Connections above the limit get a 503; above this excess they are closed without a response.
+   */
   private static final int MAX_REJECTED_CONNECTIONS = 256;
 
   /** A busy keep-alive connection learns of a drain from its next response within this time. */

@@ -91,7 +91,7 @@ class ConnectionMoveTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void answersEveryRequestInOrder(int pipelineDepth) throws IOException {
+  void servesEveryRequestInOrder(int pipelineDepth) throws IOException {
     for (int number = 0; number < 1_000; number += pipelineDepth) {
       exchangeRequests(number, pipelineDepth);
     }
