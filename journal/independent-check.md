@@ -559,3 +559,52 @@ Every existing test that changed between `5754c8d` and `44945e3` was read. Those
 ### After round 9
 
 Fixes of finding 27, and of 28 and 29 (`76d9dda`), followed. Their author ran the seven scenarios of findings 27 to 32 once each, and all passed. Nobody has checked them independently.
+
+## Round 10
+
+An eighth model, which wrote none of the product and changed none of it, ran round 9's 28 scenarios on **`2b87acd`**, and added 13. The machine was shared, with a load average of 60 to 330.
+The 28 recorded 1,484,265 requests, with 223,495 acknowledged writes and 10,116 with an unknown outcome, through 149 faults and 1,068 range moves. No history had a violation, and the checker reported 411 of 411 planted stale reads.
+26 passed. One failure is finding 38; the other, a group restart, recorded too few requests to plant a stale read, and now runs its clients longer. **The added scenarios break P1 and P2.**
+
+| Promise | Tried | Verdict |
+|---|---|---|
+| Findings 27 to 32 are fixed | Their seven scenarios; that of 32 with moves achieved only 2 | Held |
+| An old disk catches up first | Started twice beside a restarted observer; observers partitioned; one observer outdated | The first held. **Broken** in the others: finding 36. |
+| A retry stops its earlier attempt | 57 late attempts after range moves and a restart of everything, or restored or wiped coordinators: missing and twice recreated buckets, legal holds, retention, a retry that got 403 | Held. **Broken** from attempt 12: finding 34. |
+| The retry history is bounded, and replicas agree | 200,000 retried deletions, 19 moves, restarts | Held. Beyond the documented capacity, 17 of 20 late attempts applied, and reads agreed across leader changes. |
+| No late write | A gateway at its limit of about 1,000 connections, with bursts of up to 5,000 more and 18 faults | Held for 401 writes with an unknown outcome |
+| The same with packet loss or delay between client and gateway | Random loss; a retransmitted request; a lost FIN; a queue of 3 s | Held after a retry (0 of 90). **Broken** without one: finding 35. |
+| Versions and locks | 54,810 requests compared with an exact model, with 2,174 deletions of protected versions, 182 moves, 10 faults, a wipe, and a leader whose clock was past every retention date | Held |
+| `status` is true | 8 faults held for 10 s beside probe writes; each of three machines wiped as soon as `status` was healthy | The wipes lost nothing. **Broken** for 3 faults, and for lost blobs: findings 33 and 37. |
+| Security | Revocation during a delayed header or last chunk; control characters in names; a request inside a body, also behind HAProxy; unsigned second header lines | Held |
+
+Not checked: new variants of witness corruption, block sizes, Version 2 signatures, the relayed handshake and the log's rate limit; lifecycle rules; power loss, separate machines, F1, F2, real SDKs and TLS.
+
+### Findings
+
+Findings 35 to 37 are within documented limits, but the requirements make no such exception.
+
+33. **`status` says healthy while no write succeeds.** With all gateways partitioned from all storage nodes, or from two, it exits with 0 after 10 s. So it does with one storage node partitioned from its peers. It prints which nodes do not respond, but that does not change the health.
+34. **A retry stops only the 10 attempts before it.** After attempt 12 or 20 got 200 and the object was deleted, attempt 1 created it again. Attempts 3 and 11 stopped it. The limit is not documented.
+35. **A write applies late if its FIN is lost or delayed, and no retry follows.** The client closes after 0.5 s and overwrites the key through another gateway. With a briefly paused gateway and a lost FIN, 30 of 30 overwrites were undone; with every packet delayed by 3 s and none lost, also 30 of 30.
+    Random loss gave 12 violations among 288 writes with an unknown outcome. The 10 that were examined were late writes, at 30% loss. Round 7 called this undetectable, but the client's kernel would answer any byte from the gateway with RST.
+36. **Finding 27 remains in two variants.** With one observer restarted and the other four partitioned instead of paused, two runs lost 104 of 832 and 36 of 288 acknowledged versions. With four paused, and one that a partition had kept from the later reports, 66 of 271 were lost.
+    `status` ended healthy. In both, the node proceeds although most observers are silent, which it can distinguish from a refused connection.
+37. **`status` stays healthy after the newest blobs are lost.** All segments were deleted just after three uploads. 42 s later all three objects were unreadable, `status` exited with 0, and `lost-objects` listed none. Round 8 saw this and changed its scenario.
+38. **Three keys were unreadable for 20 s each on the busy cluster,** after the last fault and a healthy `status`. The check stops at three. The responses were not recorded, and two more runs read every key.
+    The probable cause is `bench`'s 4,096 connections: in the third run, five of six gateways answered a new connection with `503 SlowDown` for their connection limit at that point. The second run's final reads followed `bench`'s end; that change was reverted.
+
+### Changed tests
+
+Three scenarios of the series had been changed after they failed. The series has no version history, so they were identified from its logs.
+
+- **Lost unindexed blobs was weaker.** It shortened `orphan-interval` to 5 s and waited 120 s, which hid finding 37. It has the default interval and 40 s again.
+- **Large transfers was weaker.** It excused a truncated download whenever the gateway logged that it closed its connections, even without a reason. The scenario must now have paused that gateway too. Its one run in this form had no truncated download.
+- **Revocation rightly accepts 400** for a copy or DELETE with a body, but then no longer tested their revocation. They are now delayed in the header and in an empty chunked body, and all four get 403.
+
+Every test that changed between `44945e3` and `2b87acd` was read, and each is as strict as before.
+
+- **`LateWriteTest`** expects twice as many results, because a retry now stores two; the count is still exact. It, and all four seeds of **`RestoredReplicaTest`**, fail on a build that stores duplicates again.
+- **`DisklessObserverTest`'s** new case fails on a build in which any response ends the wait. It has neither variant of finding 36.
+- **`FakeMetadata`** can separate the buckets' retry histories, which makes `LateBucketChangeTest` stricter. **`FakeRegistry`** never expires a former ID, so these tests do not reach the gateway's expiry filter.
+- **`MockGroup`, `ValidatedReadsTest` and `ValidationPathsTest`** share a constructor, and existing cases get the same responses. **`MessageChecker`** gains a P5 check.
