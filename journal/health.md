@@ -8,7 +8,7 @@ all arrived. The failure detectors' suspicions and slow disks were printed as no
 
 ## Options
 
-Only the first was measured; the other rejected ones were not built.
+Only the first and the last were built.
 
 | Option | Result |
 |---|---|
@@ -27,18 +27,20 @@ Only the first was measured; the other rejected ones were not built.
 - A gateway serves if it reaches one replica of each group and volume, and two replicas of some volume: one replica relays metadata, but a new blob needs two copies.
   The cluster is unavailable if no gateway serves.
 - A gateway's warm-up and shutdown are planned, so they do not count as failed readiness. Nor does a storage node's copying of an additional replica.
+- A sealed epoch counts as an outage only 2.5 s after the last report of an open one. Before, any heartbeat that coincided with a range move made the cluster unavailable.
 - A disk is slow after 5 s in slow log writes with no second of fast ones between them. A write that never returns counts too; it was not recorded before.
 
 ## Results
 
-On a local cluster whose machine had a load average of about 200 on 32 cores, one run each:
+On a local cluster whose machine had a load average of 90 to 220 on 32 cores, one run each:
 
 | Test | Result |
 |---|---|
 | The independent check's 8 pauses and partitions under load | The health matched what clients got in all 8 |
 | 9 partitions of an idle cluster, 2 of them one-way | All reported, after 5 to 11 s including the start of `status` |
-| Delayed fsyncs on each of 3 storage nodes | Reported after 7, 12 and 19 s |
-| 36 calls without a fault: after the start, after recoveries and under load | All healthy |
+| Delayed fsyncs on each of 3 storage nodes | Reported after 7, 12 and 19 s; in a second run at half the load average, degraded after 3 to 4 s |
+| 36 calls without a fault: after the start, after recoveries and under light load | All healthy |
+| A closed loop of 512 connections, and about one range move a second | Unavailable in 5 of 28 calls while every seal counted; with the 2.5 s, healthy in all 47 |
 
 ## Not covered
 

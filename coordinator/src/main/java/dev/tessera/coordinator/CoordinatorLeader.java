@@ -333,6 +333,7 @@ final class CoordinatorLeader {
         state,
         context.getSelf(),
         tracker.isReplacementSuspended(),
+        groupId -> tracker.wasRecentlyOpen(groupId, scheduler.getMillis()),
         tracker.findClockSkews(view),
         getWaitReason());
   }

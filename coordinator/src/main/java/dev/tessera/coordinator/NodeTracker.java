@@ -42,12 +42,16 @@ final class NodeTracker {
   /** A single delayed heartbeat looks like a clock that is behind. */
   private static final int MIN_SKEWED_HEARTBEAT_COUNT = 3;
 
+  /** Every range move seals an epoch briefly, so one heartbeat that reports a seal is no outage. */
+  private static final long MAX_EPOCH_CHANGE_MILLIS = 2_500;
+
   private record Received(
       Heartbeat heartbeat, long millis, long clockOffsetMillis, long skewedCount) {}
 
   private final long replaceAfterMillis;
   private final Map<Integer, Received> heartbeats = new LinkedHashMap<>();
   private final Map<Integer, Double> witnessLoads = new HashMap<>();
+  private final Map<Integer, Long> lastOpenMillisByGroupId = new HashMap<>();
   private long observationStartMillis;
   private long lastArrivalMillis;
   private long replacementResumeMillis = Long.MIN_VALUE;
@@ -92,6 +96,9 @@ final class NodeTracker {
     for (GroupStatus group :
         Objects.requireNonNullElse(heartbeat.report().groups(), List.<GroupStatus>of())) {
       if (group.leading()) {
+        if (!group.record().sealed()) {
+          lastOpenMillisByGroupId.put(group.groupId(), nowMillis);
+        }
         witnessLoads.merge(
             group.groupId(),
             (double) group.readsPerSecond() + group.writesPerSecond(),
@@ -112,6 +119,12 @@ final class NodeTracker {
   /** Returns whether the last view had at least half of the storage nodes down. */
   boolean isReplacementSuspended() {
     return replacementSuspended;
+  }
+
+  /** Returns whether a leader has reported an open epoch so recently that a seal is no outage. */
+  boolean wasRecentlyOpen(int groupId, long nowMillis) {
+    Long openMillis = lastOpenMillisByGroupId.get(groupId);
+    return openMillis != null && nowMillis - openMillis < MAX_EPOCH_CHANGE_MILLIS;
   }
 
   List<ClockSkew> findClockSkews(ClusterView view) {

@@ -91,7 +91,8 @@ final class ModeledBlobCluster {
   }
 
   ClusterStatus.VolumeSummary getSummary() {
-    return StatusBuilder.buildStatus(buildView(), state, new NodeRef(0, ""), false, List.of(), null)
+    return StatusBuilder.buildStatus(
+            buildView(), state, new NodeRef(0, ""), false, _ -> false, List.of(), null)
         .volumes();
   }
 

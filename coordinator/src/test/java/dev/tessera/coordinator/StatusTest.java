@@ -29,6 +29,14 @@ class StatusTest {
   }
 
   @Test
+  void ignoresSealOfOrdinaryEpochChange() {
+    cluster.storage.sealedGroupIds.add(cluster.getStatus().groups().getFirst().groupId());
+    cluster.network.waitUntil(
+        3_000, () -> cluster.getStatus().groups().getFirst().record().sealed());
+    assertThat(cluster.getStatus().stalledGroupIds()).isEmpty();
+  }
+
+  @Test
   void countsOnlyReplicasThatConfirm() {
     cluster.storage.laggingNodeIds.add(cluster.nodes.get("storage2").ref().id());
     cluster.network.runFor(3_000);

@@ -11,6 +11,7 @@ import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Summarizes a {@link ClusterView} for operators. */
@@ -22,6 +23,7 @@ public final class StatusBuilder {
       ClusterState state,
       NodeRef leader,
       boolean replacementSuspended,
+      IntPredicate wasRecentlyOpen,
       List<ClusterStatus.ClockSkew> clockSkews,
       @Nullable String waitReason) {
     List<GroupStatus> groups = new ArrayList<>();
@@ -33,7 +35,7 @@ public final class StatusBuilder {
       if (status != null) {
         groups.add(status);
         EpochRecord record = status.record();
-        if (record.sealed()
+        if ((record.sealed() && !wasRecentlyOpen.test(group.id()))
             || countConfirming(view, group.id(), record.fenceSet()) < record.getMajority()) {
           stalledGroupIds.add(group.id());
         }

@@ -86,7 +86,7 @@ final class PlannedCluster {
 
   ClusterStatus getStatus() {
     return StatusBuilder.buildStatus(
-        buildView(), state, new NodeRef(0, ""), false, List.of(), null);
+        buildView(), state, new NodeRef(0, ""), false, _ -> false, List.of(), null);
   }
 
   List<ClusterStatus.NodeStatus> getAvailableNodes(NodeInfo.Role role) {
