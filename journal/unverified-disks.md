@@ -57,10 +57,10 @@ Any response ended the wait, even that of a restarted observer while the four ot
 The connection to a paused process is closed after 5 or 10 s, which fails a call like a dead machine does. So after a timeout, 11 rounds must pass without one.
 
 A partition fails a call in the same way, so with the four informed observers cut off, 104 of 832 acknowledged versions were still lost (finding 36). Waiting for every silent observer would stop a cluster that restarts
-with one machine powered off, which is silent too. Without an informed observer, at least half must now respond in one round. A cluster whose dead machine held most observers needs more of them started.
+with one machine powered off, which is silent too. At least half must now respond in one round. Exempting an observer that saw an earlier run still lost 66 of 271 versions, because it had been cut off before the copy. A cluster whose dead machine held most observers needs more of them started.
 
 ## What remains
-- Observers know generations, not log positions. A copy from the node's last second passes, and so does an older one if half of the observers have forgotten what they saw and the others are unreachable.
+- Observers know generations, not log positions. A copy from the node's last second passes, and so does an older one if half of the observers have missed or forgotten the later generations and the others are unreachable.
   Both states equal an ordinary restart with one dead machine.
 - An observer that was selected after the copy is asked only once the node has a newer map. That matters only if the coordinators, who registered it, were restored too.
 - Voters and observers count by address, so one that has lost its own disk accepts anything. That takes two lost disks.

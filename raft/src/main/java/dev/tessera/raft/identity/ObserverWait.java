@@ -4,10 +4,9 @@ import dev.tessera.rpc.RpcException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a restarted node has heard enough from its {@link DisklessObserver}s: one that saw
- * its earlier run has responded, or else at least half of them and every one that accepts
- * connections. The others may be partitioned, but requiring all would stop a cluster that restarts
- * with one dead machine. Thread-safe.
+ * Decides when a restarted node has heard enough from its {@link DisklessObserver}s. Half of them
+ * must respond; requiring all would stop a cluster that restarts with one dead machine. Unless one
+ * saw the node's earlier run, so must each one that accepts connections. Thread-safe.
  */
 final class ObserverWait {
   /**
@@ -39,6 +38,6 @@ final class ObserverWait {
     boolean hasQuorum = responseCount > 0 && responseCount >= failureCount;
     responseCount = 0;
     failureCount = 0;
-    return sawEarlierGeneration || (hasQuorum && remainingRoundCount == 0);
+    return hasQuorum && (sawEarlierGeneration || remainingRoundCount == 0);
   }
 }
