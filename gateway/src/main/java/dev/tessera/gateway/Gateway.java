@@ -10,6 +10,7 @@ import dev.tessera.gateway.transfer.TransferBudgets;
 import dev.tessera.gateway.transfer.TransferResources;
 import dev.tessera.gateway.warmup.WarmUp;
 import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.rpc.netty.BusyClock;
 import dev.tessera.rpc.netty.EventLoops;
 import dev.tessera.rpc.netty.NettyScheduler;
 import dev.tessera.s3.server.S3Server;
@@ -190,6 +191,7 @@ public final class Gateway implements AutoCloseable {
         serverSettings,
         loops,
         EventLoops.getServerChannelType(),
+        () -> BusyClock.getCurrent()::getNanos,
         loop -> {
           Backends backends = backendsOfLoop.apply(loop);
           return new Dispatcher(

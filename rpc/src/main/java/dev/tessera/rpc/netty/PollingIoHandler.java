@@ -21,24 +21,6 @@ final class PollingIoHandler implements IoHandler {
   /** Polling pays from this many events. */
   private static final long MIN_EVENTS_PER_PERIOD = 3;
 
-  private static final IoHandlerContext NON_BLOCKING =
-      new IoHandlerContext() {
-        @Override
-        public boolean canBlock() {
-          return false;
-        }
-
-        @Override
-        public long delayNanos(long currentTimeNanos) {
-          return 0;
-        }
-
-        @Override
-        public long deadlineNanos() {
-          return 0;
-        }
-      };
-
   private final IoHandler delegate;
   private final IntSupplier pacingLevel;
   private long periodNanos;
@@ -64,9 +46,13 @@ final class PollingIoHandler implements IoHandler {
       windowEventCount = 0;
     }
     long sleepNanos = polling && context.canBlock() ? Math.max(0, nextPollNanos - nowNanos) : 0;
+    BusyClock clock = BusyClock.getCurrent();
+    clock.finishInterval(nowNanos);
     LockSupport.parkNanos(sleepNanos);
     nextPollNanos = nowNanos + sleepNanos + periodNanos;
-    int eventCount = delegate.run(polling ? NON_BLOCKING : context);
+    Iteration iteration = new Iteration(context, polling);
+    int eventCount = delegate.run(iteration);
+    clock.startInterval(System.nanoTime() - iteration.activeNanos);
     windowEventCount += eventCount;
     return eventCount;
   }
@@ -99,5 +85,42 @@ final class PollingIoHandler implements IoHandler {
   @Override
   public boolean isCompatible(Class<? extends IoHandle> handleType) {
     return delegate.isCompatible(handleType);
+  }
+
+  /** The context of one call of the delegate, which must not block if {@code isPolling}. */
+  private static final class Iteration implements IoHandlerContext {
+    private final IoHandlerContext context;
+    private final boolean isPolling;
+    private long activeNanos;
+
+    Iteration(IoHandlerContext context, boolean isPolling) {
+      this.context = context;
+      this.isPolling = isPolling;
+    }
+
+    @Override
+    public boolean canBlock() {
+      return !isPolling && context.canBlock();
+    }
+
+    @Override
+    public long delayNanos(long currentTimeNanos) {
+      return isPolling ? 0 : context.delayNanos(currentTimeNanos);
+    }
+
+    @Override
+    public long deadlineNanos() {
+      return isPolling ? 0 : context.deadlineNanos();
+    }
+
+    @Override
+    public boolean shouldReportActiveIoTime() {
+      return true;
+    }
+
+    @Override
+    public void reportActiveIoTime(long nanos) {
+      activeNanos = nanos;
+    }
   }
 }

@@ -3,10 +3,13 @@ package dev.tessera.rpc.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class PollingIoHandlerTest {
@@ -56,6 +59,24 @@ class PollingIoHandlerTest {
           }
         });
     return blocked;
+  }
+
+  @Test
+  void countsATaskAsBusyWhileItUsesNoCpuTime() throws Exception {
+    EventLoopGroup loops = EventLoops.createPollingGroup("test", 1);
+    try {
+      Duration duration = Duration.ofMillis(500);
+      BusyClock clock =
+          loops
+              .submit(() -> {
+                Thread.sleep(duration);
+                return BusyClock.getCurrent();
+              })
+              .get();
+      await().until(() -> clock.getNanos() >= duration.toNanos());
+    } finally {
+      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
+    }
   }
 
   @Test

@@ -397,6 +397,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
             new RequestBody(this, request, wireLength, channel.alloc()),
             loop.createRequestId());
     exchange = started;
+    if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
+      loop.countWrite();
+    }
     if (rejection == null) {
       loop.handler.handleRequest(started);
     } else {

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.HexFormat;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /** What the connections of one event loop share. */
 final class LoopState {
@@ -17,16 +18,17 @@ final class LoopState {
   final RequestHandler handler;
   final EventLoop eventLoop;
   final int index;
-  final long threadId = Thread.currentThread().threadId();
+  final LongSupplier busyNanos;
   private final AtomicLong requestCount = new AtomicLong();
+  private final AtomicLong writeCount = new AtomicLong();
   private final AtomicLong finishedCount = new AtomicLong();
   private final long firstRequestId = new SecureRandom().nextLong();
   private final Queue<Channel> unflushedChannels = new ArrayDeque<>();
   private long dateSeconds;
   private AsciiString date = AsciiString.EMPTY_STRING;
 
-  /** Call this on {@code eventLoop}. */
-  LoopState(RequestHandler handler, EventLoop eventLoop, int index) {
+  LoopState(RequestHandler handler, EventLoop eventLoop, int index, LongSupplier busyNanos) {
+    this.busyNanos = busyNanos;
     this.eventLoop = eventLoop;
     this.index = index;
     this.handler = handler;
@@ -50,6 +52,15 @@ final class LoopState {
     for (Channel channel; (channel = unflushedChannels.poll()) != null; ) {
       channel.flush();
     }
+  }
+
+  void countWrite() {
+    writeCount.setOpaque(writeCount.getPlain() + 1);
+  }
+
+  /** Callable from any thread. */
+  long getWriteCount() {
+    return writeCount.getOpaque();
   }
 
   void countFinishedRequest() {

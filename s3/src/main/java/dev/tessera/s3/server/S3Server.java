@@ -24,6 +24,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts HTTP connections, and gives each one to the handler of its event loop. */
@@ -64,12 +66,15 @@ public final class S3Server implements AutoCloseable {
   /**
    * Binds the listen address. It blocks, so it must not run on one of {@code loops}.
    *
+   * @param busyClockFactory called once on each event loop; its result returns the nanoseconds in
+   *     which that loop has had work
    * @param handlerFactory called once on each event loop
    */
   public S3Server(
       ServerSettings settings,
       EventLoopGroup loops,
       Class<? extends ServerChannel> channelType,
+      Supplier<LongSupplier> busyClockFactory,
       Function<EventLoop, RequestHandler> handlerFactory) {
     this.settings = settings;
     this.loops = loops;
@@ -81,7 +86,9 @@ public final class S3Server implements AutoCloseable {
       EventLoop eventLoop = (EventLoop) loop;
       int index = loopStates.size();
       loopStates.add(
-          loop.submit(() -> new LoopState(handlerFactory.apply(eventLoop), eventLoop, index))
+          loop.submit(() ->
+                  new LoopState(
+                      handlerFactory.apply(eventLoop), eventLoop, index, busyClockFactory.get()))
               .syncUninterruptibly()
               .getNow());
     }

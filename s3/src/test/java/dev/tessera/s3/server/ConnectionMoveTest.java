@@ -48,7 +48,7 @@ class ConnectionMoveTest {
     for (var executor : loops) {
       EventLoop loop = (EventLoop) executor;
       states.add(
-          loop.submit(() -> new LoopState(new Handler(loop), loop, states.size()))
+          loop.submit(() -> new LoopState(new Handler(loop), loop, states.size(), () -> 0))
               .syncUninterruptibly()
               .getNow());
     }

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LoopBalancerTest {
   private static final int LOOP_COUNT = 8;
 
   private final LoopBalancer balancer = new LoopBalancer(LOOP_COUNT);
   private int pendingCount = 120;
+  private long requestsPerSecond = 20_000;
+  private long writesPerSecond = 2_000;
 
   @Test
   void usesAsFewLoopsAsTheLoadNeeds() {
@@ -27,29 +31,43 @@ class LoopBalancerTest {
   }
 
   @Test
-  void leavesAFewClientsOnAllLoops() {
+  void doesNotPaceAFewClientsAmongIdleConnections() {
     runLoad(1.0, 1_000, 200);
     pendingCount = 64;
     runLoad(1.0, 1_000, 60);
     assertThat(balancer.getPacingLevel()).isZero();
-    assertThat(countActiveLoops()).isEqualTo(LOOP_COUNT);
+    assertThat(countActiveLoops()).isEqualTo(2);
   }
 
-  @Test
-  void pacesAClosedLoopOnlyWhileItIsShortOfCpu() {
-    runLoad(1.0, 1_000, 200);
-    pendingCount = 950;
-    runLoad(1.0, 1_000, 20);
-    assertThat(balancer.getPacingLevel()).isZero();
-    assertThat(countActiveLoops()).isEqualTo(LOOP_COUNT);
-
-    runLoad(7.0, 1_000, 1);
-    assertThat(balancer.getPacingLevel()).isOne();
+  /** The main mix's rows are measurements of one of two gateways. */
+  @ParameterizedTest
+  @CsvSource({
+    "closed loop of 192, 28000, 2800, 240, 84, false",
+    "closed loop of 512, 48000, 4800, 592, 215, false",
+    "closed loop of 4096, 100000, 10000, 4208, 1642, true",
+    "open loop at 50000/s, 25000, 2500, 2463, 90, true",
+    "open loop at 120000/s, 60000, 6000, 3355, 687, true",
+    "bulk upload, 10000, 10000, 450, 250, false"
+  })
+  void pacesOnlyIfTheDelayIsShortForTheConnections(
+      String load,
+      long requestRate,
+      long writeRate,
+      int connectionCount,
+      int meanPendingCount,
+      boolean isPaced) {
+    requestsPerSecond = requestRate;
+    writesPerSecond = writeRate;
+    pendingCount = meanPendingCount;
+    for (double coreCount : new double[] {2, 7}) {
+      runLoad(coreCount, connectionCount, 20);
+      assertThat(balancer.getPacingLevel() > 0).as(load).isEqualTo(isPaced);
+    }
   }
 
   @Test
   void isNotBusyWithOneClientAmongIdleConnections() {
-    balancer.addSample(new LoopBalancer.Sample(new double[LOOP_COUNT], 2_000, 10_000, 1));
+    balancer.addSample(new LoopBalancer.Sample(new double[LOOP_COUNT], 2_000, 0, 10_000, 1));
     assertThat(balancer.getPacingLevel()).isZero();
   }
 
@@ -62,7 +80,8 @@ class LoopBalancerTest {
               .mapToDouble(index -> index < activeCount ? Math.min(1, coreCount / activeCount) : 0)
               .toArray();
       balancer.addSample(
-          new LoopBalancer.Sample(utilizations, 20_000, connectionCount, pendingCount));
+          new LoopBalancer.Sample(
+              utilizations, requestsPerSecond, writesPerSecond, connectionCount, pendingCount));
     }
   }
 
