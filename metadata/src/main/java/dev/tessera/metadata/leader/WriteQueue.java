@@ -8,7 +8,9 @@ import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.rpc.RpcException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,9 +24,19 @@ final class WriteQueue {
   record PendingWrite(WriteRequest request, CompletableFuture<WriteResult> result) {}
 
   private final Queue<PendingWrite> writes = new ArrayDeque<>();
+  private final Map<WriteRequest.Id, CompletableFuture<WriteResult>> pendingResults =
+      new HashMap<>();
   private int queuedBytes;
 
+  /**
+   * A repetition of a request that has no result yet shares that result. Gateways hedge slow
+   * requests, which would otherwise double the work of a leader that is already behind.
+   */
   CompletableFuture<WriteResult> addRequest(WriteRequest request) {
+    CompletableFuture<WriteResult> pendingResult = pendingResults.get(request.id());
+    if (pendingResult != null) {
+      return pendingResult;
+    }
     if (queuedBytes >= MAX_QUEUED_BYTES) {
       return failedFuture(
           new RpcException(
@@ -33,6 +45,8 @@ final class WriteQueue {
     }
     PendingWrite write = new PendingWrite(request, new CompletableFuture<>());
     writes.add(write);
+    pendingResults.put(request.id(), write.result());
+    write.result().whenComplete((_, _) -> pendingResults.remove(request.id()));
     queuedBytes += estimateBytes(request);
     return write.result();
   }

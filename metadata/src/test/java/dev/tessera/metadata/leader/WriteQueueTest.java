@@ -1,0 +1,35 @@
+package dev.tessera.metadata.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.metadata.leader.WriteQueue.PendingWrite;
+import dev.tessera.protocol.metadata.WriteRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WriteQueueTest {
+  private final WriteQueue queue = new WriteQueue();
+
+  @Test
+  void queuesARepeatedRequestOnlyAfterItsResult() {
+    var first = queue.addRequest(createRequest(1));
+    var whileQueued = queue.addRequest(createRequest(1));
+    var other = queue.addRequest(createRequest(2));
+    List<PendingWrite> batch = queue.takeBatch();
+    assertThat(batch).map(write -> write.request().id().sequence()).containsExactly(1L, 2L);
+
+    var whileProposed = queue.addRequest(createRequest(1));
+    assertThat(queue.isEmpty()).isTrue();
+
+    WriteQueue.failWrites(batch.subList(0, 1), "The proposal failed");
+    assertThat(List.of(first, whileQueued, whileProposed))
+        .allMatch(result -> result.isCompletedExceptionally());
+    assertThat(other).isNotDone();
+    assertThat(queue.addRequest(createRequest(1))).isNotDone();
+    assertThat(queue.takeBatch()).hasSize(1);
+  }
+
+  private static WriteRequest createRequest(long sequence) {
+    return new WriteRequest(1, new WriteRequest.Id(7, sequence), 5_000, List.of());
+  }
+}
