@@ -78,7 +78,10 @@ public final class Gateway implements AutoCloseable {
     this.accessKeys = accessKeys;
     this.metrics = metrics;
     Admission.GatewayLoad load = new Admission.GatewayLoad();
-    this.admissionFactory = loop -> new Admission(new NettyScheduler(loop), load, metrics);
+    this.admissionFactory =
+        loop ->
+            new Admission(
+                new NettyScheduler(loop), BusyClock.getCurrent()::getNanos, load, metrics);
   }
 
   /** For tests. Call it before {@link #start}. */

@@ -246,7 +246,7 @@ final class FakeMetadata {
   /** Returns an admission that follows {@code admitting}, and reports to {@code beforeWait}. */
   Admission createAdmission(EventLoop loop) {
     return new Admission(
-        new NettyScheduler(loop), new Admission.GatewayLoad(), new SimpleMeterRegistry()) {
+        new NettyScheduler(loop), () -> 0, new Admission.GatewayLoad(), new SimpleMeterRegistry()) {
       @Override
       public WritePermit admitWrite(ObjectKey key) {
         return !admitting

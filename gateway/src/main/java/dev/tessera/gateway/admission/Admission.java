@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  *       prefix does not get the others shed.
  *   <li>The reads that wait for their metadata.
  * </ul>
+ *
+ * <p>The last two do not apply on a saturated event loop. A rejection costs it nearly as much as a
+ * response, and is retried, so shedding would replace most responses by rejections.
  */
 public class Admission {
   private static final long WINDOW_MILLIS = 100;
@@ -54,6 +58,8 @@ public class Admission {
   /** The last two limits apply only above this count, which exempts closed loops and bulk loads. */
   static final int MIN_GATEWAY_LIMIT = 4_096;
 
+  private static final double SATURATED_UTILIZATION = 0.9;
+
   private static final class PrefixLoad {
     private int writeCount;
     private int waitCount;
@@ -75,6 +81,7 @@ public class Admission {
   }
 
   private final Scheduler scheduler;
+  private final LongSupplier busyClock;
   private final GatewayLoad gatewayLoad;
   private final Counter shedWrites;
   private final Counter shedReads;
@@ -91,11 +98,20 @@ public class Admission {
   private final Map<Integer, PrefixLoad> loadsByHash = new HashMap<>();
 
   private long windowStartMillis;
+  private long windowStartBusyNanos;
+  private boolean isLoopSaturated;
   private int totalWaitCount;
   private int readCount;
 
-  /** All event loops of a gateway share {@code gatewayLoad}. */
-  public Admission(Scheduler scheduler, GatewayLoad gatewayLoad, MeterRegistry metrics) {
+  /**
+   * All event loops of a gateway share {@code gatewayLoad}.
+   *
+   * @param busyClock returns the nanoseconds in which the event loop has had work
+   */
+  public Admission(
+      Scheduler scheduler, LongSupplier busyClock, GatewayLoad gatewayLoad, MeterRegistry metrics) {
+    this.busyClock = busyClock;
+    this.windowStartBusyNanos = busyClock.getAsLong();
     this.gatewayLoad = gatewayLoad;
     this.shedReads = metrics.counter("tessera.reads.shed");
     this.scheduler = scheduler;
@@ -106,7 +122,7 @@ public class Admission {
   /** Starts {@code read}, or fails with {@code SlowDown} if it is shed. */
   public <T> CompletableFuture<T> runRead(Supplier<CompletableFuture<T>> read) {
     long startMillis = advanceWindow();
-    if (readLimit.isReachedBy(readCount) && gatewayLoad.readCount.sum() >= MIN_GATEWAY_LIMIT) {
+    if (readLimit.isReachedBy(readCount) && allowsShedding(gatewayLoad.readCount)) {
       shedReads.increment();
       return CompletableFuture.failedFuture(
           S3Error.SLOW_DOWN.withMessage("Reduce the request rate."));
@@ -130,14 +146,17 @@ public class Admission {
     boolean hot = Math.max(++load.offeredCount, load.previousOfferedCount) > HOT_WRITES_PER_WINDOW;
     boolean writeLimitReached = writeLimit.isReachedBy(load.writeCount);
     boolean totalLimitReached =
-        totalWaitLimit.isReachedBy(totalWaitCount)
-            && gatewayLoad.totalWaitCount.sum() >= MIN_GATEWAY_LIMIT;
+        totalWaitLimit.isReachedBy(totalWaitCount) && allowsShedding(gatewayLoad.totalWaitCount);
     if (waitLimit.isReachedBy(load.waitCount) || (hot && writeLimitReached) || totalLimitReached) {
       shedWrites.increment();
       return null;
     }
     load.writeCount++;
     return new Permit(load, hot, nowMillis);
+  }
+
+  private boolean allowsShedding(LongAdder gatewayWaitCount) {
+    return !isLoopSaturated && gatewayWaitCount.sum() >= MIN_GATEWAY_LIMIT;
   }
 
   private void addReads(int count) {
@@ -156,6 +175,9 @@ public class Admission {
     if (nowMillis - windowStartMillis >= WINDOW_MILLIS) {
       List.of(writeLimit, waitLimit, totalWaitLimit, readLimit).forEach(InFlightLimit::startWindow);
       loadsByHash.values().removeIf(load -> !load.startWindow());
+      long busyNanos = busyClock.getAsLong() - windowStartBusyNanos;
+      isLoopSaturated = busyNanos / 1e6 > SATURATED_UTILIZATION * (nowMillis - windowStartMillis);
+      windowStartBusyNanos += busyNanos;
       windowStartMillis = nowMillis;
     }
     return nowMillis;

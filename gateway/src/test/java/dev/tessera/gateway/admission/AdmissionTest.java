@@ -35,6 +35,7 @@ class AdmissionTest {
               throw new AssertionError("unexpected task");
             }
           },
+          () -> 0,
           new Admission.GatewayLoad(),
           new SimpleMeterRegistry());
 

@@ -33,11 +33,14 @@ class ClusterOverloadTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final Queue<CompletableFuture<Boolean>> backlog = new ArrayDeque<>();
   private final Admission.GatewayLoad gatewayLoad = new Admission.GatewayLoad();
+  private long busyNanos;
   private final List<Admission> loops =
-      Stream.generate(() -> new Admission(scheduler, gatewayLoad, new SimpleMeterRegistry()))
+      Stream.generate(() ->
+              new Admission(scheduler, () -> busyNanos, gatewayLoad, new SimpleMeterRegistry()))
           .limit(LOOP_COUNT)
           .toList();
   private int activeLoopCount = LOOP_COUNT;
+  private long busyNanosPerMilli = 700_000;
   private int shedCount;
   private int finishedCount;
   private long longestMillis;
@@ -55,6 +58,18 @@ class ClusterOverloadTest {
     runLoad(type, 1_000, () -> CAPACITY_PER_MILLI * 2 / 3, CAPACITY_PER_MILLI);
     assertThat(shedCount).isZero();
     assertThat(longestMillis).isLessThan(10);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shedsOnlyWhileTheEventLoopsHaveIdleTime(RequestType type) {
+    busyNanosPerMilli = 1_000_000;
+    runLoad(type, 3_000, () -> 12_000 - backlog.size(), CAPACITY_PER_MILLI);
+    assertThat(shedCount).isZero();
+
+    busyNanosPerMilli = 700_000;
+    runLoad(type, 1_000, () -> 12_000 - backlog.size(), CAPACITY_PER_MILLI);
+    assertThat(backlog).hasSizeLessThanOrEqualTo(Admission.MIN_GATEWAY_LIMIT);
   }
 
   @ParameterizedTest
@@ -117,6 +132,7 @@ class ClusterOverloadTest {
     longestMillis = 0;
     for (int step = 0; step < durationMillis; step++) {
       scheduler.advanceClock(1);
+      busyNanos += busyNanosPerMilli;
       for (int count = 0; count < finishedPerMilli && !backlog.isEmpty(); count++) {
         backlog.remove().complete(true);
       }

@@ -57,7 +57,8 @@ class FleetAdmissionTest {
   private void createLoops(int count) {
     loops =
         Stream.generate(() ->
-                new Admission(scheduler, new Admission.GatewayLoad(), new SimpleMeterRegistry()))
+                new Admission(
+                    scheduler, () -> 0, new Admission.GatewayLoad(), new SimpleMeterRegistry()))
             .limit(count)
             .toList();
   }
