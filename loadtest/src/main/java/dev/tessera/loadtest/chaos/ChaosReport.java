@@ -4,6 +4,7 @@ import dev.tessera.loadtest.bench.BenchReport;
 import dev.tessera.loadtest.bench.Session;
 import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.driver.PhaseReport;
+import dev.tessera.loadtest.workload.WriteOverlap;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -121,7 +122,7 @@ public record ChaosReport(
   /** Prints the faults and the verdicts as text. */
   public void print(PrintWriter output) {
     output.printf(
-        "%n%-27s %10s %7s %7s %12s %11s %7s %10s %11s %12s %8s  %s%n",
+        "%n%-27s %10s %7s %7s %12s %11s %7s %10s %11s %12s %8s %12s %12s %12s  %s%n",
         "fault",
         "outage ms",
         "reads",
@@ -133,11 +134,14 @@ public record ChaosReport(
         "late writes",
         "stolen cores",
         "fsync ms",
+        "no write",
+        "after write",
+        "during write",
         "nodes");
     for (FaultReport fault : faults) {
       output.println(
           format(
-              "%-27s %,10.0f %,7.0f %,7.0f %,12.0f %11.1f %7d %10d %11d %12.1f %,8.0f  %s",
+              "%-27s %,10.0f %,7.0f %,7.0f %,12.0f %11.1f %7d %10d %11d %12.1f %,8.0f %12s %12s %12s  %s",
               fault.fault().getLabel(),
               fault.outageMillis(),
               fault.readOutageMillis(),
@@ -149,6 +153,9 @@ public record ChaosReport(
               fault.lateWrites(),
               fault.stolenCores(),
               fault.longestSyncMillis(),
+              fault.describeReads(WriteOverlap.NONE),
+              fault.describeReads(WriteOverlap.RECENT),
+              fault.describeReads(WriteOverlap.IN_FLIGHT),
               fault.describeTarget()));
     }
     if (rangeMoves > 0) {

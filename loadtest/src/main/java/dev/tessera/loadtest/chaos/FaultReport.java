@@ -2,8 +2,12 @@ package dev.tessera.loadtest.chaos;
 
 import dev.tessera.loadtest.bench.BenchReport;
 import dev.tessera.loadtest.driver.PhaseReport;
+import dev.tessera.loadtest.driver.ReadOutage;
 import dev.tessera.loadtest.driver.TrafficReport.Sample;
+import dev.tessera.loadtest.workload.WriteOverlap;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param outageMillis the longest time that a request took before the next fault, retries included
  * @param outageBeforeHealMillis the same, until the nodes were resumed or restarted
  * @param readOutageMillis {@code outageMillis} of the reads alone
+ * @param readOutages the same, by the reads' relation to writes of their keys
  * @param writeOutageMillis {@code outageMillis} of the writes alone
  * @param lateWrites the late writes that the client gave up before the next fault, whenever they
  *     were seen
@@ -28,6 +33,7 @@ public record FaultReport(
     double outageMillis,
     double outageBeforeHealMillis,
     double readOutageMillis,
+    Map<WriteOverlap, ReadOutage> readOutages,
     double writeOutageMillis,
     long failedRequests,
     long violations,
@@ -48,6 +54,19 @@ public record FaultReport(
             .toList();
     List<Sample> samples =
         laterSamples.stream().filter(sample -> sample.endSeconds() <= endSeconds).toList();
+    Map<WriteOverlap, ReadOutage> readOutages = new EnumMap<>(WriteOverlap.class);
+    for (WriteOverlap overlap : WriteOverlap.values()) {
+      readOutages.put(
+          overlap,
+          new ReadOutage(
+              findLongestMillis(
+                  laterSamples,
+                  endSeconds,
+                  sample -> sample.getReadOutage(overlap).longestMillis()),
+              samples.stream()
+                  .mapToLong(sample -> sample.getReadOutage(overlap).slowCount())
+                  .sum()));
+    }
     return new FaultReport(
         injection.fault(),
         injection.nodes(),
@@ -64,6 +83,7 @@ public record FaultReport(
                 .orElse(0),
             findLongestMillis(laterSamples, healSeconds, Sample::longestMillis)),
         findLongestMillis(laterSamples, endSeconds, Sample::longestReadMillis),
+        readOutages,
         findLongestMillis(laterSamples, endSeconds, Sample::longestWriteMillis),
         samples.stream().mapToLong(Sample::failed).sum(),
         injection.violations(),
@@ -75,6 +95,11 @@ public record FaultReport(
             .sum(),
         injection.stolenCores(),
         injection.longestSyncMillis());
+  }
+
+  String describeReads(WriteOverlap overlap) {
+    ReadOutage outage = readOutages.getOrDefault(overlap, ReadOutage.NONE);
+    return ChaosReport.format("%,.0f (%d)", outage.longestMillis(), outage.slowCount());
   }
 
   String describeTarget() {

@@ -28,6 +28,10 @@ public final class KeyState {
     return (state & 1) == 1;
   }
 
+  public static boolean hasPendingWrite(long state) {
+    return hasFlag(state, PUT_PENDING | DELETE_PENDING);
+  }
+
   /** Returns the version that the next or the pending PUT writes. */
   public static int getNextPutVersion(long state) {
     return (getAcknowledgedVersion(state) + 1) | 1;

@@ -63,7 +63,7 @@ public final class KeyTable {
 
   private boolean tryBeginWrite(int key, long pendingFlag) {
     long state = getState(key);
-    return !KeyState.hasFlag(state, KeyState.PUT_PENDING | KeyState.DELETE_PENDING)
+    return !KeyState.hasPendingWrite(state)
         && (pendingFlag == KeyState.PUT_PENDING || KeyState.isPresent(state))
         && getPage(key).compareAndSet(getOffset(key), state, state | pendingFlag);
   }

@@ -1,6 +1,7 @@
 package dev.tessera.loadtest.driver;
 
 import dev.tessera.loadtest.workload.Operation;
+import dev.tessera.loadtest.workload.WriteOverlap;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,6 +31,7 @@ final class Statistics {
   /** From the intended start of an open-loop read until the generator sends it. */
   final Histogram readSendDelayMicros = new Histogram(SIGNIFICANT_DIGITS);
 
+  final Map<WriteOverlap, ReadOutage> readOutages = new EnumMap<>(WriteOverlap.class);
   long longestReadNanos;
   long longestWriteNanos;
 
@@ -60,6 +62,8 @@ final class Statistics {
   void add(Statistics other) {
     other.operations.forEach((operation, statistics) -> getOperation(operation).add(statistics));
     other.failedAttempts.forEach((result, count) -> failedAttempts.merge(result, count, Long::sum));
+    other.readOutages.forEach(
+        (overlap, outage) -> readOutages.merge(overlap, outage, ReadOutage::mergeWith));
     longestReadNanos = Math.max(longestReadNanos, other.longestReadNanos);
     longestWriteNanos = Math.max(longestWriteNanos, other.longestWriteNanos);
     readSendDelayMicros.add(other.readSendDelayMicros);

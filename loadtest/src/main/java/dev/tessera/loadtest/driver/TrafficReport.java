@@ -1,5 +1,6 @@
 package dev.tessera.loadtest.driver;
 
+import dev.tessera.loadtest.workload.WriteOverlap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +73,8 @@ public record TrafficReport(
       double p99Millis,
       double longestMillis,
       double longestReadMillis,
-      double longestWriteMillis) {
+      double longestWriteMillis,
+      Map<WriteOverlap, ReadOutage> readOutages) {
     static Sample of(Statistics statistics, double startSeconds, double endSeconds) {
       Statistics.OperationStatistics sum = statistics.sumOperations();
       return new Sample(
@@ -85,7 +87,12 @@ public record TrafficReport(
           getMillis(sum.latencyMicros, 99),
           statistics.getLongestMillis(),
           statistics.longestReadNanos / 1e6,
-          statistics.longestWriteNanos / 1e6);
+          statistics.longestWriteNanos / 1e6,
+          statistics.readOutages);
+    }
+
+    public ReadOutage getReadOutage(WriteOverlap overlap) {
+      return readOutages.getOrDefault(overlap, ReadOutage.NONE);
     }
 
     public double computeRate() {

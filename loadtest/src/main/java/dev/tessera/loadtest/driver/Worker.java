@@ -193,6 +193,12 @@ final class Worker {
     long latencyNanos = Math.min(nowNanos - intendedStartNanos, nowNanos - scheduleStartNanos);
     if (request.isRead()) {
       statistics.longestReadNanos = Math.max(statistics.longestReadNanos, latencyNanos);
+      if (isOpenLoop && latencyNanos >= ReadOutage.MIN_NANOS) {
+        statistics.readOutages.merge(
+            request.findWriteOverlap(intendedStartNanos),
+            ReadOutage.of(latencyNanos),
+            ReadOutage::mergeWith);
+      }
     } else {
       statistics.longestWriteNanos = Math.max(statistics.longestWriteNanos, latencyNanos);
     }

@@ -49,6 +49,7 @@ public final class DataSet {
   private final int deletedKeyThreshold;
   private final ArrayBlockingQueue<Integer> deletedKeys;
   private final AtomicIntegerArray recentWrites = new AtomicIntegerArray(RECENT_WRITE_COUNT);
+  private final WriteTimes writeTimes = new WriteTimes();
   private final AtomicLong writeCount = new AtomicLong();
 
   public DataSet(DataSetSpec spec, Findings findings) {
@@ -136,7 +137,21 @@ public final class DataSet {
     return recentWrites.get((int) ((count - 1 - age) % RECENT_WRITE_COUNT));
   }
 
+  /** Classifies a read of {@code readKeyCount} consecutive keys that has just ended. */
+  WriteOverlap findWriteOverlap(int firstKey, int readKeyCount, long startNanos) {
+    WriteOverlap closest = WriteOverlap.NONE;
+    for (int key = firstKey; key < firstKey + readKeyCount; key++) {
+      WriteOverlap overlap =
+          KeyState.hasPendingWrite(table.getState(key))
+              ? WriteOverlap.IN_FLIGHT
+              : writeTimes.findOverlap(key, startNanos / 1_000_000);
+      closest = overlap.compareTo(closest) > 0 ? overlap : closest;
+    }
+    return closest;
+  }
+
   void recordWrite(int key) {
+    writeTimes.recordWrite(key, System.nanoTime() / 1_000_000);
     recentWrites.set((int) (writeCount.getAndIncrement() % RECENT_WRITE_COUNT), key);
     queueIfDeleted(key);
   }

@@ -95,6 +95,11 @@ final class ListRequest implements Request {
   }
 
   @Override
+  public WriteOverlap findWriteOverlap(long startNanos) {
+    return dataSet.findWriteOverlap(firstKey, startStates.length, startNanos);
+  }
+
+  @Override
   public String getName() {
     return dataSet.catalog.formatPrefix(firstKey);
   }

@@ -96,6 +96,11 @@ final class ReadRequest implements Request {
   }
 
   @Override
+  public WriteOverlap findWriteOverlap(long startNanos) {
+    return dataSet.findWriteOverlap(key, 1, startNanos);
+  }
+
+  @Override
   public String getName() {
     return dataSet.catalog.formatName(key);
   }

@@ -14,6 +14,11 @@ public interface Request extends Call {
   /** Returns the key or prefix. */
   String getName();
 
+  /** Classifies a read that has just ended. {@code startNanos} is its intended start. */
+  default WriteOverlap findWriteOverlap(long startNanos) {
+    return WriteOverlap.NONE;
+  }
+
   /** Returns the object bytes that the request transferred. */
   default long getByteCount() {
     return 0;

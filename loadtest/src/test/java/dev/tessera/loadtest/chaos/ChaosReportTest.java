@@ -121,7 +121,8 @@ class ChaosReportTest {
                     1,
                     longestMillisBySecond.getOrDefault(second, 1.0),
                     0,
-                    0))
+                    0,
+                    Map.of()))
             .toList();
     List<TrafficReport> traffic =
         List.of(
