@@ -17,6 +17,7 @@ import dev.tessera.protocol.metadata.MetadataRpc.EpochStatus;
 import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.raft.StateMachine;
 import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -93,6 +94,15 @@ public final class GroupReplica {
           RpcException.Code.UNAVAILABLE, "This node does not lead groupId=" + groupId);
     }
     return current;
+  }
+
+  /**
+   * Returns Raft's leader, which queues writes even before its epoch opens, or else the epoch's.
+   */
+  NodeRef findLeaderNode() {
+    ReplicatedLog<ApplyResult> currentLog = log;
+    NodeRef raftLeader = currentLog == null ? null : currentLog.getLeader();
+    return raftLeader == null ? getRecord().leader() : raftLeader;
   }
 
   boolean isLeading() {

@@ -47,7 +47,6 @@ public final class MetadataService {
   private static final long CHECK_PERIOD_MILLIS = 100;
   private static final long CHANGE_LOG_WAIT_MILLIS = 300;
   private static final long SIZE_PERIOD_MILLIS = 2_000;
-  private static final long RELAY_TIMEOUT_MILLIS = 500;
 
   private final NodeContext node;
   private final Counter metadataReads;
@@ -285,7 +284,7 @@ public final class MetadataService {
 
   private <Q, R> CompletableFuture<R> relayToLeader(
       int groupId, RpcMethod<Q, R> method, Q request) {
-    NodeRef leader = getReplica(groupId).getRecord().leader();
+    NodeRef leader = getReplica(groupId).findLeaderNode();
     if (leader.id() == 0) {
       throw new RpcException(
           RpcException.Code.UNAVAILABLE,
@@ -301,7 +300,11 @@ public final class MetadataService {
   private <Q, R> CompletableFuture<R> forwardCall(
       NodeRef target, RpcMethod<Q, R> method, Q request) {
     return node.rpc()
-        .call(target.address(), method, request, RELAY_TIMEOUT_MILLIS)
+        .call(
+            target.address(),
+            method,
+            request,
+            node.rpc().getFailureDetector().getCallTimeoutMillis())
         .exceptionally(failure -> {
           throw new RpcException(
               RpcException.Code.UNAVAILABLE, "The relayed call failed: " + failure.getMessage());

@@ -12,8 +12,24 @@ public interface FailureDetector {
   /** Suspects nobody. */
   FailureDetector NONE = _ -> false;
 
+  /** The value of {@link #getCallTimeoutMillis} unless this process is starved of CPU time. */
+  long MIN_CALL_TIMEOUT_MILLIS = 500;
+
   /** Returns whether {@code address} is suspected. An unknown peer is not. Sends nothing. */
   boolean isSuspected(String address);
+
+  /**
+   * Returns the time to add to any timeout that replaces a leader or a witness. It is 0 unless this
+   * process has recently waited for a CPU, as its peers then probably do too.
+   */
+  default long getStarvationMarginMillis() {
+    return 0;
+  }
+
+  /** Returns the timeout of a call that needs no disk, for a peer that is not suspected. */
+  default long getCallTimeoutMillis() {
+    return MIN_CALL_TIMEOUT_MILLIS + getStarvationMarginMillis();
+  }
 
   /**
    * Returns the suspected addresses that have been silent for {@code minSilenceMillis}, in

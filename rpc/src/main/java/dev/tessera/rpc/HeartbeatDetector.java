@@ -29,7 +29,7 @@ public final class HeartbeatDetector implements FailureDetector {
       RpcMethod.of(0, "rpc.heartbeat", Empty.class, Empty.class);
 
   static final long TICK_MILLIS = 25;
-  static final long MIN_TIMEOUT_MILLIS = 150;
+  static final long MIN_TIMEOUT_MILLIS = 100;
 
   /** A longer delay is an outage, which predicts no further delays. */
   static final long MAX_TIMEOUT_MILLIS = 1_000;
@@ -48,9 +48,15 @@ public final class HeartbeatDetector implements FailureDetector {
   private static final double LATENESS_SMOOTHING = TICK_MILLIS / 5_000.0;
 
   /** A higher mean lateness shows that threads wait for cores, which prolongs every pause. */
-  private static final double NORMAL_LATENESS_MILLIS = 1;
+  private static final double NORMAL_LATENESS_MILLIS = 0.5;
 
   private static final int TIMEOUT_TO_LATENESS_RATIO = 200;
+
+  /** A call waits for more threads than a heartbeat does. */
+  private static final int MARGIN_TO_STARVATION_RATIO = 2;
+
+  /** A starved cluster must still fail over within 5 s. */
+  private static final double MAX_STARVATION_MILLIS = 2_000;
 
   private static final int SILENCE_TO_HEARTBEAT_PERIOD_RATIO = 4;
   private static final long MAX_HEARTBEAT_PERIOD_MILLIS = 250;
@@ -63,6 +69,9 @@ public final class HeartbeatDetector implements FailureDetector {
 
   /** Advances by {@link #TICK_MILLIS} per tick, however late the tick is. */
   private volatile long tickClockMillis;
+
+  /** What the delays of this process add to every peer's timeout. */
+  private volatile double starvationMillis;
 
   private long lastTickMillis;
   private double localDelayMillis;
@@ -111,6 +120,11 @@ public final class HeartbeatDetector implements FailureDetector {
   }
 
   @Override
+  public long getStarvationMarginMillis() {
+    return Math.round(MARGIN_TO_STARVATION_RATIO * starvationMillis);
+  }
+
+  @Override
   public List<String> listSuspectedAddresses(long minSilenceMillis) {
     return peers.values().stream()
         .filter(peer -> peer.isSuspected && peer.silenceMillis >= minSilenceMillis)
@@ -154,6 +168,13 @@ public final class HeartbeatDetector implements FailureDetector {
     localDelayMillis = updateDelay(localDelayMillis, latenessMillis);
     meanLatenessMillis +=
         LATENESS_SMOOTHING * (Math.min(latenessMillis, TICK_MILLIS) - meanLatenessMillis);
+    starvationMillis =
+        Math.clamp(
+            Math.max(
+                TIMEOUT_TO_LATENESS_RATIO * (meanLatenessMillis - NORMAL_LATENESS_MILLIS),
+                TIMEOUT_TO_DELAY_RATIO * localDelayMillis - MIN_TIMEOUT_MILLIS),
+            0,
+            MAX_STARVATION_MILLIS);
     lastTickMillis = nowMillis;
     long previousMillis = tickClockMillis;
     tickClockMillis = previousMillis + TICK_MILLIS;
@@ -164,7 +185,9 @@ public final class HeartbeatDetector implements FailureDetector {
   private static double updateDelay(double delayMillis, long sampleMillis) {
     return Math.max(
         delayMillis * DELAY_DECAY_PER_TICK,
-        sampleMillis < MAX_TIMEOUT_MILLIS ? (double) sampleMillis : 0);
+        sampleMillis < MAX_TIMEOUT_MILLIS
+            ? Math.min((double) sampleMillis, (double) MAX_TIMEOUT_MILLIS / TIMEOUT_TO_DELAY_RATIO)
+            : 0);
   }
 
   /** Times are on the tick clock. Plain fields are confined to the scheduler. */
@@ -254,16 +277,11 @@ public final class HeartbeatDetector implements FailureDetector {
 
     /** The first response also needs a handshake, possibly between two cold processes. */
     private double getTimeoutMillis() {
-      if (lastResponseMillis == NEVER) {
-        return (double) MAX_TIMEOUT_MILLIS;
-      }
-      double starvationMillis =
-          TIMEOUT_TO_LATENESS_RATIO * Math.max(0, meanLatenessMillis - NORMAL_LATENESS_MILLIS);
-      return Math.min(
-          (double) MAX_TIMEOUT_MILLIS,
-          Math.max(
-              MIN_TIMEOUT_MILLIS + starvationMillis,
-              TIMEOUT_TO_DELAY_RATIO * Math.max(delayMillis, localDelayMillis)));
+      double peerTimeoutMillis =
+          lastResponseMillis == NEVER
+              ? (double) MAX_TIMEOUT_MILLIS
+              : Math.min((double) MAX_TIMEOUT_MILLIS, TIMEOUT_TO_DELAY_RATIO * delayMillis);
+      return Math.max(peerTimeoutMillis, MIN_TIMEOUT_MILLIS + starvationMillis);
     }
 
     void sendHeartbeat() {
@@ -277,7 +295,8 @@ public final class HeartbeatDetector implements FailureDetector {
         nextHeartbeatMillis = Math.max(nextHeartbeatMillis, lastReservedTickMillis);
       }
       Futures.onComplete(
-          heartbeatClient.call(address, HEARTBEAT, Empty.INSTANCE, MAX_TIMEOUT_MILLIS),
+          heartbeatClient.call(
+              address, HEARTBEAT, Empty.INSTANCE, MAX_TIMEOUT_MILLIS + getStarvationMarginMillis()),
           _ -> {
             isProbed.set(false);
             hasResponded.set(true);

@@ -59,9 +59,9 @@ class HeartbeatDetectorTest implements Scheduler, RpcClient {
   void suspectsPausedPeerEquallyFastInEachOutage() {
     for (int outage = 0; outage < 3; outage++) {
       peerResumeMillis = nowMillis + 3_000;
-      sendRequests(100);
+      sendRequests(MIN_TIMEOUT_MILLIS - 2 * TICK_MILLIS);
       assertThat(detector.isSuspected(PEER)).isFalse();
-      advanceClock(MIN_TIMEOUT_MILLIS + TICK_MILLIS - 100);
+      advanceClock(3 * TICK_MILLIS);
       assertThat(detector.isSuspected(PEER)).isTrue();
       sendRequests(4_000);
     }

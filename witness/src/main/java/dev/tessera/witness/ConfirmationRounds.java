@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
  * arrived: an earlier confirmation may predate a seal and a write that the reader must see.
  */
 final class ConfirmationRounds {
-  private static final long ROUND_TIMEOUT_MILLIS = 250;
+  private static final int ROUNDS_PER_CALL_TIMEOUT = 2;
   private static final long RETRY_DELAY_MILLIS = 10;
   private static final long HEDGE_MILLIS = 2;
 
@@ -102,7 +102,7 @@ final class ConfirmationRounds {
               node.address(),
               MetadataRpc.CONFIRM,
               new ConfirmRequest(node.id(), groupEpochs),
-              ROUND_TIMEOUT_MILLIS),
+              rpc.getFailureDetector().getCallTimeoutMillis() / ROUNDS_PER_CALL_TIMEOUT),
           response -> finishRound(round, epochs, response),
           failure -> scheduler.schedule(RETRY_DELAY_MILLIS, this::startRound));
     }

@@ -267,7 +267,7 @@ public final class WitnessService {
             standby -> nowMillis - standby.getLastRequestMillis() > STANDBY_IDLE_TIMEOUT_MILLIS);
     for (Iterator<WitnessShard> iterator = shards.values().iterator(); iterator.hasNext(); ) {
       WitnessShard shard = iterator.next();
-      shard.expireValidations(nowMillis);
+      shard.expireValidations(nowMillis - rpc.getFailureDetector().getCallTimeoutMillis());
       if (shard.isCorrupt()
           || nowMillis - shard.getLastAdvanceMillis() > SHARD_IDLE_TIMEOUT_MILLIS) {
         closeShard(shard);

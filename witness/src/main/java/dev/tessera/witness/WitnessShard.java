@@ -13,8 +13,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** The markers of one group in one epoch. */
 final class WitnessShard {
-  /** How long an answer waits for confirmations before the shard reports that it gets none. */
-  private static final long CONFIRMATION_TIMEOUT_MILLIS = 500;
 
   private final int epoch;
   private final MarkerTable table;
@@ -108,8 +106,9 @@ final class WitnessShard {
     return rounds.confirmEpoch(confirmation);
   }
 
-  void expireValidations(long nowMillis) {
-    if (confirmation.expireWaiters(nowMillis - CONFIRMATION_TIMEOUT_MILLIS)) {
+  /** Fails the validations from before {@code cutoffMillis}, and reports that to the leader. */
+  void expireValidations(long cutoffMillis) {
+    if (confirmation.expireWaiters(cutoffMillis)) {
       confirming = false;
     }
   }

@@ -198,7 +198,12 @@ final class EpochChannel {
   private <Q, R> CompletableFuture<R> callForValidation(
       NodeRef node, RpcMethod<Q, R> method, Q request) {
     return calls.callInEpoch(
-        groupId, record.epoch(), node, method, request, VALIDATE_TIMEOUT_MILLIS);
+        groupId,
+        record.epoch(),
+        node,
+        method,
+        request,
+        VALIDATE_TIMEOUT_MILLIS + calls.getStarvationMarginMillis());
   }
 
   private BatchQueue<Reader> createRefillQueue(Comparator<NodeRef> replicaOrder) {

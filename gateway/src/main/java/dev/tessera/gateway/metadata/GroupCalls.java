@@ -59,6 +59,10 @@ final class GroupCalls {
     return directory.getTable().getRecord(groupId);
   }
 
+  long getStarvationMarginMillis() {
+    return rpc.getFailureDetector().getStarvationMarginMillis();
+  }
+
   HedgePolicy getValidationPolicy() {
     return validationPolicy;
   }

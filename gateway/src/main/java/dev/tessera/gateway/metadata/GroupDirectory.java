@@ -28,7 +28,6 @@ import java.util.function.Supplier;
  */
 public final class GroupDirectory {
   private static final long POLL_PERIOD_MILLIS = 250;
-  private static final long POLL_TIMEOUT_MILLIS = 500;
   private static final long MIN_REFRESH_PERIOD_MILLIS = 10;
 
   /** With more nodes than this, each period polls the next few of them. */
@@ -182,7 +181,11 @@ public final class GroupDirectory {
     if (polledAddresses.add(address)) {
       long startMillis = scheduler.getMillis();
       Futures.onComplete(
-          rpc.call(address, MetadataRpc.DESCRIBE_GROUPS, Empty.INSTANCE, POLL_TIMEOUT_MILLIS),
+          rpc.call(
+              address,
+              MetadataRpc.DESCRIBE_GROUPS,
+              Empty.INSTANCE,
+              rpc.getFailureDetector().getCallTimeoutMillis()),
           statuses -> {
             polledAddresses.remove(address);
             clocks.observeClocks(statuses.groups());

@@ -25,7 +25,6 @@ import java.util.function.Supplier;
  * set knows of the seal, and the new epoch accepts no write before that.
  */
 final class EpochChange {
-  private static final long FENCE_TIMEOUT_MILLIS = 500;
 
   private final LeaderTerm term;
   private final Supplier<CompletableFuture<RangeChange>> whileSealed;
@@ -91,7 +90,6 @@ final class EpochChange {
             term.call(
                 member.address(),
                 MetadataRpc.FENCE,
-                new FenceRequest(member.id(), term.getGroupId(), epoch),
-                FENCE_TIMEOUT_MILLIS));
+                new FenceRequest(member.id(), term.getGroupId(), epoch)));
   }
 }

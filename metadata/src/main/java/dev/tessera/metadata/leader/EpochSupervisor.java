@@ -126,8 +126,7 @@ final class EpochSupervisor {
     return term.call(
             witness.address(),
             WitnessRpc.GRANT,
-            new GrantRequest(term.getGroupId(), record, witnessCorrupt),
-            WritePipeline.WITNESS_TIMEOUT_MILLIS)
+            new GrantRequest(term.getGroupId(), record, witnessCorrupt))
         .whenComplete((_, failure) -> {
           if (failure != null) {
             witnesses.excludeWitness(witness);

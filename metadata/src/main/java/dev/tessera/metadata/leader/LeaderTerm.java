@@ -125,6 +125,11 @@ public final class LeaderTerm {
         });
   }
 
+  /** Sends a request that needs no disk. */
+  <Q, R> CompletableFuture<R> call(String address, RpcMethod<Q, R> method, Q request) {
+    return call(address, method, request, node.rpc().getFailureDetector().getCallTimeoutMillis());
+  }
+
   <Q, R> CompletableFuture<R> call(
       String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
     return active

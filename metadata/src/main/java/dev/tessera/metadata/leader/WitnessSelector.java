@@ -85,8 +85,7 @@ final class WitnessSelector {
       candidates.addAll(ranked);
     }
     return probeInOrder(candidates.stream().limit(MAX_PROBE_COUNT).toList())
-        .exceptionallyCompose(
-            _ -> identifyWitness(getOwnAddress(), WritePipeline.WITNESS_TIMEOUT_MILLIS));
+        .exceptionallyCompose(_ -> term.call(getOwnAddress(), WitnessRpc.IDENTIFY, Empty.INSTANCE));
   }
 
   boolean hasBetterWitness(NodeRef current) {
@@ -125,7 +124,7 @@ final class WitnessSelector {
   private CompletableFuture<?> prepareStandby(String address, PrepareRequest request) {
     // A standby that fails together with the witness is then suspected at the same time.
     term.getNode().rpc().getFailureDetector().watchPeer(address);
-    return term.call(address, WitnessRpc.PREPARE, request, WritePipeline.WITNESS_TIMEOUT_MILLIS)
+    return term.call(address, WitnessRpc.PREPARE, request)
         .handle((response, failure) ->
             failure != null
                     || response.state() == StandbyState.REJECTED
@@ -150,9 +149,12 @@ final class WitnessSelector {
   /** Probes the candidates at once, and returns the first in order that responds. */
   private CompletableFuture<WitnessIdentity> probeInOrder(List<String> candidates) {
     CompletableFuture<WitnessIdentity> selected = failedFuture(createNoWitnessException());
+    long timeoutMillis =
+        PROBE_TIMEOUT_MILLIS
+            + term.getNode().rpc().getFailureDetector().getStarvationMarginMillis();
     for (String candidate : candidates) {
       CompletableFuture<WitnessIdentity> probe =
-          identifyWitness(candidate, PROBE_TIMEOUT_MILLIS)
+          term.call(candidate, WitnessRpc.IDENTIFY, Empty.INSTANCE, timeoutMillis)
               .thenCompose(identity ->
                   isExcluded(identity.node())
                       ? failedFuture(createNoWitnessException())
@@ -164,10 +166,6 @@ final class WitnessSelector {
 
   private static RpcException createNoWitnessException() {
     return new RpcException(RpcException.Code.UNAVAILABLE, "No witness process is usable");
-  }
-
-  private CompletableFuture<WitnessIdentity> identifyWitness(String address, long timeoutMillis) {
-    return term.call(address, WitnessRpc.IDENTIFY, Empty.INSTANCE, timeoutMillis);
   }
 
   /** Returns the usable witness processes: the preferred one, the live ones, and the rest. */

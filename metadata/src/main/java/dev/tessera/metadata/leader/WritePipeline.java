@@ -34,7 +34,6 @@ final class WritePipeline {
 
   private static final long BUSY_INTERVAL_MILLIS = 3;
   private static final long HEARTBEAT_PERIOD_MILLIS = 50;
-  static final long WITNESS_TIMEOUT_MILLIS = 500;
 
   /** Receives the events of a pipeline. */
   interface Listener {
@@ -159,8 +158,7 @@ final class WritePipeline {
           }
         };
     Futures.onComplete(
-        term.call(
-            record.witness().node().address(), WitnessRpc.ADVANCE, request, WITNESS_TIMEOUT_MILLIS),
+        term.call(record.witness().node().address(), WitnessRpc.ADVANCE, request),
         response -> {
           if (stopped || !response.confirming()) {
             abandon.accept("the witness gets no confirmations");

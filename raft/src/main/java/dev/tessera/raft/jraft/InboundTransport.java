@@ -1,6 +1,7 @@
 package dev.tessera.raft.jraft;
 
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.rpc.RpcContext;
@@ -13,6 +14,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.google.protobuf.Message;
+import dev.tessera.raft.LeaderMonitor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
@@ -73,7 +75,9 @@ final class InboundTransport implements AutoCloseable {
     Runnable dispatch = () -> dispatchRequest(request, reply);
     try {
       if (request instanceof AppendEntriesRequest append) {
-        leaderMonitor.recordAppend(envelope.sender(), append.getTerm());
+        if (append.getTerm() >= disk.getRecord().term()) {
+          leaderMonitor.recordAppend(envelope.sender(), append.getTerm());
+        }
         if (!canAppendWithoutDisk(append) || !node.tryRunLocked(dispatch)) {
           enqueueAppend(dispatch);
         }
@@ -114,7 +118,7 @@ final class InboundTransport implements AutoCloseable {
       }
       if (request instanceof RequestVoteRequest vote
           && vote.getPreVote()
-          && leaderMonitor.hasPriorityOver(vote)) {
+          && hasPriorityOver(vote)) {
         reply.sendError("The replica is a candidate with an equal log and a lower node ID");
         return;
       }
@@ -125,6 +129,13 @@ final class InboundTransport implements AutoCloseable {
     } catch (RuntimeException exception) {
       reply.sendError(exception.toString());
     }
+  }
+
+  /** JRaft's leader would grant pre-votes until its first quorum check. */
+  private boolean hasPriorityOver(RequestVoteRequest candidate) {
+    return node.getNodeState() == State.STATE_LEADER
+        || leaderMonitor.contestPreVote(
+            PeerIds.parseNodeId(candidate.getServerId()), candidate.getLastLogIndex());
   }
 
   /**

@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.error.RaftException;
 import dev.tessera.disk.CorruptDataException;
 import dev.tessera.disk.log.SegmentLog;
 import dev.tessera.disk.store.RocksDbStore;
+import dev.tessera.raft.LeaderMonitor;
 import dev.tessera.raft.RaftReplica;
 import dev.tessera.raft.StateMachine;
 import dev.tessera.rpc.Empty;
@@ -68,6 +69,9 @@ final class JraftReplica<R> implements RaftReplica<R> {
   private boolean startedAsLearner;
   private boolean corruptCopyDeleted;
 
+  /** Slows down while the process is starved, so that a wait for a CPU is no slow disk. */
+  private long lagClockNanos;
+
   private JraftReplica(
       String groupName,
       HostResources host,
@@ -85,12 +89,14 @@ final class JraftReplica<R> implements RaftReplica<R> {
     control = Threads.createTimer("raft-control-" + groupName);
     diskExecutor = Threads.createTimer("raft-checkpoint-" + groupName);
     GroupExecutor.registerGroup(groupName);
-    node = new ReplicaNode(groupName, PeerIds.toPeerId(self), store);
+    node = new ReplicaNode(groupName, PeerIds.toPeerId(self), disk, store);
     driver =
         new StateMachineDriver<>(
             node, self, stateMachine, store, disk, failure, diskExecutor, host.meters());
     guard = new RollbackGuard(node, host, disk, failure);
-    leaderMonitor = new LeaderMonitor(node, disk, host.client().getFailureDetector(), control);
+    leaderMonitor =
+        new LeaderMonitor(
+            self.id(), node, host.client().getFailureDetector(), new ExecutorScheduler(control));
     options =
         new ReplicaOptions(
             disk,
@@ -161,7 +167,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
         CONTROL_PERIOD_MILLIS,
         CONTROL_PERIOD_MILLIS,
         TimeUnit.MILLISECONDS);
-    leaderMonitor.start();
+    leaderMonitor.start(disk.getRecord().term());
     diskExecutor.scheduleWithFixedDelay(
         this::flushStore, FLUSH_PERIOD_SECONDS, FLUSH_PERIOD_SECONDS, TimeUnit.SECONDS);
     scrubber.start(host.settings().scrubPeriod());
@@ -207,13 +213,16 @@ final class JraftReplica<R> implements RaftReplica<R> {
   }
 
   private void replaceSlowLeader() {
+    lagClockNanos +=
+        TimeUnit.MILLISECONDS.toNanos(CONTROL_PERIOD_MILLIS)
+            * LeaderMonitor.MIN_ELECTION_TIMEOUT_MILLIS
+            / leaderMonitor.getQuorumTimeoutMillis();
     NodeRef target =
-        slowDiskDetector.findReplacement(
-            getVoters(), self, disk.getDurableIndex(), System.nanoTime());
+        slowDiskDetector.findReplacement(getVoters(), self, disk.getDurableIndex(), lagClockNanos);
     if (target == null) {
       target =
           slowApplyDetector.findReplacement(
-              getVoters(), node.getAppliedIndex(), node.getLastCommittedIndex(), System.nanoTime());
+              getVoters(), node.getAppliedIndex(), node.getLastCommittedIndex(), lagClockNanos);
     }
     if (target != null) {
       transferFromSlowDisk(target);

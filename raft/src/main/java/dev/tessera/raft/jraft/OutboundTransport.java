@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
+import dev.tessera.raft.LeaderMonitor;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import java.util.concurrent.CompletableFuture;
@@ -56,11 +57,13 @@ final class OutboundTransport {
     this.followers = followers;
   }
 
-  void sendRequest(String address, Message request, InvokeCallback callback, long timeoutMillis)
+  void sendRequest(String address, Message request, InvokeCallback callback, long minTimeoutMillis)
       throws RemotingException {
     if (failure.hasFailed() || (request instanceof RequestVoteRequest vote && !canCampaign(vote))) {
       throw new RemotingException("The replica has failed or must not campaign yet");
     }
+    long timeoutMillis =
+        minTimeoutMillis + host.client().getFailureDetector().getStarvationMarginMillis();
     // Encode now: JRaft recycles the request's buffer.
     Supplier<CompletableFuture<Message>> call;
     if (request instanceof GetFileRequest) {
@@ -71,13 +74,13 @@ final class OutboundTransport {
                   .call(address, Envelope.READ_SNAPSHOT_FILE, payload, timeoutMillis)
                   .thenApply(Envelope.Payload::parseMessage);
     } else {
-      long sendNanos = System.nanoTime();
+      long appendCountAtSend = leaderMonitor.getAppendCount();
       Envelope envelope = guard.wrapMessage(request, PeerIds.parseNodeId(getReceiver(request)));
       call =
           () ->
               host.client()
                   .call(address, Envelope.CALL, envelope, timeoutMillis)
-                  .thenApply(response -> unwrapResponse(request, response, sendNanos));
+                  .thenApply(response -> unwrapResponse(request, response, appendCountAtSend));
     }
 
     host.scheduler()
@@ -121,7 +124,7 @@ final class OutboundTransport {
         && logStorage.isInMemoryFrom(append.getPrevLogIndex() + append.getEntriesCount());
   }
 
-  private Message unwrapResponse(Message request, Envelope envelope, long sendNanos) {
+  private Message unwrapResponse(Message request, Envelope envelope, long appendCountAtSend) {
     if (!guard.admitMessage(envelope)) {
       throw new RpcException(
           RpcException.Code.UNAVAILABLE,
@@ -131,7 +134,7 @@ final class OutboundTransport {
     // leader.
     if (request instanceof RequestVoteRequest vote
         && vote.getPreVote()
-        && leaderMonitor.hasAppendSince(sendNanos)) {
+        && leaderMonitor.getAppendCount() != appendCountAtSend) {
       throw new RpcException(
           RpcException.Code.ABORTED, "A leader has sent an append request since the pre-vote");
     }

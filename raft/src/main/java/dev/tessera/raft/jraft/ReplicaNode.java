@@ -1,18 +1,22 @@
 package dev.tessera.raft.jraft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import dev.tessera.disk.store.RocksDbStore;
+import dev.tessera.raft.LeaderMonitor;
 
 /** A JRaft node whose lock an event loop can try without waiting. */
-final class ReplicaNode extends NodeImpl {
+final class ReplicaNode extends NodeImpl implements LeaderMonitor.Replica {
+  private final ReplicaDisk disk;
   private final RocksDbStore store;
   private final TimerFactory.ExecutorTimer electionTimer;
   private volatile long sampledAppliedIndex;
 
-  ReplicaNode(String groupName, PeerId self, RocksDbStore store) {
+  ReplicaNode(String groupName, PeerId self, ReplicaDisk disk, RocksDbStore store) {
     super(groupName, self);
+    this.disk = disk;
     this.store = store;
     electionTimer = TimerFactory.createElectionTimer("raft-election-timer-" + groupName);
   }
@@ -20,11 +24,17 @@ final class ReplicaNode extends NodeImpl {
   @Override
   public boolean init(NodeOptions options) {
     return ScopedValue.where(TimerFactory.ELECTION_TIMER, electionTimer)
+        .where(TimerFactory.NODE_OPTIONS, options)
         .call(() -> super.init(options));
   }
 
-  /** Makes a follower check its election timeout now. */
-  void expireElectionTimer() {
+  @Override
+  public boolean isFollowerIn(long term) {
+    return getNodeState() == State.STATE_FOLLOWER && term == disk.getRecord().term();
+  }
+
+  @Override
+  public void expireElectionTimer() {
     electionTimer.expireLastTimeout();
   }
 
@@ -53,7 +63,8 @@ final class ReplicaNode extends NodeImpl {
   /**
    * Returns whether the apply thread is working through committed entries. Takes the node's lock.
    */
-  boolean isApplying() {
+  @Override
+  public boolean isApplying() {
     return getLastAppliedLogIndex() < getLastCommittedIndex();
   }
 

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import dev.tessera.raft.LeaderMonitor;
 import java.time.Duration;
 
 /** The JRaft settings of one replica. */
@@ -14,9 +15,6 @@ final class ReplicaOptions extends NodeOptions {
   static final int MAX_PENDING_PROPOSALS = 1024;
 
   static final int QUEUE_SLOTS = 4 * MAX_PENDING_PROPOSALS;
-
-  /** Applies to a leader that sends nothing although its process is not suspected. */
-  static final int ELECTION_TIMEOUT_MILLIS = 600;
 
   private static final int MAX_VOTE_RETRY_JITTER_MILLIS = 200;
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 6;
@@ -48,7 +46,7 @@ final class ReplicaOptions extends NodeOptions {
             disk.getRecord().initialVoters().stream().map(PeerIds::toPeerId).toList()));
     setSnapshotUri(disk.getSnapshotDirectory().toString());
     setSnapshotIntervalSecs(0);
-    setElectionTimeoutMs(ELECTION_TIMEOUT_MILLIS);
+    setElectionTimeoutMs(LeaderMonitor.MIN_ELECTION_TIMEOUT_MILLIS);
     setRpcInstallSnapshotTimeout(Math.toIntExact(SNAPSHOT_INSTALLATION_TIMEOUT.toMillis()));
     setRpcProcessorThreadPoolSize(MAX_CALLBACK_THREADS);
     setTimerPoolSize(1);
@@ -77,8 +75,12 @@ final class ReplicaOptions extends NodeOptions {
   /** JRaft reads this whenever it decides whether to request or grant a pre-vote. */
   @Override
   public int getElectionTimeoutMs() {
-    return leaderMonitor.isLeaderSuspected() || leaderMonitor.hasRestartedWithoutLeader()
-        ? 0
-        : ELECTION_TIMEOUT_MILLIS;
+    return leaderMonitor.getElectionTimeoutMillis();
+  }
+
+  /** A leader steps down after this time without a majority. No read relies on the lease. */
+  @Override
+  public int getLeaderLeaseTimeoutMs() {
+    return leaderMonitor.getQuorumTimeoutMillis();
   }
 }

@@ -1,10 +1,12 @@
 package dev.tessera.raft.jraft;
 
+import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.util.SPI;
 import com.alipay.sofa.jraft.util.timer.DefaultRaftTimerFactory;
 import com.alipay.sofa.jraft.util.timer.Timeout;
 import com.alipay.sofa.jraft.util.timer.Timer;
 import com.alipay.sofa.jraft.util.timer.TimerTask;
+import dev.tessera.raft.LeaderMonitor;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -25,6 +27,20 @@ public final class TimerFactory extends DefaultRaftTimerFactory {
 
   /** The factory is global, so a node binds its own timer while JRaft initializes it. */
   static final ScopedValue<Timer> ELECTION_TIMER = ScopedValue.newInstance();
+
+  static final ScopedValue<NodeOptions> NODE_OPTIONS = ScopedValue.newInstance();
+
+  /** A starved candidate would otherwise start the next term before its votes have arrived. */
+  @Override
+  public Timer getVoteTimer(boolean shared, String name) {
+    NodeOptions options = NODE_OPTIONS.get();
+    return new ExecutorTimer(
+        name,
+        delayMillis ->
+            delayMillis
+                + options.getLeaderLeaseTimeoutMs()
+                - LeaderMonitor.MIN_ELECTION_TIMEOUT_MILLIS);
+  }
 
   @Override
   public Timer getElectionTimer(boolean shared, String name) {
