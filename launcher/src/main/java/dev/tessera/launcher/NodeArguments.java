@@ -185,6 +185,8 @@ final class NodeArguments {
     // Otherwise each of the first 15 pauses copies what the start has allocated.
     if (role == Role.WITNESS) {
       flags.add("-XX:MaxTenuringThreshold=0");
+      // Each new table starts a marking cycle, whose remark pause would take over 20 ms.
+      flags.add("-XX:-ClassUnloadingWithConcurrentMark");
     }
     if (role == Role.COORDINATOR) {
       flags.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));

@@ -9,6 +9,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Lowers the floor of a table by reading the group's change log from storage, newest first. It
@@ -20,6 +21,12 @@ final class ChangeLogReplay {
   private static final int MAX_FAILURE_COUNT = 6;
 
   /**
+   * A whole page would delay the event loop's validations and confirmations by tens of
+   * milliseconds.
+   */
+  static final int HASHES_PER_TASK = 4_096;
+
+  /**
    * The writes that a table has: all after {@code floor}, up to {@code highWatermark}.
    *
    * @param highWatermarkIndex the log index of the record with {@code highWatermark}; it only
@@ -29,6 +36,7 @@ final class ChangeLogReplay {
     static final Coverage NONE = new Coverage(0, 0, 0);
   }
 
+  private final Executor executor;
   private final RpcClient rpc;
   private final int groupId;
   private final List<NodeRef> replicas;
@@ -39,9 +47,19 @@ final class ChangeLogReplay {
   private long startVersionIndex;
   private int failureCount;
 
-  /** Creates a replay that starts at the floor of {@code table}, which is an applied version. */
+  /**
+   * Creates a replay that starts at the floor of {@code table}, which is an applied version.
+   *
+   * @param executor continues a page on the thread of {@code rpc}, after its other requests
+   */
   ChangeLogReplay(
-      RpcClient rpc, int groupId, List<NodeRef> replicas, MarkerTable table, Coverage previous) {
+      Executor executor,
+      RpcClient rpc,
+      int groupId,
+      List<NodeRef> replicas,
+      MarkerTable table,
+      Coverage previous) {
+    this.executor = executor;
     this.rpc = rpc;
     this.groupId = groupId;
     this.replicas = replicas;
@@ -64,7 +82,7 @@ final class ChangeLogReplay {
             MetadataRpc.READ_CHANGE_LOG,
             new ChangeLogRequest(groupId, startVersion, previous.highWatermarkIndex(), endIndex),
             PAGE_TIMEOUT_MILLIS),
-        this::replayPage,
+        page -> replayPage(page, page.records().size() - 1),
         failure -> {
           if (++failureCount < MAX_FAILURE_COUNT && !result.isDone()) {
             requestPage(endIndex);
@@ -74,11 +92,17 @@ final class ChangeLogReplay {
         });
   }
 
-  private void replayPage(ChangeLogPage page) {
+  private void replayPage(ChangeLogPage page, int lastIndex) {
     if (result.isDone()) {
       return;
     }
-    for (int index = page.records().size() - 1; index >= 0; index--) {
+    int hashCount = 0;
+    for (int index = lastIndex; index >= 0; index--) {
+      if (hashCount >= HASHES_PER_TASK) {
+        int nextIndex = index;
+        executor.execute(() -> replayPage(page, nextIndex));
+        return;
+      }
       ChangeRecord record = page.records().get(index);
       if (record.version() < table.getFloor()) {
         finishReplay();
@@ -92,6 +116,7 @@ final class ChangeLogReplay {
         startVersionIndex = page.startIndex() + index;
       }
       table.lowerFloor(record);
+      hashCount += record.hashes().length;
       if (table.getFloor() <= previous.highWatermark()) {
         table.setFloor(Math.min(table.getFloor(), previous.floor()));
         finishReplay();

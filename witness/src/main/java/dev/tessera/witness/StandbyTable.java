@@ -12,6 +12,7 @@ import dev.tessera.rpc.RpcClient;
 import dev.tessera.witness.ChangeLogReplay.Coverage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,7 @@ final class StandbyTable {
 
   private static final long CONNECT_TIMEOUT_MILLIS = 1_000;
 
+  private final Executor replayExecutor;
   private final RpcClient rpc;
   private final int groupId;
   private final MarkerTable table;
@@ -37,7 +39,8 @@ final class StandbyTable {
   private long lastRequestMillis;
   private long nextConnectMillis = Long.MIN_VALUE;
 
-  StandbyTable(RpcClient rpc, int groupId, MarkerTable emptyTable) {
+  StandbyTable(Executor replayExecutor, RpcClient rpc, int groupId, MarkerTable emptyTable) {
+    this.replayExecutor = replayExecutor;
     this.rpc = rpc;
     this.groupId = groupId;
     this.table = emptyTable;
@@ -96,7 +99,8 @@ final class StandbyTable {
 
   private CompletableFuture<Coverage> startReplay(EpochRecord record, long version) {
     table.setFloor(version);
-    return new ChangeLogReplay(rpc, groupId, record.getReplicasLeaderFirst(), table, coverage)
+    return new ChangeLogReplay(
+            replayExecutor, rpc, groupId, record.getReplicasLeaderFirst(), table, coverage)
         .start();
   }
 

@@ -144,7 +144,7 @@ public final class WitnessService {
         return StandbyState.REJECTED;
       }
       nextStandbyMillis = nowMillis + STANDBY_INTERVAL_MILLIS;
-      standby = new StandbyTable(rpc, groupId, tables.takeTable());
+      standby = new StandbyTable(this::deferTask, rpc, groupId, tables.takeTable());
       standbys.put(groupId, standby);
     }
     standby.followLog(request.record(), request.version(), nowMillis);
@@ -199,6 +199,7 @@ public final class WitnessService {
       }
       standby =
           new StandbyTable(
+              this::deferTask,
               rpc,
               groupId,
               fits
@@ -210,6 +211,11 @@ public final class WitnessService {
     scheduler.schedule(MAX_REPLAY_HOLD_MILLIS, releaseValidations);
     MarkerTable table = standby.promoteTable(record, releaseValidations);
     return new WitnessShard(groupId, record, table, warm, scheduler.getMillis());
+  }
+
+  /** A timer, unlike a task, runs only after the loop has read its sockets again. */
+  private void deferTask(Runnable task) {
+    scheduler.schedule(0, task);
   }
 
   private void closeShard(WitnessShard shard) {

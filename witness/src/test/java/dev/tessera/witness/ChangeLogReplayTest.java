@@ -78,6 +78,33 @@ class ChangeLogReplayTest implements RpcClient {
   }
 
   @Test
+  void dividesLargePageIntoTasksThatStopAtCancellation() {
+    int[] hashes = new int[ChangeLogReplay.HASHES_PER_TASK];
+    pages.add(
+        List.of(
+            createRecord(8, 7, hashes),
+            createRecord(9, 8, hashes),
+            createRecord(OPEN_VERSION, 9, hashes)));
+    List<Runnable> tasks = new ArrayList<>();
+
+    var replay =
+        new ChangeLogReplay(
+                tasks::add,
+                this,
+                1,
+                RECORD.getReplicasLeaderFirst(),
+                table,
+                ChangeLogReplay.Coverage.NONE)
+            .start();
+    assertThat(table.getFloor()).isEqualTo(9);
+    tasks.removeFirst().run();
+    assertThat(table.getFloor()).isEqualTo(8);
+    replay.cancel(false);
+    tasks.removeFirst().run();
+    assertThat(table.getFloor()).isEqualTo(8);
+  }
+
+  @Test
   void rejectsAnAdvanceAfterAGap() {
     WitnessShard shard = new WitnessShard(1, RECORD, table, completedFuture(Empty.INSTANCE), 0);
 
@@ -111,7 +138,12 @@ class ChangeLogReplayTest implements RpcClient {
   private void runReplay() {
     assertThat(
             new ChangeLogReplay(
-                    this, 1, RECORD.getReplicasLeaderFirst(), table, ChangeLogReplay.Coverage.NONE)
+                    Runnable::run,
+                    this,
+                    1,
+                    RECORD.getReplicasLeaderFirst(),
+                    table,
+                    ChangeLogReplay.Coverage.NONE)
                 .start())
         .isDone();
   }

@@ -37,7 +37,7 @@ class StandbyTableTest implements RpcClient {
           List.of(REPLICA, new NodeRef(2, "b"), new NodeRef(3, "c")));
 
   private final StandbyTable standby =
-      new StandbyTable(this, 1, TableAllocator.createEmptyTable(16));
+      new StandbyTable(Runnable::run, this, 1, TableAllocator.createEmptyTable(16));
   private final List<ChangeRecord> log = new ArrayList<>();
   private final Queue<Runnable> responses = new ArrayDeque<>();
   private int logStartIndex;
