@@ -1,22 +1,11 @@
 package dev.tessera.raft.jraft;
 
-import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
-/**
- * The pool for a group's callbacks. After each append on the leader, JRaft submits one task for
- * each idle replicator. Such a task only encodes the new entries and queues them on the event loop,
- * which costs less than waking a thread, so it runs on the appending thread.
- */
-final class GroupExecutor extends ThreadPoolExecutor {
-  private static final String APPENDING_THREAD_PREFIX = "JRaft-NodeImpl-Disruptor-";
+/** Gives each group its own pool for JRaft's callbacks, so that a blocked one delays no other. */
+final class GroupExecutor {
 
   /** A snapshot download occupies a thread until it ends, and so does each shutdown. */
   private static final int MAX_THREADS = 8;
@@ -27,29 +16,13 @@ final class GroupExecutor extends ThreadPoolExecutor {
   /** JRaft's registry is global and has no removal. An idle pool has no threads. */
   private static final Set<String> REGISTERED_GROUPS = ConcurrentHashMap.newKeySet();
 
-  private GroupExecutor(String groupName) {
-    super(
-        MAX_THREADS,
-        MAX_THREADS,
-        Threads.IDLE_SECONDS,
-        TimeUnit.SECONDS,
-        new LinkedBlockingQueue<>(MAX_QUEUED_TASKS),
-        Threads.createFactory("raft-callback-" + groupName));
-    allowCoreThreadTimeOut(true);
-  }
+  private GroupExecutor() {}
 
   static void registerGroup(String groupName) {
     if (REGISTERED_GROUPS.add(groupName)) {
-      ThreadPoolsFactory.registerThreadPool(groupName, new GroupExecutor(groupName));
+      ThreadPoolsFactory.registerThreadPool(
+          groupName,
+          Threads.createPool("raft-callback-" + groupName, MAX_THREADS, MAX_QUEUED_TASKS));
     }
-  }
-
-  @Override
-  public Future<?> submit(Runnable task) {
-    if (task.getClass().getNestHost() == LogManagerImpl.class
-        && Thread.currentThread().getName().startsWith(APPENDING_THREAD_PREFIX)) {
-      return CompletableFuture.runAsync(task, Runnable::run);
-    }
-    return super.submit(task);
   }
 }

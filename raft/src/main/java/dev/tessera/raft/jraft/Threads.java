@@ -1,7 +1,6 @@
 package dev.tessera.raft.jraft;
 
 import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
@@ -14,7 +13,7 @@ final class Threads {
 
   private Threads() {}
 
-  static ExecutorService createPool(String name, int maxThreads, int maxQueuedTasks) {
+  static ThreadPoolExecutor createPool(String name, int maxThreads, int maxQueuedTasks) {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             maxThreads,
