@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.leader.GroupLeader;
+import dev.tessera.metadata.leader.HandoverBackoff;
 import dev.tessera.metadata.leader.LeaderTerm;
 import dev.tessera.metadata.leader.NodeContext;
 import dev.tessera.metadata.state.ApplyResult;
@@ -44,6 +45,7 @@ public final class GroupReplica {
   private volatile long sizeBytes;
 
   // Confined to the scheduler. Raft may elect this replica before the log is attached.
+  private final HandoverBackoff handovers = new HandoverBackoff();
   private long leaderTerm;
   private boolean stopped;
 
@@ -233,7 +235,7 @@ public final class GroupReplica {
     ReplicatedLog<ApplyResult> currentLog = log;
     if (term != 0 && currentLog != null && !stopped) {
       GroupLeader started =
-          new GroupLeader(new LeaderTerm(groupId, term, node, currentLog, stateMachine));
+          new GroupLeader(new LeaderTerm(groupId, term, node, currentLog, stateMachine), handovers);
       leader = started;
       started.start();
     }

@@ -42,11 +42,11 @@ public final class GroupLeader {
   private final RangeBalancer balancer;
   private @Nullable WritePipeline pipeline;
 
-  public GroupLeader(LeaderTerm term) {
+  public GroupLeader(LeaderTerm term, HandoverBackoff handovers) {
     this.term = term;
     this.epochs = new EpochSupervisor(term, new Events());
     this.mover = new RangeMover(term, epochs);
-    this.replicas = new ReplicaReconciler(term, epochs);
+    this.replicas = new ReplicaReconciler(term, epochs, handovers);
     this.load = new LoadMeter(term.getNode().random(), term.getNode().metrics(), term.getMillis());
     this.balancer = new RangeBalancer(term, mover, load);
   }

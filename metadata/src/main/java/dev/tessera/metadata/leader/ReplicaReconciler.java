@@ -20,22 +20,17 @@ import java.util.stream.Stream;
  * set.
  */
 final class ReplicaReconciler {
-  /**
-   * A leader that took over keeps the group this long, so that a flapping node causes few
-   * handovers.
-   */
-  private static final long MIN_LEADERSHIP_MILLIS = 60_000;
-
   private static final long NEW_GROUP_MILLIS = 5_000;
 
   private final LeaderTerm term;
   private final EpochSupervisor epochs;
-  private final long startMillis;
+  private final HandoverBackoff handovers;
 
-  ReplicaReconciler(LeaderTerm term, EpochSupervisor epochs) {
+  ReplicaReconciler(LeaderTerm term, EpochSupervisor epochs, HandoverBackoff handovers) {
     this.term = term;
     this.epochs = epochs;
-    this.startMillis = term.getMillis();
+    this.handovers = handovers;
+    handovers.startTerm(term.getMillis());
   }
 
   /** Returns the fence set of the next epoch: the target replicas, once all of them are voters. */
@@ -77,7 +72,7 @@ final class ReplicaReconciler {
     if (!target.contains(self)) {
       term.getLog().resignLeadership(target);
     } else if (!target.getFirst().equals(self)
-        && (isNewGroup() || term.getMillis() - startMillis > MIN_LEADERSHIP_MILLIS)) {
+        && (isNewGroup() || tryStartHandover(target.getFirst()))) {
       term.getLog().transferLeadership(target.getFirst());
     }
     return completedFuture(Empty.INSTANCE);
@@ -96,6 +91,12 @@ final class ReplicaReconciler {
                     new RpcException(
                         RpcException.Code.UNAVAILABLE,
                         "node=" + node + " may be a replica of groupId=" + term.getGroupId())));
+  }
+
+  private boolean tryStartHandover(NodeRef preferred) {
+    return handovers.tryStartHandover(
+        term.getNode().rpc().getFailureDetector().isSuspected(preferred.address()),
+        term.getMillis());
   }
 
   private boolean isFormerReplica(NodeRef node) {
