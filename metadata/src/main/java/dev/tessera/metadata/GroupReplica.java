@@ -10,13 +10,17 @@ import dev.tessera.metadata.leader.NodeContext;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.metadata.state.GroupStateMachine;
+import dev.tessera.metadata.state.MoveState;
 import dev.tessera.metadata.state.RangeRows;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc.EpochStatus;
+import dev.tessera.protocol.metadata.RangeMove;
 import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.raft.StateMachine;
+import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
@@ -33,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class GroupReplica {
 
   private static final long CATCH_UP_RETRY_MILLIS = 50;
+  private static final long ADOPTION_WAIT_MILLIS = 200;
 
   private final int groupId;
   private final NodeContext node;
@@ -43,6 +48,7 @@ public final class GroupReplica {
   private volatile @Nullable GroupLeader leader;
   private volatile boolean caughtUp;
   private volatile long sizeBytes;
+  private volatile @Nullable RangeMove lastMove;
 
   // Confined to the scheduler. Raft may elect this replica before the log is attached.
   private final HandoverBackoff handovers = new HandoverBackoff();
@@ -130,6 +136,21 @@ public final class GroupReplica {
           RpcException.Code.UNAVAILABLE, "The replica of groupId=" + groupId + " is starting");
     }
     return currentLog.awaitReadIndex();
+  }
+
+  @Nullable RangeMove getLastMove() {
+    return lastMove;
+  }
+
+  /** Waits for the next epoch if {@code key} is in the range that this group is importing. */
+  CompletableFuture<Empty> awaitAdoption(ObjectKey key) {
+    GroupState state = getState();
+    MoveState.Incoming incoming = state.moves().incoming();
+    return versionWaiters.awaitVersion(
+        incoming != null && incoming.range().contains(key)
+            ? Versions.getOpenVersion(state.record().epoch() + 1)
+            : 0,
+        node.scheduler().getMillis() + ADOPTION_WAIT_MILLIS);
   }
 
   void recordReadKeys(List<ObjectKey> keys) {
@@ -252,6 +273,10 @@ public final class GroupReplica {
   private final class Events implements GroupStateMachine.Listener {
     @Override
     public void onApplied(GroupState state) {
+      MoveState.Outgoing outgoing = state.moves().outgoing();
+      if (outgoing != null) {
+        lastMove = new RangeMove(outgoing.range(), outgoing.destinationGroupId());
+      }
       versionWaiters.advanceTo(state.version());
     }
 

@@ -124,6 +124,10 @@ public final class MetadataService {
             getReplica(request.groupId()).isLeading()
                 ? adoptRange(request)
                 : relayToLeader(request.groupId(), MoveRpc.RELAYED_ADOPT, request));
+    server.register(
+        MoveRpc.PREPARE_ADOPTION,
+        scheduler,
+        request -> getLeader(request.groupId()).prepareAdoption(request.id()));
     server.register(MoveRpc.RELAYED_ADOPT, scheduler, this::adoptRange);
     server.register(
         ReplicaRpc.CONFIRM_REMOVAL,
@@ -203,11 +207,14 @@ public final class MetadataService {
    * Only the leader that opened the snapshot's epoch responds. Any other replica could show a write
    * that this leader has not applied, and so still omits from its refills.
    */
-  private CompletableFuture<ReadResponse> readLinearizably(ReadRequest request) {
+  private CompletableFuture<MetadataRpc.LinearizableResponse> readLinearizably(
+      ReadRequest request) {
     long arrivalMillis = node.scheduler().getMillis();
     GroupReplica replica = getReplica(request.groupId());
     return replica
         .awaitReadIndex()
+        // Gateways send the reads of an arriving range in requests of their own.
+        .thenCompose(_ -> replica.awaitAdoption(request.queries().getFirst().getStart()))
         .thenComposeAsync(
             _ ->
                 evaluateQueries(
@@ -223,7 +230,8 @@ public final class MetadataService {
                                 + record.epoch());
                       }
                     }),
-            node.readExecutor());
+            node.readExecutor())
+        .thenApply(reads -> new MetadataRpc.LinearizableResponse(reads, replica.getLastMove()));
   }
 
   private CompletableFuture<ReadResponse> evaluateQueries(

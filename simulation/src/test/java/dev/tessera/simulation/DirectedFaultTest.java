@@ -2,13 +2,16 @@ package dev.tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.metadata.PeerCatchUp;
 import dev.tessera.metadata.leader.MoveRpc;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.Scheduler;
@@ -77,17 +80,73 @@ class DirectedFaultTest {
       }
     });
 
-    Scheduler thread = sourceLeader.getProcess().getServerThread();
-    thread.execute(() ->
-        sourceLeader
-            .createClient(thread)
-            .call(
-                sourceLeader.getAddress(),
-                MoveRpc.MOVE_RANGE,
-                new MoveRpc.MoveRequest(group.getId(), range, destination.getId()),
-                TIMEOUT_MILLIS));
+    moveRange(range, destination);
+  }
 
-    runUntil(() -> destination.getRecord().ownsRange(range));
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void servesReadsThroughAMoveWithoutLearningItsEpochs(long seed) {
+    startCluster(seed);
+    ObjectKey movedKey = ObjectKey.of(1, "moved");
+    group = cluster.getGroup(cluster.findOwnerId(movedKey));
+    SimulatedGroup destination = cluster.getGroup(group.getId() == 1 ? 2 : 1);
+    GatewayNode gateway = cluster.getGateways().getFirst();
+    cluster.getNetwork().dropResponses(MetadataRpc.DESCRIBE_GROUPS);
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    SimulatedGroup.Observer readKeys =
+        (_, _, _, _) -> {
+          for (ObjectKey key : List.of(movedKey, ObjectKey.of(1, "remaining"))) {
+            reads.add(
+                gateway.sendRequest(client -> client.getObject(key, Requester.ALWAYS_WAITING)));
+          }
+        };
+    group.addObserver(readKeys);
+    destination.addObserver(readKeys);
+
+    moveRange(KeyRange.ofKey(movedKey), destination);
+    simulator.runFor(500);
+    List<CompletableFuture<?>> sentReads = List.copyOf(reads);
+    simulator.runFor(500);
+
+    assertThat(sentReads).isNotEmpty().allSatisfy(read -> assertThat(read).isCompleted());
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void reopensAPreparedDestinationThatGetsNoHandoff(long seed) {
+    startCluster(seed);
+    SimulatedGroup destination = cluster.getGroup(2);
+    List<RangeChange> changes = new ArrayList<>();
+    destination.addObserver((_, command, _, _) -> {
+      if (command instanceof GroupCommand.ImportChunk && group.getRecord().sealed()) {
+        group.getLeader().stallApplication(350);
+      } else if (command instanceof GroupCommand.Open open) {
+        changes.add(open.rangeChange());
+      }
+    });
+
+    moveRange(group.getRecord().ranges().getFirst().range(), destination);
+
+    assertThat(changes).hasExactlyElementsOfTypes(RangeChange.Keep.class, RangeChange.Adopt.class);
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void returnsTheLeadershipToThePreferredReplicaAfterAFailover(long seed) {
+    startCluster(seed);
+    NodeRef preferred = cluster.getPlacement(group).replicas().getFirst();
+    assertThat(group.getLeader().getSelf()).isEqualTo(preferred);
+    group.electLeader(getFollowers().getFirst());
+    long failedTransferCount = simulator.getPathCount(RarePath.LEADER_RESTARTED_IN_TERM);
+
+    simulator.runFor(9_000);
+    assertThat(group.getLeader().getSelf()).isNotEqualTo(preferred);
+    simulator.runFor(6_000);
+    // A fifth of the simulated transfers fail, and each failure adds a backoff.
+    while (failedTransferCount++ < simulator.getPathCount(RarePath.LEADER_RESTARTED_IN_TERM)) {
+      simulator.runFor(45_000);
+    }
+    assertThat(group.getLeader().getSelf()).isEqualTo(preferred);
   }
 
   @ParameterizedTest
@@ -121,6 +180,20 @@ class DirectedFaultTest {
 
   private static CompletableFuture<Empty> awaitPeers(SimulatedReplica replica) {
     return new PeerCatchUp(replica.getNode().getMetadataService()).awaitPeers();
+  }
+
+  private void moveRange(KeyRange range, SimulatedGroup destination) {
+    StorageNode sourceLeader = group.getLeader().getNode();
+    Scheduler thread = sourceLeader.getProcess().getServerThread();
+    thread.execute(() ->
+        sourceLeader
+            .createClient(thread)
+            .call(
+                sourceLeader.getAddress(),
+                MoveRpc.MOVE_RANGE,
+                new MoveRpc.MoveRequest(group.getId(), range, destination.getId()),
+                TIMEOUT_MILLIS));
+    runUntil(() -> destination.getRecord().ownsRange(range));
   }
 
   private void startCluster(long seed) {

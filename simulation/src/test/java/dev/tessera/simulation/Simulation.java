@@ -33,6 +33,7 @@ public final class Simulation {
           MetadataRpc.WRITE,
           MetadataRpc.DESCRIBE_GROUPS,
           MoveRpc.IMPORT,
+          MoveRpc.PREPARE_ADOPTION,
           MoveRpc.ADOPT);
 
   /** Longer than the periods of upload expiry and of the handover to the preferred leader. */

@@ -94,7 +94,8 @@ public final class HedgePolicy {
    * Calls the first of {@code nodes}, and the next whenever a call is overdue or fails. Returns the
    * first response, or the last failure.
    *
-   * @param onDelay runs at each tick while a call is overdue and there is no result
+   * @param onDelay runs at each tick while a call is overdue and there is no result, and before a
+   *     failed call is repeated
    */
   public <R> CompletableFuture<R> callAnyNode(
       List<NodeRef> nodes, Function<NodeRef, CompletableFuture<R>> callNode, Runnable onDelay) {
@@ -241,6 +242,7 @@ public final class HedgePolicy {
       if (!result.isDone()
           && callCount < nodes.size()
           && !RpcException.hasCode(failure, RpcException.Code.OVERLOADED)) {
+        onDelay.run();
         callNextNode();
       } else if (failureCount == callCount) {
         result.completeExceptionally(failure);

@@ -71,6 +71,7 @@ final class ValidatedReads {
   private void startAttempt(PendingRead read) {
     Route route = calls.getDirectory().getTable().findRoute(read.getQuery().getStart());
     if (route == null) {
+      hedges.followMove(read);
       retryRead(read, GroupDirectory.ALL_GROUPS);
       return;
     }
@@ -175,7 +176,12 @@ final class ValidatedReads {
     public void onFailure() {
       if (!failed) {
         failed = true;
-        retryRead(read, channel.getGroupId());
+        if (calls.getRecord(channel.getGroupId()).epoch() == channel.getEpoch()
+            || calls.getScheduler().getMillis() >= read.getDeadlineMillis()) {
+          retryRead(read, channel.getGroupId());
+        } else if (!read.finishIfAbandoned()) {
+          startAttempt(read);
+        }
       }
     }
 
@@ -257,6 +263,7 @@ final class ValidatedReads {
 
     private void finishRead(CacheEntry valid) {
       if (valid.result() instanceof QueryResult.WrongRange) {
+        hedges.hedgeRead(channel.getGroupId(), read, query);
         onFailure();
         return;
       }

@@ -82,8 +82,12 @@ class ValidationPathsTest extends MockGroup {
     if (request instanceof MetadataRpc.ReadRequest read) {
       List<QueryResult> results =
           Collections.nCopies(read.queries().size(), new QueryResult.Absent());
-      scheduler.schedule(
-          1, () -> response.complete(new MetadataRpc.ReadResponse(1, results, true)));
+      MetadataRpc.ReadResponse reads = new MetadataRpc.ReadResponse(1, results, true);
+      Object result =
+          lastMethod.equals(MetadataRpc.READ_LINEARIZABLE)
+              ? new MetadataRpc.LinearizableResponse(reads, null)
+              : reads;
+      scheduler.schedule(1, () -> response.complete(result));
     } else if (!witnessPaused) {
       long[] markers =
           new long[((ValidateRequest) request).hashes().length / ValidateRequest.HASHES_PER_READ];

@@ -7,6 +7,7 @@ import dev.tessera.metadata.balance.LoadMeter;
 import dev.tessera.metadata.balance.PlannedMove;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.MoveState;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
@@ -150,6 +151,11 @@ public final class GroupLeader {
 
   public CompletableFuture<MoveRpc.BalanceResponse> runPlannedMove(PlannedMove move) {
     return balancer.runMove(move);
+  }
+
+  public CompletableFuture<Empty> prepareAdoption(MoveState.MoveId id) {
+    mover.prepareAdoption(id);
+    return completedFuture(Empty.INSTANCE);
   }
 
   public CompletableFuture<Empty> adoptRange(RangeChange.Adopt adoption) {

@@ -2,6 +2,7 @@ package dev.tessera.metadata.leader;
 
 import dev.tessera.metadata.balance.PlannedMove;
 import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.MoveState;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.rpc.Empty;
@@ -30,6 +31,13 @@ public final class MoveRpc {
   public static final RpcMethod<AdoptRequest, Empty> RELAYED_ADOPT =
       RpcMethod.of(63, "relayedAdopt", AdoptRequest.class, Empty.class);
 
+  /**
+   * To the destination, just before the handoff: it seals now, so that the adoption takes one
+   * commit.
+   */
+  public static final RpcMethod<PrepareAdoptionRequest, Empty> PREPARE_ADOPTION =
+      RpcMethod.of(67, "prepareAdoption", PrepareAdoptionRequest.class, Empty.class);
+
   /** To the source: selects a range for a planned move, and completes when it has moved. */
   public static final RpcMethod<PlannedMove, BalanceResponse> BALANCE =
       RpcMethod.of(66, "balance", PlannedMove.class, BalanceResponse.class);
@@ -44,6 +52,9 @@ public final class MoveRpc {
 
   /** A command for the destination's log. */
   public record ImportRequest(int groupId, GroupCommand command) {}
+
+  /** A move into {@code groupId} whose rows have all been copied. */
+  public record PrepareAdoptionRequest(int groupId, MoveState.MoveId id) {}
 
   /** A handoff for the destination. */
   public record AdoptRequest(int groupId, RangeChange.Adopt adoption) {}

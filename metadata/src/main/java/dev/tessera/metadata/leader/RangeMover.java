@@ -32,12 +32,16 @@ final class RangeMover {
   /** The move is aborted if the source would stay sealed for longer. */
   private static final long TAIL_TIMEOUT_MILLIS = 500;
 
+  /** A prepared destination reopens without the range if the handoff takes longer. */
+  private static final long HANDOFF_TIMEOUT_MILLIS = 100;
+
   private static final long REDELIVERY_DELAY_MILLIS = 50;
 
   private final LeaderTerm term;
   private final EpochSupervisor epochs;
   private @Nullable RangeCopy copy;
   private CompletableFuture<Empty> adoptionChange = completedFuture(Empty.INSTANCE);
+  private CompletableFuture<RangeChange> adoptionDecision = new CompletableFuture<>();
   private boolean busy;
 
   /** Whether a batch has failed since the last {@code StartMove} was proposed. */
@@ -108,12 +112,22 @@ final class RangeMover {
         });
   }
 
-  /** On the destination: takes over a range that its source has handed off. Idempotent. */
-  CompletableFuture<Empty> adoptRange(RangeChange.Adopt adoption) {
+  /** On the destination: starts an epoch change that waits for {@link #adoptRange}. */
+  void prepareAdoption(MoveState.MoveId id) {
     // A source retries while this group is slow, and each further epoch change would pause it
     // again.
-    if (adoptionChange.isDone() && term.getState().moves().isImporting(adoption.id())) {
-      adoptionChange = epochs.changeEpoch("it adopts a range", () -> completedFuture(adoption));
+    if (adoptionChange.isDone() && term.getState().moves().isImporting(id)) {
+      CompletableFuture<RangeChange> decision = createDecision(HANDOFF_TIMEOUT_MILLIS);
+      adoptionDecision = decision;
+      adoptionChange = epochs.changeEpoch("it adopts a range", () -> decision);
+    }
+  }
+
+  /** On the destination: takes over a range that its source has handed off. Idempotent. */
+  CompletableFuture<Empty> adoptRange(RangeChange.Adopt adoption) {
+    if (term.getState().moves().isImporting(adoption.id())) {
+      prepareAdoption(adoption.id());
+      adoptionDecision.complete(adoption);
     }
     return adoptionChange.thenApply(_ -> {
       MoveState moves = term.getState().moves();
@@ -135,8 +149,9 @@ final class RangeMover {
     }
     return rangeCopy
         .copyInBackground()
-        .thenCompose(
-            _ -> epochs.changeEpoch("it hands off a range", () -> copyTail(rangeCopy, move)))
+        .thenCompose(_ ->
+            epochs.changeEpoch(
+                "it hands off a range", () -> copyTail(rangeCopy, move, destination)))
         .handle((_, failure) -> {
           copy = null;
           if (failure != null) {
@@ -146,14 +161,30 @@ final class RangeMover {
         });
   }
 
-  private CompletableFuture<RangeChange> copyTail(RangeCopy rangeCopy, Outgoing move) {
+  /**
+   * Returns a decision that keeps the ranges unless it is completed within {@code timeoutMillis}.
+   */
+  private CompletableFuture<RangeChange> createDecision(long timeoutMillis) {
     CompletableFuture<RangeChange> decision = new CompletableFuture<>();
-    Runnable keepRange = () -> decision.complete(new RangeChange.Keep());
-    term.schedule(TAIL_TIMEOUT_MILLIS, keepRange);
+    term.schedule(timeoutMillis, () -> decision.complete(new RangeChange.Keep()));
+    return decision;
+  }
+
+  private CompletableFuture<RangeChange> copyTail(
+      RangeCopy rangeCopy, Outgoing move, GroupCaller destination) {
+    CompletableFuture<RangeChange> decision = createDecision(TAIL_TIMEOUT_MILLIS);
     Futures.onComplete(
         rangeCopy.copyTail(),
-        _ -> decision.complete(new RangeChange.HandOff(move.number())),
-        _ -> keepRange.run());
+        _ -> {
+          if (decision.complete(new RangeChange.HandOff(move.number()))) {
+            // If this call fails, the destination seals when the handoff arrives.
+            MoveState.MoveId id = new MoveState.MoveId(term.getGroupId(), move.number());
+            destination.callLeader(
+                MoveRpc.PREPARE_ADOPTION,
+                new MoveRpc.PrepareAdoptionRequest(move.destinationGroupId(), id));
+          }
+        },
+        _ -> decision.complete(new RangeChange.Keep()));
     return decision;
   }
 

@@ -52,8 +52,8 @@ public final class MetadataRpc {
       RpcMethod.of(50, "relayWrite", WriteRequest.class, WriteResult.class);
 
   /** To the leader: a read behind ReadIndex, which needs no validation and ignores the epoch. */
-  public static final RpcMethod<ReadRequest, ReadResponse> READ_LINEARIZABLE =
-      RpcMethod.of(57, "readLinearizable", ReadRequest.class, ReadResponse.class);
+  public static final RpcMethod<ReadRequest, LinearizableResponse> READ_LINEARIZABLE =
+      RpcMethod.of(57, "readLinearizable", ReadRequest.class, LinearizableResponse.class);
 
   private MetadataRpc() {}
 
@@ -80,6 +80,9 @@ public final class MetadataRpc {
    * @param fromLeader whether the replica led the requested epoch when the request arrived
    */
   public record ReadResponse(long asOf, List<QueryResult> results, boolean fromLeader) {}
+
+  /** The results, and the group's latest outgoing move, which may explain a {@code WrongRange}. */
+  public record LinearizableResponse(ReadResponse reads, @Nullable RangeMove lastMove) {}
 
   /** An epoch of a group. */
   public record GroupEpoch(int groupId, int epoch) {}

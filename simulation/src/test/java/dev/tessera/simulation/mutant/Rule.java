@@ -122,6 +122,21 @@ enum Rule {
   SUPERSEDED_WRITE_NOT_CACHED(
       replaceValue("GroupWriter", "!result.supersededIndexes().contains(index)", "true")),
   READ_OWNERSHIP_CHECK(replaceValue("QueryEvaluator", "!record.ownsRange(query.range())", "false")),
+  ADOPTION_BEFORE_READ(
+      replaceValue(
+          "MetadataService",
+          "replica.awaitAdoption(request.queries().getFirst().getStart())",
+          "completedFuture(Empty.INSTANCE)"),
+      new Patch(
+          "MetadataService",
+          "new QueryEvaluator(view, state.record())",
+          "new QueryEvaluator(view, !$OFF || state.moves().incoming() == null ? state.record()"
+              + " : new EpochRecord(0, false, 0, null, List.of(new dev.tessera.protocol.metadata.OwnedRange(state.moves().incoming().range(), 0)), null, List.of()))")),
+  HANDOFF_BEFORE_ADOPTION(
+      new Patch(
+          "RangeMover",
+          "adoptionDecision = decision;",
+          "$0 if ($OFF) decision.complete(new RangeChange.Adopt(id, 0, List.of()));")),
   CACHED_PAGES_PATCHED(
       replaceValue("CacheGeneration", "hasPages && RowKeys.isObjectRow(row)", "false")),
   CACHED_COMMON_PREFIX_DROPPED(
