@@ -169,10 +169,15 @@ public final class GroupReplica {
     if (!caughtUp) {
       return EpochStatus.UNKNOWN;
     }
-    EpochRecord record = getRecord();
-    int sealedEpoch =
-        Math.max(fencedEpoch.get(), record.sealed() ? record.epoch() : record.epoch() - 1);
-    return epoch > sealedEpoch ? EpochStatus.OPEN : EpochStatus.SEALED;
+    GroupState state = getState();
+    // A move's seal stops only the writes. Its reads end with the fence, which precedes the Open.
+    int endedEpoch =
+        state.moves().isMoving() ? state.record().epoch() - 1 : getLastSealedEpoch(state.record());
+    return epoch > Math.max(fencedEpoch.get(), endedEpoch) ? EpochStatus.OPEN : EpochStatus.SEALED;
+  }
+
+  private static int getLastSealedEpoch(EpochRecord record) {
+    return record.sealed() ? record.epoch() : record.epoch() - 1;
   }
 
   /** Runs {@code reader} on the read executor, with a snapshot at {@code minVersion} or later. */
@@ -244,7 +249,11 @@ public final class GroupReplica {
     if (!stopped) {
       Futures.onComplete(
           replicatedLog.awaitReadIndex(),
-          _ -> caughtUp = true,
+          _ -> {
+            // An earlier process may have acknowledged the fence of this seal.
+            fenceEpoch(getLastSealedEpoch(getRecord()));
+            caughtUp = true;
+          },
           _ -> node.scheduler().schedule(CATCH_UP_RETRY_MILLIS, () -> awaitCatchUp(replicatedLog)));
     }
   }

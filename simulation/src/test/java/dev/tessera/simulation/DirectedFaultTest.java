@@ -14,6 +14,7 @@ import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,6 +114,29 @@ class DirectedFaultTest {
 
   @ParameterizedTest
   @MethodSource("generateSeeds")
+  void confirmsTheSealedEpochOfAMoveUnlessRestarted(long seed) {
+    startCluster(seed);
+    group.addObserver((_, command, _, _) -> {
+      if (command instanceof GroupCommand.Seal) {
+        // The leader sends no fence before it has applied the seal.
+        group.getLeader().stallApplication(TIMEOUT_MILLIS);
+      }
+    });
+    requestMove(group.getRecord().ranges().getFirst().range(), cluster.getGroup(2));
+    runUntil(() -> group.getRecord().sealed());
+    StorageNode running = getFollowers().getFirst().getNode();
+    StorageNode restarted = getFollowers().getLast().getNode();
+
+    restarted.crash();
+    restarted.start();
+    simulator.runFor(3_000);
+
+    assertThat(confirmEpoch(running)).isEqualTo(MetadataRpc.EpochStatus.OPEN);
+    assertThat(confirmEpoch(restarted)).isEqualTo(MetadataRpc.EpochStatus.SEALED);
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
   void reopensAPreparedDestinationThatGetsNoHandoff(long seed) {
     startCluster(seed);
     SimulatedGroup destination = cluster.getGroup(2);
@@ -183,17 +207,35 @@ class DirectedFaultTest {
   }
 
   private void moveRange(KeyRange range, SimulatedGroup destination) {
-    StorageNode sourceLeader = group.getLeader().getNode();
-    Scheduler thread = sourceLeader.getProcess().getServerThread();
-    thread.execute(() ->
-        sourceLeader
-            .createClient(thread)
-            .call(
-                sourceLeader.getAddress(),
-                MoveRpc.MOVE_RANGE,
-                new MoveRpc.MoveRequest(group.getId(), range, destination.getId()),
-                TIMEOUT_MILLIS));
+    requestMove(range, destination);
     runUntil(() -> destination.getRecord().ownsRange(range));
+  }
+
+  private void requestMove(KeyRange range, SimulatedGroup destination) {
+    callNode(
+        group.getLeader().getNode(),
+        MoveRpc.MOVE_RANGE,
+        new MoveRpc.MoveRequest(group.getId(), range, destination.getId()));
+  }
+
+  private MetadataRpc.EpochStatus confirmEpoch(StorageNode node) {
+    MetadataRpc.GroupEpoch epoch =
+        new MetadataRpc.GroupEpoch(group.getId(), group.getRecord().epoch());
+    CompletableFuture<MetadataRpc.ConfirmResponse> response =
+        callNode(
+            node,
+            MetadataRpc.CONFIRM,
+            new MetadataRpc.ConfirmRequest(node.getSelf().id(), List.of(epoch)));
+    runUntil(response::isDone);
+    return response.join().results().getFirst();
+  }
+
+  private static <Q, R> CompletableFuture<R> callNode(
+      StorageNode node, RpcMethod<Q, R> method, Q request) {
+    Scheduler thread = node.getProcess().getServerThread();
+    return CompletableFuture.completedFuture(node.createClient(thread))
+        .thenComposeAsync(
+            client -> client.call(node.getAddress(), method, request, TIMEOUT_MILLIS), thread);
   }
 
   private void startCluster(long seed) {

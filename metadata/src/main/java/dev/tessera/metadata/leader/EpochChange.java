@@ -45,8 +45,10 @@ final class EpochChange {
     return term.propose(new GroupCommand.Seal())
         .thenCompose(sealResult -> {
           EpochRecord sealed = sealResult.state().record();
-          CompletableFuture<Empty> fenced = fenceEpoch(sealed);
-          return decideRanges(sealed)
+          CompletableFuture<RangeChange> decision = decideRanges(sealed);
+          // During a move, the witness validates reads until this fence.
+          CompletableFuture<Empty> fenced = decision.thenCompose(_ -> fenceEpoch(sealed));
+          return decision
               .thenCombine(
                   witness,
                   (rangeChange, identity) ->

@@ -34,6 +34,11 @@ enum Rule {
 
   FENCE_BEFORE_OPEN(
       replaceValue("EpochChange", "fenceEpoch(sealed)", "completedFuture(Empty.INSTANCE)")),
+  FENCE_BEFORE_HANDOFF(
+      replaceValue(
+          "EpochChange",
+          "fenced.thenCompose(_ -> term.propose(open))",
+          "(open.rangeChange() instanceof RangeChange.HandOff ? term.propose(open) : $0)")),
   FENCE_MAJORITY(replaceValue("EpochChange", "sealed.getMajority()", "1")),
   EPOCH_CONFIRMATION(
       replaceValue(
