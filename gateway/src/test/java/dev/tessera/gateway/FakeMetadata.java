@@ -180,10 +180,9 @@ final class FakeMetadata {
             new WriteRequest.Id(1, logIndex),
             0,
             List.of(mutation),
-            0,
             List.of(
                 new WriteRequest.Origin(
-                    0, hasGroupPerBucket ? scopeToBucket(invocation, mutation) : invocation)));
+                    0, hasGroupPerBucket ? scopeToBucket(invocation, mutation) : invocation, 0)));
     ApplyResult applied =
         applyCommand(
             new GroupCommand.Batch(

@@ -18,7 +18,6 @@ import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -69,7 +68,8 @@ final class Clients {
   CompletableFuture<MutationStatus> write(
       GatewayNode gateway, Mutation mutation, boolean mayDisconnect) {
     writes.recordRequest(mutation);
-    AtomicBoolean connected = new AtomicBoolean(true);
+    SimulatedConnection connection =
+        new SimulatedConnection(simulator, gateway.getProcess().getServerThread());
     CompletableFuture<MutationStatus> status =
         sendRequest(
             gateway,
@@ -78,7 +78,7 @@ final class Clients {
             client ->
                 client
                     .writeMutation(
-                        mutation, new WriteSource(client.createDeadline(), connected::get, null))
+                        mutation, new WriteSource(client.createDeadline(), connection, null))
                     .thenApply(MutationResult::status),
             (startTime, result) -> writes.checkAcknowledgement(startTime, mutation, result));
     // The other clients wait as long as the gateway does, which exercises the deadlines.
@@ -88,7 +88,7 @@ final class Clients {
           simulator.drawBoolean(0.5) ? 20 : 500,
           () -> {
             if (!status.isDone()) {
-              connected.set(false);
+              connection.disconnect();
               writes.recordDisconnect(mutation);
             }
           });

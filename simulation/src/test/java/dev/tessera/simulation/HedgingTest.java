@@ -2,6 +2,7 @@ package dev.tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.gateway.metadata.ClientConnection;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.metadata.state.GroupCommand;
@@ -69,7 +70,7 @@ class HedgingTest {
         gateway.sendRequest(client ->
             client.writeMutation(
                 new Mutation.DeleteObject(KEY, Condition.NONE),
-                new WriteSource(client.createDeadline(), Requester.ALWAYS_WAITING, null)));
+                new WriteSource(client.createDeadline(), ClientConnection.ALWAYS_OPEN, null)));
     simulator.runFor(3_000);
 
     assertThat(write).isCompleted();

@@ -1,7 +1,7 @@
 package dev.tessera.simulation;
 
 import dev.tessera.gateway.metadata.BucketSettingsClient;
-import dev.tessera.gateway.metadata.Requester;
+import dev.tessera.gateway.metadata.ClientConnection;
 import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
@@ -108,7 +108,7 @@ final class VersioningChanges implements SimulatedGroup.Observer {
             .sendRequest(client -> {
               BucketSettingsClient settings = new BucketSettingsClient(client);
               WriteSource source =
-                  new WriteSource(client.createDeadline(), Requester.ALWAYS_WAITING, null);
+                  new WriteSource(client.createDeadline(), ClientConnection.ALWAYS_OPEN, null);
               return isRead
                   ? settings.getSettings(KeySpace.PERMANENT_BUCKET_ID)
                   : settings.changeSettings(

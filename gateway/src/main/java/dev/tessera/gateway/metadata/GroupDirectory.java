@@ -46,7 +46,7 @@ public final class GroupDirectory {
   private final Supplier<ClusterMap> clusterMap;
   private final GroupClocks clocks;
   private final StorageClocks wallClocks;
-  private final Map<Integer, Long> committedVersions = new ConcurrentHashMap<>();
+  private final CommittedVersions committedVersions = new CommittedVersions();
   private final Set<String> polledAddresses = new HashSet<>();
   private final Set<Integer> groupsToRefresh = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean refreshScheduled = new AtomicBoolean();
@@ -80,6 +80,7 @@ public final class GroupDirectory {
         () -> {
           wasIdle = validationCount.getAndSet(0) < MAX_IDLE_VALIDATIONS_PER_PERIOD;
           clocks.observeClocks(List.of());
+          committedVersions.takeSample(scheduler);
           pollNextNodes();
         });
   }
@@ -105,12 +106,17 @@ public final class GroupDirectory {
 
   /** Returns the highest version that any event loop has seen commit. Callable from any thread. */
   long getCommittedVersion(int groupId) {
-    return committedVersions.getOrDefault(groupId, 0L);
+    return committedVersions.getLatestVersion(groupId);
+  }
+
+  /** Like {@link #getCommittedVersion}, at some time before {@code millis}. */
+  long getCommittedVersionBefore(int groupId, long millis) {
+    return committedVersions.getVersionBefore(groupId, millis);
   }
 
   /** Callable from any thread. */
   void observeCommit(int groupId, long version) {
-    committedVersions.merge(groupId, version, Math::max);
+    committedVersions.observeCommit(groupId, version);
   }
 
   /** Counts validated reads, and returns whether the gateway has few. Callable from any thread. */

@@ -3,6 +3,7 @@ package dev.tessera.gateway.metadata;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.hedge.HedgePolicy;
+import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.Mutation;
@@ -14,6 +15,7 @@ import dev.tessera.rpc.BatchPacer;
 import dev.tessera.rpc.BatchQueue;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
+import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,9 +24,9 @@ import java.util.concurrent.CompletableFuture;
  * One event loop's writes to one group. A batch is one {@link WriteRequest}, which is repeated
  * unchanged at this group, whoever leads it, until the group commits a result.
  *
- * <p>A request is stamped with a committed version before its clients are found connected, so it
- * cannot undo a write that began after one of them gave up. A mutation whose stamp is stale joins a
- * later batch.
+ * <p>A mutation is stamped with a version that had committed while its client was connected, so it
+ * cannot undo a write that began after that client gave up. If its stamp is stale, it joins a later
+ * batch.
  */
 final class GroupWriter {
   private static final BatchQueue.Policy REQUEST_POLICY =
@@ -33,6 +35,15 @@ final class GroupWriter {
 
   /** A write this close to its deadline fails alone, so that it cannot expire its whole batch. */
   private static final long MIN_REMAINING_MILLIS = 1_000;
+
+  /**
+   * For this time after a proof, a connection without a FIN counts as open. It is TCP's minimum
+   * retransmission timeout. With 0, every write of a contended key would need probes (see
+   * journal/late-writes.md).
+   */
+  private static final long PROOF_LIFETIME_MILLIS = 200;
+
+  private static final long NO_STAMP = -1;
 
   /** Receives the committed writes whose object no later mutation of the batch has replaced. */
   interface CommitListener {
@@ -45,6 +56,7 @@ final class GroupWriter {
    * @param groupDeadlineMillis on the group's clock; after it the write cannot commit
    * @param localDeadlineMillis on the scheduler's clock; after it the write is not sent
    * @param firstVersion the first batch that rejected its stamp, or 0
+   * @param lastVersion the last batch that rejected its stamp, or 0
    */
   private record PendingWrite(
       Mutation mutation,
@@ -52,12 +64,17 @@ final class GroupWriter {
       long localDeadlineMillis,
       WriteSource source,
       long firstVersion,
+      long lastVersion,
       CompletableFuture<MutationResult> result) {
-    PendingWrite withFirstVersion(long version) {
-      return firstVersion != 0
-          ? this
-          : new PendingWrite(
-              mutation, groupDeadlineMillis, localDeadlineMillis, source, version, result);
+    PendingWrite withRejection(long version) {
+      return new PendingWrite(
+          mutation,
+          groupDeadlineMillis,
+          localDeadlineMillis,
+          source,
+          firstVersion == 0 ? version : firstVersion,
+          version,
+          result);
     }
   }
 
@@ -67,9 +84,12 @@ final class GroupWriter {
   private final long clientId;
   private final BatchQueue<PendingWrite> queue;
   private final HedgePolicy policy;
+  private final Counter probedWrites;
   private long nextSequence;
 
-  GroupWriter(int groupId, GroupCalls calls, long clientId, CommitListener listener) {
+  GroupWriter(
+      int groupId, GroupCalls calls, long clientId, CommitListener listener, Counter probedWrites) {
+    this.probedWrites = probedWrites;
     this.groupId = groupId;
     this.calls = calls;
     this.clientId = clientId;
@@ -92,13 +112,14 @@ final class GroupWriter {
             deadline.getLocalDeadlineMillis(),
             source,
             0,
+            0,
             new CompletableFuture<>());
     queue.add(write);
     return write.result();
   }
 
   private CompletableFuture<?> sendBatch(List<PendingWrite> batch) {
-    long stamp = calls.getDirectory().getCommittedVersion(groupId);
+    long latestVersion = calls.getDirectory().getCommittedVersion(groupId);
     long groupClockMillis = calls.getDirectory().getClocks().getGroupClock(groupId);
     long nowMillis = calls.getScheduler().getMillis();
     List<PendingWrite> writes = new ArrayList<>(batch.size());
@@ -106,14 +127,24 @@ final class GroupWriter {
     List<WriteRequest.Origin> origins = new ArrayList<>(batch.size());
     long deadlineMillis = Long.MAX_VALUE;
     for (PendingWrite write : batch) {
+      long proofAgeMillis = write.source().connection().pollProofAgeMillis();
       if (write.groupDeadlineMillis() - groupClockMillis < MIN_REMAINING_MILLIS
           || write.localDeadlineMillis() - nowMillis < MIN_REMAINING_MILLIS
-          || !write.source().requester().isWaiting()) {
+          || proofAgeMillis < 0) {
         failWrites(List.of(write));
+        continue;
+      }
+      long stamp =
+          proofAgeMillis < PROOF_LIFETIME_MILLIS
+              ? latestVersion
+              : findStampBeforeProof(write, nowMillis, proofAgeMillis);
+      if (stamp == NO_STAMP) {
+        probeAndRequeue(write);
       } else {
         writes.add(write);
         mutations.add(write.mutation());
-        origins.add(new WriteRequest.Origin(write.firstVersion(), write.source().invocation()));
+        origins.add(
+            new WriteRequest.Origin(write.firstVersion(), write.source().invocation(), stamp));
         deadlineMillis = Math.min(deadlineMillis, write.groupDeadlineMillis());
       }
     }
@@ -127,11 +158,36 @@ final class GroupWriter {
             new WriteRequest.Id(clientId, nextSequence++),
             deadlineMillis,
             mutations,
-            stamp,
             origins),
         writes,
         finished);
     return finished;
+  }
+
+  /** Returns {@link #NO_STAMP} if there is no proof, or the leader would reject its stamp. */
+  private long findStampBeforeProof(PendingWrite write, long nowMillis, long proofAgeMillis) {
+    if (proofAgeMillis == Long.MAX_VALUE) {
+      return NO_STAMP;
+    }
+    long stamp =
+        calls.getDirectory().getCommittedVersionBefore(groupId, nowMillis - proofAgeMillis);
+    long openVersion = Versions.getOpenVersion(calls.getRecord(groupId).epoch());
+    return stamp < Math.max(openVersion, write.lastVersion()) ? NO_STAMP : stamp;
+  }
+
+  private void probeAndRequeue(PendingWrite write) {
+    probedWrites.increment();
+    Futures.onCompleteAsync(
+        write.source().connection().probeClient(),
+        calls.getScheduler(),
+        acknowledged -> {
+          if (acknowledged) {
+            queue.add(write);
+          } else {
+            failWrites(List.of(write));
+          }
+        },
+        write.result()::completeExceptionally);
   }
 
   private void sendRequest(
@@ -178,7 +234,7 @@ final class GroupWriter {
       MutationResult mutationResult = result.results().get(index);
       MutationStatus status = mutationResult.status();
       if (status == MutationStatus.STALE_STAMP) {
-        queue.add(write.withFirstVersion(result.version()));
+        queue.add(write.withRejection(result.version()));
         continue;
       }
       if (status == MutationStatus.OK

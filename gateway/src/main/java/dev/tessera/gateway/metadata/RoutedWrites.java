@@ -11,6 +11,8 @@ import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,10 +33,15 @@ final class RoutedWrites {
   private final RandomGenerator random;
   private final GroupWriter.CommitListener listener;
   private final Map<Integer, GroupWriter> writers = new HashMap<>();
+  private final Counter probedWrites;
   private int pendingCount;
 
-  RoutedWrites(GroupCalls calls, RandomGenerator random, GroupWriter.CommitListener listener) {
-
+  RoutedWrites(
+      GroupCalls calls,
+      RandomGenerator random,
+      GroupWriter.CommitListener listener,
+      MeterRegistry metrics) {
+    this.probedWrites = metrics.counter("tessera.probed.writes");
     this.calls = calls;
     this.random = random;
     this.listener = listener;
@@ -113,7 +120,7 @@ final class RoutedWrites {
     GroupWriter writer =
         writers.computeIfAbsent(
             route.groupId(),
-            groupId -> new GroupWriter(groupId, calls, random.nextLong(), listener));
+            groupId -> new GroupWriter(groupId, calls, random.nextLong(), listener, probedWrites));
     Futures.onComplete(
         writer.writeMutation(createMutation.apply(route), source),
         result -> {

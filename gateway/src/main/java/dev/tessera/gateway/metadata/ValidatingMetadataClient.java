@@ -38,7 +38,7 @@ public final class ValidatingMetadataClient implements MetadataClient {
     this.directory = directory;
     this.cache = cache;
     this.reads = new ValidatedReads(calls, cache, random, metrics);
-    this.writes = new RoutedWrites(calls, random, this::cacheWrite);
+    this.writes = new RoutedWrites(calls, random, this::cacheWrite, metrics);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.tessera.gateway.operation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.gateway.metadata.ClientConnection;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteDeadline;
 import dev.tessera.gateway.metadata.WriteSource;
@@ -20,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one request, filled in as it is parsed and authenticated. */
-final class Request implements Requester {
+final class Request implements Requester, ClientConnection {
   final Exchange exchange;
   S3Request head;
   @Nullable Operation operation;
@@ -48,8 +49,18 @@ final class Request implements Requester {
     return exchange.isConnected();
   }
 
+  @Override
+  public long pollProofAgeMillis() {
+    return exchange.pollProofAgeMillis();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> probeClient() {
+    return exchange.probeClient();
+  }
+
   WriteSource createWriteSource(@Nullable Invocation invocation) {
-    return new WriteSource(requireNonNull(deadline), exchange::pollConnection, invocation);
+    return new WriteSource(requireNonNull(deadline), this, invocation);
   }
 
   /** Runs {@code check}, which throws to deny, now and in each {@link #recheckAuthorization}. */

@@ -3,24 +3,32 @@ package dev.tessera.gateway.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class GroupWriterTest extends MockGroup {
-  private final GroupWriter writer = new GroupWriter(1, calls, 1, (_, _, _, _) -> {});
+class GroupWriterTest extends MockGroup implements ClientConnection {
+  private static final long OPEN_VERSION = Versions.getOpenVersion(RECORD.epoch());
+
+  private final GroupWriter writer =
+      new GroupWriter(1, calls, 1, (_, _, _, _) -> {}, new SimpleMeterRegistry().counter("probes"));
   private long leaderLatencyMillis;
   private int requestCount;
   private boolean connected = true;
   private boolean disconnectsAtRequest;
+  private boolean finLost;
+  private long proofMillis;
+  private int probeCount;
   private int staleCount;
   private WriteRequest lastRequest;
 
@@ -39,8 +47,9 @@ class GroupWriterTest extends MockGroup {
   void stampsAStaleWriteAgain() {
     staleCount = 2;
     assertThat(writeAndWait()).isCompletedWithValue(MutationResult.OK);
-    assertThat(lastRequest.stamp()).isEqualTo(12);
-    assertThat(lastRequest.origins().getFirst().firstVersion()).isEqualTo(11);
+    assertThat(getLastStamp()).isEqualTo(OPEN_VERSION + 12);
+    assertThat(lastRequest.origins().getFirst().firstVersion()).isEqualTo(OPEN_VERSION + 11);
+    assertThat(probeCount).isZero();
   }
 
   @Test
@@ -51,11 +60,64 @@ class GroupWriterTest extends MockGroup {
     assertThat(requestCount).isOne();
   }
 
+  @Test
+  void stampsAWriteOnAnIdleConnectionWithAVersionFromBeforeItsProof() {
+    commitAroundProof();
+    assertThat(writeAndWait()).isCompletedWithValue(MutationResult.OK);
+    assertThat(getLastStamp()).isEqualTo(OPEN_VERSION + 1);
+    assertThat(probeCount).isZero();
+  }
+
+  @Test
+  void probesTheClientOfAStaleWriteWhoseProofHasExpired() {
+    commitAroundProof();
+    staleCount = 1;
+    assertThat(writeAndWait()).isCompletedWithValue(MutationResult.OK);
+    assertThat(getLastStamp()).isEqualTo(OPEN_VERSION + 11);
+    assertThat(probeCount).isOne();
+  }
+
+  @Test
+  void dropsAStaleWriteWhoseFinWasLost() {
+    commitAroundProof();
+    staleCount = 1;
+    connected = false;
+    finLost = true;
+    assertThat(writeAndWait()).isCompletedExceptionally();
+    assertThat(requestCount).isOne();
+  }
+
+  private void commitAroundProof() {
+    directory.observeCommit(1, OPEN_VERSION + 1);
+    scheduler.advanceClock(1_000);
+    proofMillis = scheduler.getMillis();
+    directory.observeCommit(1, OPEN_VERSION + 2);
+    scheduler.advanceClock(1_000);
+  }
+
+  private long getLastStamp() {
+    return lastRequest.origins().getFirst().stamp();
+  }
+
+  @Override
+  public long pollProofAgeMillis() {
+    return connected || finLost ? scheduler.getMillis() - proofMillis : -1;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> probeClient() {
+    probeCount++;
+    if (connected) {
+      proofMillis = scheduler.getMillis();
+    }
+    return CompletableFuture.completedFuture(connected);
+  }
+
   private CompletableFuture<MutationResult> writeAndWait() {
     CompletableFuture<MutationResult> status =
         writer.writeMutation(
             new Mutation.DeleteObject(ObjectKey.of(1, "key"), Condition.NONE),
-            new WriteSource(directory.getClocks(), () -> connected, null));
+            new WriteSource(directory.getClocks(), this, null));
     scheduler.advanceClock(10_000);
     return status;
   }
@@ -71,6 +133,8 @@ class GroupWriterTest extends MockGroup {
         () ->
             response.complete(
                 new WriteResult.Applied(
-                    10 + requestCount, List.of(MutationResult.of(status)), List.of())));
+                    OPEN_VERSION + 10 + requestCount,
+                    List.of(MutationResult.of(status)),
+                    List.of())));
   }
 }

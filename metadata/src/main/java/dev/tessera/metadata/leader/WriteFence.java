@@ -53,7 +53,7 @@ final class WriteFence {
         if (origin != null
             && !tryPass(
                 hashTarget(request.mutations().get(index)),
-                request.stamp(),
+                origin.stamp(),
                 origin.firstVersion() == 0 ? version : origin.firstVersion(),
                 version,
                 nowMillis)) {

@@ -73,8 +73,7 @@ class WriteFenceTest {
             new WriteRequest.Id(1, version),
             0,
             List.of(new Mutation.DeleteObject(ObjectKey.of(1, name), Condition.NONE)),
-            stamp,
-            List.of(new WriteRequest.Origin(firstVersion, null)));
+            List.of(new WriteRequest.Origin(firstVersion, null, stamp)));
     return fence.findStaleMutations(List.of(request), version, version).length == 0;
   }
 }

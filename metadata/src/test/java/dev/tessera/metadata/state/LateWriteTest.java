@@ -139,8 +139,8 @@ class LateWriteTest {
                 new WriteRequest.Id(attemptNumber + 100, request.id().sequence()),
                 request.deadlineMillis(),
                 request.mutations(),
-                0,
                 List.of(
-                    new WriteRequest.Origin(0, new WriteRequest.Invocation(7, attemptNumber, 8)))));
+                    new WriteRequest.Origin(
+                        0, new WriteRequest.Invocation(7, attemptNumber, 8), 0))));
   }
 }

@@ -68,12 +68,12 @@ class RestoredReplicaTest {
         new WriteRequest.Id(1, random.nextInt(20)),
         running.getState().clockMillis() + random.nextInt(5_000),
         List.of(createMutation(random)),
-        0,
         List.of(
             new WriteRequest.Origin(
                 0,
                 new WriteRequest.Invocation(
-                    random.nextInt(6), random.nextInt(5), 10 + random.nextInt(6)))));
+                    random.nextInt(6), random.nextInt(5), 10 + random.nextInt(6)),
+                0)));
   }
 
   private static Mutation createMutation(Random random) {

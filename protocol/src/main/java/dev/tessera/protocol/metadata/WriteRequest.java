@@ -8,23 +8,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param deadlineMillis on the group's clock. The group rejects the request after it, and remembers
  *     the result until then.
- * @param stamp a version of the group that the gateway had seen before it found the client of each
- *     mutation still connected. Only mutations with an origin are compared with it.
  * @param origins one for each mutation, or none if no client has sent them
  */
 public record WriteRequest(
-    int groupId,
-    Id id,
-    long deadlineMillis,
-    List<Mutation> mutations,
-    long stamp,
-    List<Origin> origins) {
+    int groupId, Id id, long deadlineMillis, List<Mutation> mutations, List<Origin> origins) {
   /** The time from the last observed group clock to the deadline. */
   public static final long LIFETIME_MILLIS = 5_000;
 
   /** Creates a request of the group's own leader. */
   public WriteRequest(int groupId, Id id, long deadlineMillis, List<Mutation> mutations) {
-    this(groupId, id, deadlineMillis, mutations, 0, List.of());
+    this(groupId, id, deadlineMillis, mutations, List.of());
   }
 
   /** A random number of the sender, and its request counter. */
@@ -34,8 +27,9 @@ public record WriteRequest(
    * What is known of the client's request behind a mutation.
    *
    * @param firstVersion the first batch that returned {@code STALE_STAMP} for it, or 0
+   * @param stamp a version of the group that had committed while the client was still connected
    */
-  public record Origin(long firstVersion, @Nullable Invocation invocation) {}
+  public record Origin(long firstVersion, @Nullable Invocation invocation, long stamp) {}
 
   /**
    * One attempt of an SDK call.

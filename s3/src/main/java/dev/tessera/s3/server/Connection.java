@@ -13,7 +13,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
@@ -53,13 +52,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final long LINGER_MILLIS = 5000;
 
   private static final int TIMEOUT_CHECKS_PER_PERIOD = 4;
-  private static final int TCP_ESTABLISHED = 1;
 
   @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace.
   private static final S3Exception DISCONNECTED =
       S3Error.INCOMPLETE_BODY.withMessage("The connection closed before the end of the body.");
 
   private final Channel channel;
+  private final ClientProbe probe;
   private final Supplier<LoopState> loopSelector;
   private final ListenerState listener;
   private final long idleTimeoutMillis;
@@ -86,6 +85,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       long idleTimeoutMillis,
       boolean admitted) {
     this.channel = channel;
+    this.probe = new ClientProbe(channel);
     this.loop = loop;
     this.loopSelector = loopSelector;
     this.listener = listener;
@@ -161,11 +161,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return channel.isActive() && !listener.revoked;
   }
 
-  /** Asks the kernel, which knows of a FIN or a reset behind any unread bytes. */
-  boolean pollConnection() {
-    return isConnected()
-        && (!(channel instanceof EpollSocketChannel socket)
-            || socket.tcpInfo().state() == TCP_ESTABLISHED);
+  ClientProbe getProbe() {
+    return probe;
   }
 
   @Nullable SocketAddress getRemoteAddress() {
@@ -179,9 +176,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void sendContinue() {
-    channel.writeAndFlush(
-        ResponseEncoder.encodeHead(
-            channel.alloc(), HttpResponseStatus.CONTINUE, EmptyHttpHeaders.INSTANCE, 0));
+    channel.writeAndFlush(encodeHead(HttpResponseStatus.CONTINUE, EmptyHttpHeaders.INSTANCE, 0));
   }
 
   /** Suspends reading while input is queued. Small requests never reach that state. */
@@ -216,6 +211,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             || wireLength == 0
             || (!body.isContinueExpected() && wireLength > 0 && wireLength <= MAX_DISCARDED_BYTES);
     current.responseStarted = true;
+    probe.cancelProbe();
     current.keepAlive =
         bodyCanBeDiscarded
             && admitted
@@ -238,7 +234,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     HttpResponseStatus status = HttpResponseStatus.valueOf(response.status);
     ByteBuf content = response.content;
     if (response.stream != null) {
-      channel.write(ResponseEncoder.encodeHead(channel.alloc(), status, headers, 0));
+      channel.write(encodeHead(status, headers, 0));
       writeStream(current, response.stream, content, response.contentLength);
     } else {
       if (isHead) {
@@ -254,14 +250,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
     updateReading();
   }
 
+  private ByteBuf encodeHead(HttpResponseStatus status, HttpHeaders headers, int bodyLength) {
+    return probe.beginResponse(
+        ResponseEncoder.encodeHead(channel.alloc(), status, headers, bodyLength));
+  }
+
   private ChannelFuture writeWholeResponse(
       HttpResponseStatus status, HttpHeaders headers, ByteBuf content) {
     if (content.readableBytes() > ResponseEncoder.MAX_COPIED_BODY_BYTES) {
-      channel.write(ResponseEncoder.encodeHead(channel.alloc(), status, headers, 0));
+      channel.write(encodeHead(status, headers, 0));
       return flushMessage(content);
     }
     ByteBuf message =
-        ResponseEncoder.encodeHead(channel.alloc(), status, headers, content.readableBytes())
+        encodeHead(status, headers, content.readableBytes())
             .writeBytes(content, content.readerIndex(), content.readableBytes());
     content.release();
     return flushMessage(message);

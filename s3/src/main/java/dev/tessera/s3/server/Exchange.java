@@ -3,6 +3,7 @@ package dev.tessera.s3.server;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.net.SocketAddress;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its response, confined to the connection's event loop. */
@@ -48,9 +49,27 @@ public final class Exchange {
     return connection.isConnected();
   }
 
-  /** Like {@link #isConnected}, but also sees a disconnect that the loop has not processed yet. */
-  public boolean pollConnection() {
-    return connection.pollConnection();
+  /**
+   * Returns the time since the last response or probe was sent, if the client has acknowledged it,
+   * and otherwise {@code Long.MAX_VALUE}. Returns -1 after this request's response or a disconnect,
+   * even one that the loop has not processed yet.
+   */
+  public long pollProofAgeMillis() {
+    return isAwaitingResponse() ? connection.getProbe().pollProofAgeMillis() : -1;
+  }
+
+  /**
+   * Sends the next two bytes of the response, and returns whether the client has acknowledged them.
+   * Concurrent calls share a probe. The result is false after four probes.
+   */
+  public CompletableFuture<Boolean> probeClient() {
+    return isAwaitingResponse()
+        ? connection.getProbe().sendProbe()
+        : CompletableFuture.completedFuture(false);
+  }
+
+  private boolean isAwaitingResponse() {
+    return !responseStarted && isConnected();
   }
 
   /** Sends {@code response}. An exception closes the connection and does not reach the caller. */

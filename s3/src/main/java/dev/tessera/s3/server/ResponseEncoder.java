@@ -16,6 +16,8 @@ final class ResponseEncoder {
   /** Up to this size, a copy costs less than a second buffer and a gathering write. */
   static final int MAX_COPIED_BODY_BYTES = 16_000;
 
+  static final String COMMON_PREFIX = "HTTP/1.1 ";
+
   private static final int EXPECTED_HEAD_BYTES = 512;
   private static final int CRLF = ('\r' << 8) | '\n';
   private static final int COLON_SPACE = (':' << 8) | ' ';
@@ -26,7 +28,7 @@ final class ResponseEncoder {
   static ByteBuf encodeHead(
       ByteBufAllocator allocator, HttpResponseStatus status, HttpHeaders headers, int bodyLength) {
     ByteBuf output = allocator.directBuffer(EXPECTED_HEAD_BYTES + bodyLength);
-    ByteBufUtil.writeAscii(output, "HTTP/1.1 ");
+    ByteBufUtil.writeAscii(output, COMMON_PREFIX);
     ByteBufUtil.writeAscii(output, status.codeAsText());
     ByteBufUtil.writeAscii(output.writeByte(' '), status.reasonPhrase());
     for (var iterator = headers.iteratorCharSequence(); iterator.hasNext(); ) {

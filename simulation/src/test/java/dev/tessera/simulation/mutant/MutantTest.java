@@ -120,6 +120,8 @@ class MutantTest {
           new Mutant(Rule.STAMP_CHECK, PAUSES, Invariant.ABANDONED_WRITE_ORDER),
           new Mutant(Rule.STAMP_FROM_CURRENT_EPOCH, EPOCH_CHANGES, Invariant.ABANDONED_WRITE_ORDER),
           new Mutant(Rule.STAMP_ONLY_WHILE_CONNECTED, PAUSES, Invariant.ABANDONED_WRITE_ORDER),
+          new Mutant(Rule.STAMP_PRECEDES_PROOF, PAUSES, Invariant.ABANDONED_WRITE_ORDER),
+          new Mutant(Rule.PROOF_EXPIRES, PAUSES, Invariant.ABANDONED_WRITE_ORDER),
           new Mutant(Rule.DIRTY_KEY_COPY, MOVES, P1_DURABILITY),
           new Mutant(Rule.DIRTY_VERSION_COPY, MOVES, P1_DURABILITY),
           new Mutant(Rule.SETTINGS_IN_EVERY_RANGE, MOVES, Invariant.BUCKET_SETTINGS),

@@ -164,8 +164,9 @@ enum Rule {
 
   STAMP_CHECK(replaceValue("StateTransition", "isStale.test(index)", "false")),
   STAMP_FROM_CURRENT_EPOCH(skipStatement("WriteFence", "Arrays.fill(firstVersions, openVersion);")),
-  STAMP_ONLY_WHILE_CONNECTED(
-      replaceValue("GroupWriter", "!write.source().requester().isWaiting()", "false")),
+  STAMP_ONLY_WHILE_CONNECTED(replaceValue("GroupWriter", "proofAgeMillis < 0", "false")),
+  STAMP_PRECEDES_PROOF(replaceValue("GroupWriter", "nowMillis - proofAgeMillis", "nowMillis")),
+  PROOF_EXPIRES(replaceValue("GroupWriter", "proofAgeMillis < PROOF_LIFETIME_MILLIS", "true")),
   DIRTY_KEY_COPY(skipStatement("RangeCopy", "dirtyKeys.add(mutation.key());")),
   DIRTY_VERSION_COPY(skipStatement("RangeCopy", "dirtyVersionRows.add(row);")),
   SETTINGS_IN_EVERY_RANGE(
