@@ -27,6 +27,10 @@ final class AccessKeyCommands {
 
   private AccessKeyCommands() {}
 
+  static boolean isRevocation(Command command) {
+    return command instanceof Command.DeleteAccessKey || command instanceof Command.RevokeGrants;
+  }
+
   static Edit createKey(ClusterState state, AccessKey key) {
     checkArgument(
         KEY_ID.matcher(key.id()).matches(),

@@ -1,5 +1,6 @@
 package dev.tessera.coordinator;
 
+import dev.tessera.protocol.cluster.CoordinatorRpc.HeartbeatResponse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.coordinator.client.CoordinatorClient;
@@ -128,7 +129,7 @@ final class CoordinatorLeader {
     }
   }
 
-  CompletableFuture<StateVersion> handleHeartbeat(Heartbeat heartbeat) {
+  CompletableFuture<HeartbeatResponse> handleHeartbeat(Heartbeat heartbeat) {
     checkLease();
     ClusterState state = machine.getState();
     heartbeat.state().checkSameCluster(state);
@@ -143,7 +144,7 @@ final class CoordinatorLeader {
     tracker.recordHeartbeat(
         heartbeat, state.map(), scheduler.getMillis(), context.wallClock().millis());
     recovery.checkComplete();
-    return completedFuture(StateVersion.of(publisher.getPublishedState()));
+    return completedFuture(new HeartbeatResponse(StateVersion.of(publisher.getPublishedState()), publisher.getPendingRevocations()));
   }
 
   CompletableFuture<StateDelta> handleSync(SyncRequest request) {
@@ -151,7 +152,7 @@ final class CoordinatorLeader {
     if (request.linearizable()) {
       return leadershipCheck
           .joinNextRound()
-          .thenCompose(_ -> publisher.publishBucketsAndKeys())
+          .thenCompose(_ -> publisher.publishForRead())
           .thenApply(_ -> getDeltaAfter(request.state()));
     }
     checkLease();
@@ -169,7 +170,7 @@ final class CoordinatorLeader {
             state -> {
               Edit edit = decideCommand(state, request.command());
               needsQuorum.set(!edit.changesOnlyPlacement());
-              if (needsQuorum.get()) {
+              if (needsQuorum.get() && !AccessKeyCommands.isRevocation(request.command())) {
                 publisher.checkNotWaiting();
               }
               return edit;

@@ -6,6 +6,7 @@ import dev.tessera.coordinator.client.SharedRound;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
+import dev.tessera.protocol.cluster.PendingRevocations;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes each committed state to a {@link StorageQuorum}, and only then publishes it to nodes and
- * clients. So {@link StateRecovery} finds every state that was acknowledged or acted on. Confined
- * to the scheduler.
+ * clients. So {@link StateRecovery} finds every state that was acknowledged or acted on. Only
+ * {@link PendingRevocations} are enforced earlier. Confined to the scheduler.
  */
 final class StatePublisher {
   private static final long WRITE_TIMEOUT_MILLIS = 2_000;
@@ -34,6 +35,7 @@ final class StatePublisher {
   private final SharedRound publication = new SharedRound(this::writeToQuorum);
   private @Nullable ClusterState published;
   private @Nullable String waitReason;
+  private PendingRevocations pendingRevocations = PendingRevocations.NONE;
   private long nextRetryMillis = Long.MIN_VALUE;
 
   StatePublisher(Scheduler scheduler, RpcClient client, CoordinatorStateMachine machine) {
@@ -50,6 +52,10 @@ final class StatePublisher {
           RpcException.Code.OVERLOADED, "The new coordinator leader is publishing its state");
     }
     return published;
+  }
+
+  PendingRevocations getPendingRevocations() {
+    return pendingRevocations;
   }
 
   /** Returns why the last round failed, or null if it succeeded. */
@@ -83,6 +89,18 @@ final class StatePublisher {
     return publication.joinNextRound();
   }
 
+  /**
+   * Like {@link #publishBucketsAndKeys}, but skips key changes that wait for a quorum. None of them
+   * was acknowledged, and one revocation must not block every bucket lookup.
+   */
+  CompletableFuture<Empty> publishForRead() {
+    return waitReason != null
+            && published != null
+            && published.buckets().equals(machine.getState().buckets())
+        ? completedFuture(Empty.INSTANCE)
+        : publishBucketsAndKeys();
+  }
+
   private CompletableFuture<Empty> writeToQuorum() {
     ClusterState state = machine.getState();
     if (published != null && published.version() == state.version()) {
@@ -103,6 +121,9 @@ final class StatePublisher {
               && quorums.stream().allMatch(quorum -> quorum.isReachedBy(savedAddresses))) {
             published = state;
             waitReason = null;
+            if (state.version() >= pendingRevocations.version()) {
+              pendingRevocations = PendingRevocations.NONE;
+            }
             result.complete(Empty.INSTANCE);
           }
         };
@@ -132,9 +153,16 @@ final class StatePublisher {
 
   private RpcException recordFailure(Set<String> missingAddresses) {
     nextRetryMillis = scheduler.getMillis() + RETRY_DELAY_MILLIS;
+    if (published != null) {
+      pendingRevocations = PendingRevocations.between(published, machine.getState());
+    }
     String reason =
-        "Bucket, key and placement changes wait, because the storage nodes at addresses=%s have not saved the cluster state. Start them and check their disks, or decommission those that are lost. A change that was already accepted takes effect then."
-            .formatted(missingAddresses);
+        "Bucket, key and placement changes wait, because the storage nodes at addresses=%s have not saved the cluster state. Start them and check their disks, or decommission those that are lost. A change that was already accepted takes effect then.%s"
+            .formatted(
+                missingAddresses,
+                published == null
+                    ? ""
+                    : " Gateways that reach the coordinators already enforce revocations.");
     waitReason = reason;
     return new RpcException(RpcException.Code.OVERLOADED, reason);
   }

@@ -5,8 +5,12 @@ import static dev.tessera.coordinator.client.CoordinatorClient.REVOCATION_BOUND_
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessera.coordinator.client.CoordinatorClient;
 import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.cluster.AccessKey.Grant;
+import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.protocol.cluster.AccessKeys;
+import dev.tessera.protocol.cluster.Action;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.Command;
 import java.nio.file.Path;
@@ -61,6 +65,47 @@ class StatePublicationTest {
     isolateNodes("storage1");
     network.runFor(5_000);
     assertThat(network.await(cluster.admin.fetchState()).buckets()).containsOnlyKeys("photos");
+  }
+
+  @Test
+  void enforcesRevocationsButNoNewRightsWithoutQuorum() {
+    Grant photos = new Grant("photos", "", Permission.READ);
+    AccessKey narrowed =
+        AccessKeys.generateKey(
+            "narrowed", List.of(photos, new Grant("albums", "", Permission.WRITE)));
+    cluster.startCluster(3);
+    cluster.execute(new Command.CreateAccessKey(key));
+    cluster.execute(new Command.CreateAccessKey(narrowed));
+    network.runFor(2_000);
+    isolateNodes("storage[12]");
+    cluster.admin.executeCommand(
+        new Command.PutGrant(narrowed.id(), new Grant("photos", "", Permission.WRITE)));
+    assertThatThrownBy(() -> createBucket("photos")).hasMessageContaining("storage1");
+    assertThat(network.await(cluster.admin.fetchPublishedState()).accessKeys()).hasSize(2);
+
+    for (Command command :
+        List.of(
+            new Command.DeleteAccessKey(key.id()),
+            new Command.RevokeGrants(narrowed.id(), "albums", null))) {
+      assertThatThrownBy(() -> cluster.execute(command))
+          .hasMessageContaining("already enforce revocations");
+    }
+    cluster.killNode(cluster.raft.getLeader().address());
+    network.runFor(REVOCATION_BOUND_MILLIS);
+    CoordinatorClient gateway = cluster.getClient("gateway1");
+    assertThat(gateway.getAccessKey(key.id())).isNull();
+    assertThat(gateway.getAccessKey(narrowed.id()).grants())
+        .singleElement()
+        .matches(grant -> grant.allowsAction(Action.GET_OBJECT, "photos", "key"))
+        .matches(grant -> !grant.allowsAction(Action.PUT_OBJECT, "photos", "key"));
+
+    isolateNodes("");
+    for (int elapsedMillis = 0; elapsedMillis < REVOCATION_BOUND_MILLIS; elapsedMillis++) {
+      network.runFor(1);
+      assertThat(gateway.getAccessKey(key.id())).isNull();
+    }
+    assertThat(gateway.getAccessKey(narrowed.id()).grants())
+        .containsExactly(new Grant("photos", "", Permission.WRITE));
   }
 
   @Test

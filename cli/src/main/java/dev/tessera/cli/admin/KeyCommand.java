@@ -161,7 +161,7 @@ public final class KeyCommand {
         throws InterruptedException {
       CoordinatorAdmin admin = connection.admin();
       long version =
-          admin.executeCommand(createCommand(findKeyId(admin.fetchState().join()))).join();
+          admin.executeCommand(createCommand(findKeyId(admin.fetchPublishedState().join()))).join();
       for (int pollCount = 0; !isPropagated(admin, version); pollCount++) {
         if (pollCount == MAX_POLL_COUNT) {
           throw new CommandException(

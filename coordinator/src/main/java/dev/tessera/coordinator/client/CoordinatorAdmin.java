@@ -11,6 +11,7 @@ import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.Scheduler;
 import java.util.List;
@@ -65,7 +66,20 @@ public final class CoordinatorAdmin {
 
   /** Returns the current map, buckets and access keys. */
   public CompletableFuture<ClusterState> fetchState() {
-    SyncRequest request = new SyncRequest(StateVersion.of(ClusterState.EMPTY), true);
+    return syncState(true);
+  }
+
+  /** Like {@link #fetchState}, but returns the last published state if a change is waiting. */
+  public CompletableFuture<ClusterState> fetchPublishedState() {
+    return fetchState()
+        .exceptionallyCompose(failure ->
+            RpcException.hasCode(failure, RpcException.Code.OVERLOADED)
+                ? syncState(false)
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<ClusterState> syncState(boolean linearizable) {
+    SyncRequest request = new SyncRequest(StateVersion.of(ClusterState.EMPTY), linearizable);
     return callLeader(CoordinatorRpc.SYNC, request).thenApply(ClusterState.EMPTY::apply);
   }
 

@@ -159,7 +159,7 @@ public final class CoordinatorClient {
 
   /** Returns the locally known key. Authorize with it only while {@link #isKeySetCurrent}. */
   public @Nullable AccessKey getAccessKey(String id) {
-    return local.getState().accessKeys().get(id);
+    return sync.getPendingRevocations().findKey(local.getState(), id);
   }
 
   /** Returns whether the local keys were confirmed recently enough for the revocation bound. */
@@ -257,13 +257,13 @@ public final class CoordinatorClient {
             startedWithGroups);
     Futures.onComplete(
         connection.callOnce(CoordinatorRpc.HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_MILLIS),
-        leaderVersion -> {
+        response -> {
           if (inOutage) {
             LOG.info("The coordinator serves heartbeats");
           }
           inOutage = false;
           lastResponseMillis = scheduler.getMillis();
-          sync.followLeader(leaderVersion, requestMillis);
+          sync.followLeader(response, requestMillis);
           scheduleHeartbeat(requestMillis);
         },
         failure -> {

@@ -1,8 +1,9 @@
 package dev.tessera.coordinator.client;
 
 import dev.tessera.protocol.cluster.CoordinatorRpc;
-import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
+import dev.tessera.protocol.cluster.CoordinatorRpc.HeartbeatResponse;
 import dev.tessera.protocol.cluster.CoordinatorRpc.SyncRequest;
+import dev.tessera.protocol.cluster.PendingRevocations;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Scheduler;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +11,7 @@ import java.util.function.Supplier;
 
 /**
  * Downloads changes into a {@link LocalState}, and holds the lease on its access keys. Confined to
- * a scheduler, except for {@link #isKeySetCurrent}.
+ * a scheduler, except for {@link #isKeySetCurrent} and {@link #getPendingRevocations}.
  */
 final class StateSync {
   private static final long KEY_LEASE_MILLIS =
@@ -28,6 +29,7 @@ final class StateSync {
   private final SharedRound linearizableSync;
   private final SharedRound outageSync;
   private final SharedRound storageSync;
+  private volatile PendingRevocations pendingRevocations = PendingRevocations.NONE;
   private volatile long keyLeaseEndMillis = Long.MIN_VALUE;
 
   StateSync(
@@ -50,6 +52,10 @@ final class StateSync {
     scheduler.scheduleRepeating(STORAGE_SYNC_PERIOD_MILLIS, this::syncFromStorageIfDue);
   }
 
+  PendingRevocations getPendingRevocations() {
+    return pendingRevocations;
+  }
+
   boolean isKeySetCurrent() {
     return scheduler.getMillis() < keyLeaseEndMillis;
   }
@@ -67,11 +73,17 @@ final class StateSync {
   }
 
   /** Applies the response to a heartbeat that was sent at {@code requestMillis}. */
-  void followLeader(StateVersion leaderVersion, long requestMillis) {
-    if (leaderVersion.version() <= local.getSavedVersion().version()) {
-      extendKeyLease(requestMillis);
+  void followLeader(HeartbeatResponse response, long requestMillis) {
+    // A revocation leaves the response when it is published, so the download comes first.
+    Runnable confirmKeys =
+        () -> {
+          pendingRevocations = response.revocations();
+          extendKeyLease(requestMillis);
+        };
+    if (response.published().version() <= local.getSavedVersion().version()) {
+      confirmKeys.run();
     } else if (!download.isRunning()) {
-      download.joinNextRound().thenRun(() -> extendKeyLease(requestMillis));
+      download.joinNextRound().thenRun(confirmKeys);
     }
   }
 

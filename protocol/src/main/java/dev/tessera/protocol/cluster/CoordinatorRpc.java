@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The coordinator's procedures. Only the leader serves them; others answer {@code UNAVAILABLE}. */
 public final class CoordinatorRpc {
-  /** Registers a node, or reports that it is still running. Returns the leader's state version. */
-  public static final RpcMethod<Heartbeat, StateVersion> HEARTBEAT =
-      RpcMethod.of(100, "coordinator.heartbeat", Heartbeat.class, StateVersion.class);
+  /** Registers a node, or reports that it is still running. */
+  public static final RpcMethod<Heartbeat, HeartbeatResponse> HEARTBEAT =
+      RpcMethod.of(100, "coordinator.heartbeat", Heartbeat.class, HeartbeatResponse.class);
 
   /**
    * Returns the changes after the caller's version. On the bulk lane, whose connections are usually
@@ -75,6 +75,9 @@ public final class CoordinatorRpc {
 
   /** Without {@code force}, a leader that waits responds with a rejection that states the risk. */
   public record ResumeRequest(boolean force) {}
+
+  /** The leader's published version, and the revocations that wait for a storage quorum. */
+  public record HeartbeatResponse(StateVersion published, PendingRevocations revocations) {}
 
   /** Identifies a {@link ClusterState}. */
   public record StateVersion(long clusterId, long version) {
