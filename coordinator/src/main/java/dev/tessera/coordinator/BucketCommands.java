@@ -18,9 +18,6 @@ final class BucketCommands {
   /** Every node holds all configuration documents, so their total is limited. */
   static final int MAX_TOTAL_CONFIGURATION_CHARS = 2_000_000;
 
-  /** A group's retention of retries, and as much again for differences between wall clocks. */
-  private static final long FORMER_ID_RETENTION_MILLIS = 120_000;
-
   private BucketCommands() {}
 
   static Edit createBucket(ClusterState state, String name, long id, long nowMillis) {
@@ -76,44 +73,33 @@ final class BucketCommands {
     if (!command.delete() || nowMillis > bucket.deletionDeadlineMillis()) {
       return putBucket(bucket.withDeletion(bucket.deletionAttempt(), false, 0));
     }
-    List<StateChange> changes = addFormerId(state, bucket.name(), bucket.id(), nowMillis);
-    changes.add(new StateChange.RemoveBucket(bucket.name()));
-    return new Edit(changes, null);
+    return new Edit(
+        List.of(
+            addFormerId(state, bucket.name(), bucket.id()),
+            new StateChange.RemoveBucket(bucket.name())),
+        null);
   }
 
-  static Edit recordMissingBucket(ClusterState state, String name, long nowMillis) {
+  static Edit recordMissingBucket(ClusterState state, String name) {
     Bucket bucket = state.buckets().get(name);
     if (bucket != null) {
       return new Edit(List.of(), toResult(bucket));
     }
-    List<StateChange> changes =
-        addFormerId(state, name, FormerBucketId.MISSING_BUCKET_ID, nowMillis);
-    if (state.formerBucketIds().size() - changes.size() >= MAX_BUCKET_COUNT) {
+    if (state.formerBucketIds().size() > MAX_BUCKET_COUNT) {
       throw new RpcException(
           RpcException.Code.ABORTED,
           "More than nameCount=" + MAX_BUCKET_COUNT + " bucket names have former IDs");
     }
-    return new Edit(changes, null);
+    return Edit.of(addFormerId(state, name, FormerBucketId.MISSING_BUCKET_ID));
   }
 
-  /** Returns the changes that add {@code id} to {@code name}, and remove the expired names. */
-  private static List<StateChange> addFormerId(
-      ClusterState state, String name, long id, long nowMillis) {
-    List<StateChange> changes = new ArrayList<>();
-    state
-        .formerBucketIds()
-        .forEach((otherName, otherIds) -> {
-          if (!otherName.equals(name)
-              && otherIds.stream().allMatch(former -> former.isExpired(nowMillis))) {
-            changes.add(new StateChange.PutFormerIds(otherName, List.of()));
-          }
-        });
+  /** {@link FormerIdExpiry} removes it again. */
+  private static StateChange addFormerId(ClusterState state, String name, long id) {
     List<FormerBucketId> ids =
         new ArrayList<>(state.formerBucketIds().getOrDefault(name, List.of()));
-    ids.removeIf(former -> former.id() == id || former.isExpired(nowMillis));
-    ids.add(new FormerBucketId(id, nowMillis + FORMER_ID_RETENTION_MILLIS));
-    changes.add(new StateChange.PutFormerIds(name, ids));
-    return changes;
+    ids.removeIf(former -> former.id() == id);
+    ids.add(new FormerBucketId(id, state.version()));
+    return new StateChange.PutFormerIds(name, ids);
   }
 
   private static @Nullable Bucket findBucket(ClusterState state, String name, long id) {

@@ -1,6 +1,5 @@
 package dev.tessera.coordinator;
 
-import dev.tessera.protocol.cluster.CoordinatorRpc.HeartbeatResponse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.coordinator.client.CoordinatorClient;
@@ -22,6 +21,7 @@ import dev.tessera.protocol.cluster.CoordinatorRpc.CommandRequest;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
 import dev.tessera.protocol.cluster.CoordinatorRpc.Deadline;
 import dev.tessera.protocol.cluster.CoordinatorRpc.Heartbeat;
+import dev.tessera.protocol.cluster.CoordinatorRpc.HeartbeatResponse;
 import dev.tessera.protocol.cluster.CoordinatorRpc.ResumeRequest;
 import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
 import dev.tessera.protocol.cluster.CoordinatorRpc.SyncRequest;
@@ -65,6 +65,7 @@ final class CoordinatorLeader {
   private final StatePublisher publisher;
   private final StateRecovery recovery;
   private final BucketChangeFence bucketFence = new BucketChangeFence();
+  private final FormerIdExpiry formerIdExpiry = new FormerIdExpiry();
   private final NodeTracker tracker;
   private final CoordinatorMembership membership;
   private final SharedRound leadershipCheck = new SharedRound(this::confirmLeadership);
@@ -144,7 +145,9 @@ final class CoordinatorLeader {
     tracker.recordHeartbeat(
         heartbeat, state.map(), scheduler.getMillis(), context.wallClock().millis());
     recovery.checkComplete();
-    return completedFuture(new HeartbeatResponse(StateVersion.of(publisher.getPublishedState()), publisher.getPendingRevocations()));
+    return completedFuture(
+        new HeartbeatResponse(
+            StateVersion.of(publisher.getPublishedState()), publisher.getPendingRevocations()));
   }
 
   CompletableFuture<StateDelta> handleSync(SyncRequest request) {
@@ -256,7 +259,7 @@ final class CoordinatorLeader {
       case Command.StartDeletion start -> BucketCommands.startDeletion(state, start);
       case Command.FinishDeletion finish -> BucketCommands.finishDeletion(state, finish, nowMillis);
       case Command.RecordMissingBucket(String name) ->
-          BucketCommands.recordMissingBucket(state, name, nowMillis);
+          BucketCommands.recordMissingBucket(state, name);
       case Command.CreateAccessKey create -> AccessKeyCommands.createKey(state, create.key());
       case Command.PutGrant put -> AccessKeyCommands.putGrant(state, put.keyId(), put.grant());
       case Command.RevokeGrants revoke -> AccessKeyCommands.revokeGrants(state, revoke);
@@ -312,6 +315,7 @@ final class CoordinatorLeader {
       }
     }
     changes.stream().limit(MAX_LOGGED_CHANGES).forEach(change -> LOG.info("Placement: {}", change));
+    changes.addAll(formerIdExpiry.planRemovals(state, nowMillis));
     return new Edit(changes, null);
   }
 

@@ -58,9 +58,13 @@ class BucketRegistryTest {
         .extracting(FormerBucketId::id)
         .containsExactly(FormerBucketId.MISSING_BUCKET_ID, bucket.id());
 
-    network.runFor(121_000);
+    SimulatedCluster.ADDRESSES.forEach(
+        address -> cluster.clockOffsetsMillis.put(address, 3_600_000L));
+    network.runFor(60_000);
     network.await(second.recordMissingBucket("albums"));
-    network.await(second.createBucket("albums", NO_DEADLINE));
+    assertThat(second.getFormerIds("photos")).hasSize(2);
+
+    network.runFor(85_000);
     assertThat(second.getFormerIds("photos")).isEmpty();
   }
 

@@ -116,7 +116,9 @@ final class SimulatedCluster {
               host,
               host,
               random,
-              () -> Instant.ofEpochMilli(host.getMillis()),
+              () ->
+                  Instant.ofEpochMilli(
+                      host.getMillis() + clockOffsetsMillis.getOrDefault(ref.address(), 0L)),
               raft.createHost(host, ref),
               ADDRESSES,
               settings),

@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
  * by its commit, or else by {@link #recordRejection}. A commit checks the record under the current
  * ID, and {@link #checkFormerIds} those under the name's other recent IDs.
  */
-record AttemptFence(BucketRegistry registry, BucketResolver buckets, MetadataClient metadata) {
+record AttemptFence(BucketRegistry registry, BucketResolver buckets) {
   private static final int MAX_BUCKET_NAME_LENGTH = 63;
   private static final Set<Operation> BUCKET_CHANGES =
       EnumSet.of(
@@ -43,10 +43,8 @@ record AttemptFence(BucketRegistry registry, BucketResolver buckets, MetadataCli
     if (formerIds.isEmpty()) {
       return completedFuture(true);
     }
-    long nowMillis = metadata.correctTime(System.currentTimeMillis());
     return CompletableFuture.allOf(
         formerIds.stream()
-            .filter(former -> !former.isExpired(nowMillis))
             .map(former -> checkFormerKey(request, ObjectKey.of(former.id(), name)))
             .toArray(CompletableFuture<?>[]::new));
   }

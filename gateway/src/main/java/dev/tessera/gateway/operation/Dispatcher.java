@@ -63,7 +63,7 @@ public final class Dispatcher implements RequestHandler {
         new Store(
             backends.metadata(),
             resolver,
-            new AttemptFence(backends.buckets(), resolver, backends.metadata()),
+            new AttemptFence(backends.buckets(), resolver),
             transfers,
             admission,
             new ChangeAuditor(backends.appendAuditEvents()));

@@ -3,13 +3,9 @@ package dev.tessera.protocol.cluster;
 /**
  * An ID that a bucket's name has had recently. Groups may still hold records of retries under it.
  *
- * @param expiryMillis the wall clock time after which those records have expired
+ * @param baseVersion the version of the state to which it was added
  */
-public record FormerBucketId(long id, long expiryMillis) {
+public record FormerBucketId(long id, long baseVersion) {
   /** The ID of every name that has no bucket. */
   public static final long MISSING_BUCKET_ID = 0;
-
-  public boolean isExpired(long nowMillis) {
-    return expiryMillis < nowMillis;
-  }
 }
