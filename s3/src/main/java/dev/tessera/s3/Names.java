@@ -7,12 +7,13 @@ import io.netty.util.NetUtil;
 /** The rules for bucket names and object keys. */
 public final class Names {
   public static final int MAX_KEY_BYTES = 1024;
+  public static final int MAX_BUCKET_LENGTH = 63;
 
   private Names() {}
 
   public static boolean isValidBucket(String name) {
     int length = name.length();
-    if (length < 3 || length > 63) {
+    if (length < 3 || length > MAX_BUCKET_LENGTH) {
       return false;
     }
     for (int index = 0; index < length; index++) {

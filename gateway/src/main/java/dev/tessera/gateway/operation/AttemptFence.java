@@ -1,5 +1,6 @@
 package dev.tessera.gateway.operation;
 
+import dev.tessera.s3.Names;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -25,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
  * ID, and {@link #checkFormerIds} those under the name's other recent IDs.
  */
 record AttemptFence(BucketRegistry registry, BucketResolver buckets) {
-  private static final int MAX_BUCKET_NAME_LENGTH = 63;
   private static final Set<Operation> BUCKET_CHANGES =
       EnumSet.of(
           Operation.CREATE_BUCKET,
@@ -70,7 +70,7 @@ record AttemptFence(BucketRegistry registry, BucketResolver buckets) {
       if (request.operation == null
           || request.accessKey == null
           || bucketName.isEmpty()
-          || bucketName.length() > MAX_BUCKET_NAME_LENGTH
+          || bucketName.length() > Names.MAX_BUCKET_LENGTH
           || !Invocations.isRetry(request)) {
         return failedFuture(failure);
       }

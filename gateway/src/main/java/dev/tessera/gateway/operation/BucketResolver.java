@@ -81,9 +81,9 @@ final class BucketResolver {
 
   /** Records the request's attempt at {@code key}, or fails if a later one has a record there. */
   CompletableFuture<Boolean> checkAttempt(Request request, ObjectKey key) {
-    return Invocations.findNumberedInvocation(request) == null
-        ? completedFuture(true)
-        : writeCheck(request, new Mutation.CheckAttempt(key));
+    return Invocations.isNumbered(request)
+        ? writeCheck(request, new Mutation.CheckAttempt(key))
+        : completedFuture(true);
   }
 
   private CompletableFuture<Boolean> writeCheck(Request request, Mutation.CheckAttempt check) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the headers by which the AWS SDKs relate the attempts of one call. */
 final class Invocations {
+  private static final String INVOCATION_ID = "amz-sdk-invocation-id";
   private static final Pattern ATTEMPT = Pattern.compile("attempt=([0-9]{1,6})");
 
   private Invocations() {}
@@ -22,19 +23,21 @@ final class Invocations {
    * number, without which a retry would be rejected as an earlier attempt.
    */
   static @Nullable Invocation findNumberedInvocation(Request request) {
-    Invocation invocation = findInvocation(request, Mutation.CheckAttempt.ORDER_CHECK);
-    return invocation == null || invocation.attemptNumber() == 0 ? null : invocation;
+    return isNumbered(request) ? findInvocation(request, Mutation.CheckAttempt.ORDER_CHECK) : null;
+  }
+
+  static boolean isNumbered(Request request) {
+    return parseAttemptNumber(request.head.headers()) > 0;
   }
 
   static boolean isRetry(Request request) {
-    Invocation invocation = findNumberedInvocation(request);
-    return invocation != null && invocation.attemptNumber() > 1;
+    return parseAttemptNumber(request.head.headers()) > 1;
   }
 
   /** The hash covers the content, so a client that reuses an ID for other data loses nothing. */
   static @Nullable Invocation findInvocation(Request request, Mutation mutation) {
     HttpHeaders headers = request.head.headers();
-    String invocationId = headers.get("amz-sdk-invocation-id");
+    String invocationId = headers.get(INVOCATION_ID);
     if (invocationId == null) {
       return null;
     }
@@ -64,7 +67,6 @@ final class Invocations {
     long callHash = computeHash(call);
     byte[] change = (mutation.getClass().getSimpleName() + "\n" + content + "\n").getBytes(UTF_8);
     byte[] key = mutation.key().getName();
-    Matcher attempt = ATTEMPT.matcher(headers.get("amz-sdk-request", ""));
     return new Invocation(
         computeHash(
             ByteBuffer.allocate(Long.BYTES + change.length + key.length)
@@ -72,8 +74,16 @@ final class Invocations {
                 .put(change)
                 .put(key)
                 .array()),
-        attempt.find() ? Integer.parseInt(attempt.group(1)) : 0,
+        parseAttemptNumber(headers),
         callHash);
+  }
+
+  /** Returns 0 without an invocation ID or an attempt number. */
+  private static int parseAttemptNumber(HttpHeaders headers) {
+    Matcher attempt = ATTEMPT.matcher(headers.get("amz-sdk-request", ""));
+    return headers.contains(INVOCATION_ID) && attempt.find()
+        ? Integer.parseInt(attempt.group(1))
+        : 0;
   }
 
   private static long computeHash(byte[] bytes) {
