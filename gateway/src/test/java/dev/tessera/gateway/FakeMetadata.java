@@ -69,6 +69,9 @@ final class FakeMetadata {
   volatile RuntimeException failure;
   volatile Runnable afterNextRead;
 
+  /** Runs while a deletion is delayed, which then needs a probe, as after a stale stamp. */
+  volatile Runnable duringNextDeletion;
+
   /** The amount by which the replicas' clocks are ahead of the gateway's. */
   volatile long clockOffsetMillis;
 
@@ -130,6 +133,16 @@ final class FakeMetadata {
       @Override
       public CompletableFuture<MutationResult> writeMutation(
           Mutation mutation, WriteSource source) {
+        Runnable delay = duringNextDeletion;
+        if (delay != null && mutation instanceof Mutation.DeleteObject) {
+          duringNextDeletion = null;
+          return CompletableFuture.runAsync(delay)
+              .thenComposeAsync(_ -> source.connection().probeClient(), loop)
+              .thenCompose(acknowledged -> {
+                assertThat(acknowledged).isTrue();
+                return writeMutation(mutation, source);
+              });
+        }
         writeDeadlines.add(source.deadline());
         return deadlinesExpired
             ? CompletableFuture.failedFuture(

@@ -1,6 +1,7 @@
 package dev.tessera.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
@@ -140,6 +141,23 @@ class LateBucketChangeTest extends GatewayFixture {
 
     assertThat(sendCopyAttempt(1)).isEqualTo(REJECTED);
     assertThat(getText("key")).isEqualTo("new");
+  }
+
+  @Test
+  void rejectsDelayedBatchDeletionAfterRetryWasRejectedBeforeItsKeys() throws IOException {
+    metadata.duringNextDeletion =
+        () -> {
+          assertThat(assertDoesNotThrow(() -> sendAttempt(2, "POST", "/photos?delete", "<Delete>")))
+              .isEqualTo("400 MalformedXML");
+          put("key", "new");
+        };
+    String body = "<Delete><Object><Key>key</Key></Object></Delete>";
+    assertThat(sendAttempt(1, "POST", "/photos?delete", body)).isEqualTo(REJECTED);
+    assertThat(getText("key")).isEqualTo("new");
+
+    metadata.duringNextDeletion = () -> {};
+    assertThat(sendAttempt(3, "POST", "/photos?delete", body)).isEqualTo("200");
+    assertThat(metadata.objects).isEmpty();
   }
 
   private String sendCopyAttempt(int attemptNumber) throws IOException {

@@ -1,15 +1,14 @@
 package dev.tessera.gateway.operation;
 
-import dev.tessera.s3.Names;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.gateway.metadata.BucketClosedException;
-import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.cluster.FormerBucketId;
 import dev.tessera.rpc.Futures;
+import dev.tessera.s3.Names;
 import dev.tessera.s3.Operation;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
@@ -51,6 +50,12 @@ record AttemptFence(BucketRegistry registry, BucketResolver buckets) {
 
   /** Checks a call whose keys are in its body. Its rejection is recorded at the empty key. */
   CompletableFuture<?> checkBatch(Request request) {
+    BatchConnection connection = new BatchConnection(request, () -> checkEmptyKey(request));
+    request.mutationConnection = connection;
+    return connection.checkAttempt();
+  }
+
+  private CompletableFuture<?> checkEmptyKey(Request request) {
     return buckets.withBucket(
         request.head.bucket(),
         bucket ->

@@ -92,7 +92,7 @@ final class BucketResolver {
     }
     return metadata
         .writeMutation(
-            check, request.createWriteSource(Invocations.findNumberedInvocation(request)))
+            check, request.createWriteSource(request, Invocations.findNumberedInvocation(request)))
         .thenApply(result -> {
           Failures.checkStatus(result.status());
           return true;

@@ -35,6 +35,9 @@ final class Request implements Requester, ClientConnection {
   /** Set when the last byte of a request that may write has been read. */
   @Nullable WriteDeadline deadline;
 
+  /** Limits the stamps of this request's mutations, except those of its attempt checks. */
+  ClientConnection mutationConnection = this;
+
   private final Authenticator authenticator;
   private final List<Runnable> authorizationChecks = new ArrayList<>(2);
 
@@ -59,8 +62,8 @@ final class Request implements Requester, ClientConnection {
     return exchange.probeClient();
   }
 
-  WriteSource createWriteSource(@Nullable Invocation invocation) {
-    return new WriteSource(requireNonNull(deadline), this, invocation);
+  WriteSource createWriteSource(ClientConnection connection, @Nullable Invocation invocation) {
+    return new WriteSource(requireNonNull(deadline), connection, invocation);
   }
 
   /** Runs {@code check}, which throws to deny, now and in each {@link #recheckAuthorization}. */

@@ -87,7 +87,9 @@ record Store(
       throw S3Error.REQUEST_TIMEOUT.withMessage("The connection closed before the commit.");
     }
     return metadata.writeMutation(
-        mutation, request.createWriteSource(Invocations.findInvocation(request, mutation)));
+        mutation,
+        request.createWriteSource(
+            request.mutationConnection, Invocations.findInvocation(request, mutation)));
   }
 
   /** Commits a mutation of the request's key, and fails unless the result is {@code OK}. */
