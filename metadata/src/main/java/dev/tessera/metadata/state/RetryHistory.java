@@ -9,18 +9,21 @@ import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The results of SDK calls that needed a retry. An earlier attempt that arrives afterwards gets
  * that result and changes nothing, even if a proxy or a partition has hidden that its client is
  * gone. A first attempt stores nothing.
+ *
+ * <p>The records of a call form a Fenwick tree over its attempt numbers. Attempt n stores at most
+ * one for each set bit of n, and exactly the attempts below n look up one of those.
  */
 public final class RetryHistory {
   /** Three times the longest life of a write in a gateway. */
   private static final long RETENTION_MILLIS = 60_000;
 
-  private static final int MAX_EARLIER_ATTEMPT_COUNT = 10;
   private static final int MAX_MOVED_RESULT_COUNT = 65_536;
 
   /** Bounds the heap that clients can fill with retries. */
@@ -50,13 +53,24 @@ public final class RetryHistory {
 
   /** Returns the result of a later attempt for the same mutation, or else for the same call. */
   @Nullable MutationResult findResult(Invocation invocation) {
-    int number = invocation.attemptNumber();
-    List<MutationResult> stored =
-        results.findResult(new WriteRequest.Id(invocation.hash(), number));
+    List<MutationResult> stored = findLaterResult(invocation.hash(), invocation.attemptNumber());
     if (stored == null) {
-      stored = results.findResult(new WriteRequest.Id(invocation.callHash(), number));
+      stored = findLaterResult(invocation.callHash(), invocation.attemptNumber());
     }
     return stored == null ? null : stored.getFirst();
+  }
+
+  private @Nullable List<MutationResult> findLaterResult(long hash, int attemptNumber) {
+    if (attemptNumber == 0) {
+      return results.findResult(new WriteRequest.Id(hash, 0));
+    }
+    List<MutationResult> stored = null;
+    for (int node = attemptNumber + 1;
+        stored == null && node <= Invocation.MAX_ATTEMPT_NUMBER;
+        node += Integer.lowestOneBit(node)) {
+      stored = results.findResult(new WriteRequest.Id(hash, node));
+    }
+    return stored;
   }
 
   /**
@@ -65,21 +79,25 @@ public final class RetryHistory {
    */
   void addResult(
       Invocation invocation, Mutation mutation, MutationResult result, long clockMillis) {
-    if (!FINAL_STATUSES.contains(result.status())) {
+    if (invocation.attemptNumber() == 1 || !FINAL_STATUSES.contains(result.status())) {
       return;
     }
     int number = invocation.attemptNumber();
-    int firstNumber = number == 0 ? 0 : Math.max(1, number - MAX_EARLIER_ATTEMPT_COUNT);
+    int[] nodes =
+        number == 0
+            ? new int[] {0}
+            : IntStream.iterate(number, node -> node > 1, node -> node - Integer.lowestOneBit(node))
+                .toArray();
     long deadlineMillis = clockMillis + RETENTION_MILLIS;
-    for (int earlier = firstNumber; earlier < Math.max(1, number); earlier++) {
+    for (int node : nodes) {
       if (!(mutation instanceof Mutation.CheckAttempt)) {
         results.addResult(
-            new WriteRequest.Id(invocation.hash(), earlier), List.of(result), deadlineMillis);
+            new WriteRequest.Id(invocation.hash(), node), List.of(result), deadlineMillis);
       }
       // Without attempt numbers, other content may be a new call that reuses the ID.
       if (number != 0) {
         results.addResult(
-            new WriteRequest.Id(invocation.callHash(), earlier), ABORTED, deadlineMillis);
+            new WriteRequest.Id(invocation.callHash(), node), ABORTED, deadlineMillis);
       }
     }
   }

@@ -28,7 +28,7 @@ class LateWriteTest {
   private final TestGroup group = new TestGroup(KeyRange.ofBucket(TestGroup.BUCKET_ID));
 
   @ParameterizedTest
-  @CsvSource({"2, 1", "5, 3", "0, 0"})
+  @CsvSource({"2, 1", "5, 3", "0, 0", "12, 1", "100, 50", "999999, 1", "999999, 999998"})
   void earlierAttemptChangesNothingAfterItsRetry(int retryNumber, int lateNumber) {
     sendAttempt(group, retryNumber);
     group.write(DELETE);
@@ -39,6 +39,15 @@ class LateWriteTest {
     assertThat(late.getStatuses()).containsExactly(MutationStatus.OK);
     assertThat(late.supersededIndexes()).contains(0);
     assertThat(group.findEtag("key")).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 3", "7, 8", "12, 13", "3, 100"})
+  void laterAttemptAppliesAfterARetry(int retryNumber, int laterNumber) {
+    sendAttempt(group, retryNumber);
+    group.write(DELETE);
+    sendAttempt(group, laterNumber);
+    assertThat(group.findEtag("key")).isNotNull();
   }
 
   @Test

@@ -38,7 +38,9 @@ public record WriteRequest(
    * @param attemptNumber from 1, or 0 if the SDK does not number its attempts
    * @param callHash equal for all mutations of the call, whatever their content
    */
-  public record Invocation(long hash, int attemptNumber, long callHash) {}
+  public record Invocation(long hash, int attemptNumber, long callHash) {
+    public static final int MAX_ATTEMPT_NUMBER = 999_999;
+  }
 
   public @Nullable Origin findOrigin(int mutationIndex) {
     return origins.isEmpty() ? null : origins.get(mutationIndex);
