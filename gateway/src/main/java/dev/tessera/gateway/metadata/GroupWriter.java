@@ -56,7 +56,7 @@ final class GroupWriter {
    * @param groupDeadlineMillis on the group's clock; after it the write cannot commit
    * @param localDeadlineMillis on the scheduler's clock; after it the write is not sent
    * @param firstVersion the first batch that rejected its stamp, or 0
-   * @param lastVersion the last batch that rejected its stamp, or 0
+   * @param lastVersion the last batch that rejected its stamp since its last probe, or 0
    */
   private record PendingWrite(
       Mutation mutation,
@@ -75,6 +75,12 @@ final class GroupWriter {
           firstVersion == 0 ? version : firstVersion,
           version,
           result);
+    }
+
+    /** The new proof's stamp may suffice, although it predates the last rejection. */
+    PendingWrite withNewProof() {
+      return new PendingWrite(
+          mutation, groupDeadlineMillis, localDeadlineMillis, source, firstVersion, 0, result);
     }
   }
 
@@ -182,7 +188,7 @@ final class GroupWriter {
         calls.getScheduler(),
         acknowledged -> {
           if (acknowledged) {
-            queue.add(write);
+            queue.add(write.withNewProof());
           } else {
             failWrites(List.of(write));
           }
