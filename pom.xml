@@ -101,6 +101,13 @@
       </dependency>
       <dependency>
         <groupId>dev.tessera</groupId>
+        <artifactId>tessera-rpc</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>dev.tessera</groupId>
         <artifactId>tessera-s3</artifactId>
         <version>${project.version}</version>
       </dependency>

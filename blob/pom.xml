@@ -24,5 +24,10 @@
       <groupId>dev.tessera</groupId>
       <artifactId>tessera-disk</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-rpc</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 </project>

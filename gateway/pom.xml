@@ -63,5 +63,10 @@
       <artifactId>logback-classic</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-rpc</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 </project>

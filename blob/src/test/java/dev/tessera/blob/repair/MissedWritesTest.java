@@ -8,25 +8,29 @@ import dev.tessera.blob.repair.RepairRpc.VolumeSuffix;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcMethod;
-import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.VirtualScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class MissedWritesTest implements Scheduler, RpcClient {
+class MissedWritesTest implements RpcClient {
   private static final NodeRef SELF = new NodeRef(1, "node1");
   private static final NodeRef PEER = new NodeRef(2, "node2");
 
+  private final VirtualScheduler scheduler = new VirtualScheduler();
   private final List<Object> requests = new ArrayList<>();
-  private final MissedWrites missedWrites = new MissedWrites(new Peers(SELF, this, this, null));
+  private final MissedWrites missedWrites =
+      new MissedWrites(new Peers(SELF, scheduler, this, null));
 
   @Test
   void notifiesPeerThatWasAddedAfterPeersWereCollected() {
     missedWrites.addWrite(PEER.id(), 7, 0);
+    scheduler.advanceClock(0);
     missedWrites.notifyPeers(Map.of());
     missedWrites.notifyPeers(Map.of(PEER.id(), PEER));
+    scheduler.advanceClock(0);
     assertThat(requests)
         .containsExactly(new SyncRequest(PEER.id(), SELF.id(), List.of(new VolumeSuffix(7, 0))));
   }
@@ -36,20 +40,5 @@ class MissedWritesTest implements Scheduler, RpcClient {
       String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
     requests.add(request);
     return new CompletableFuture<>();
-  }
-
-  @Override
-  public long getMillis() {
-    return 0;
-  }
-
-  @Override
-  public Timer schedule(long delayMillis, Runnable task) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    task.run();
   }
 }

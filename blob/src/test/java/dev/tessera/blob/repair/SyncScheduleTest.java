@@ -11,7 +11,7 @@ import dev.tessera.rpc.FailureDetector;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcMethod;
-import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.VirtualScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,14 +19,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class SyncScheduleTest implements Scheduler, RpcClient {
+class SyncScheduleTest implements RpcClient {
   private static final int DEAD_NODE_ID = 1;
 
   private final List<NodeRef> nodes =
       IntStream.rangeClosed(1, 4).mapToObj(id -> new NodeRef(id, "node" + id)).toList();
   private boolean isSuspected = true;
   private final SyncSchedule schedule =
-      new SyncSchedule(new Peers(nodes.getLast(), this, this, () -> ClusterMap.EMPTY));
+      new SyncSchedule(
+          new Peers(nodes.getLast(), new VirtualScheduler(), this, () -> ClusterMap.EMPTY));
 
   @BeforeEach
   void copyFromLivePeers() {
@@ -54,21 +55,6 @@ class SyncScheduleTest implements Scheduler, RpcClient {
   @Override
   public <Q, R> CompletableFuture<R> call(
       String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public long getMillis() {
-    return 0;
-  }
-
-  @Override
-  public Timer schedule(long delayMillis, Runnable task) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void execute(Runnable task) {
     throw new UnsupportedOperationException();
   }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.cluster.StateDelta;
-import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.VirtualScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,13 +14,16 @@ import org.junit.jupiter.api.Test;
 class LocalStateTest {
   @Test
   void passesTheStoredMapToAnEarlierListener() {
-    LocalState state = new LocalState(new DirectScheduler());
+    VirtualScheduler scheduler = new VirtualScheduler();
+    LocalState state = new LocalState(scheduler);
     List<ClusterMap> maps = new ArrayList<>();
     state.addListener(Runnable::run, maps::add);
+    scheduler.advanceClock(0);
 
     state.persistTo(
         new ReadOnlyStore(new StateDelta(1, 0, 7, List.of(new StateChange.RemoveNode(1)))),
         Runnable::run);
+    scheduler.advanceClock(0);
 
     assertThat(maps).extracting(ClusterMap::version).containsExactly(0L, 7L);
   }
@@ -33,23 +36,6 @@ class LocalStateTest {
 
     @Override
     public void write(StateDelta value) {
-      throw new UnsupportedOperationException();
-    }
-  }
-
-  private static final class DirectScheduler implements Scheduler {
-    @Override
-    public void execute(Runnable task) {
-      task.run();
-    }
-
-    @Override
-    public long getMillis() {
-      return 0;
-    }
-
-    @Override
-    public Timer schedule(long delayMillis, Runnable task) {
       throw new UnsupportedOperationException();
     }
   }

@@ -2,9 +2,9 @@ package dev.tessera.gateway.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.gateway.VirtualScheduler;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.VirtualScheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayDeque;
 import java.util.List;

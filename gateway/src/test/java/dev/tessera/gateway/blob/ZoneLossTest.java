@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.cache.BlobCache;
-import dev.tessera.gateway.VirtualScheduler;
 import dev.tessera.protocol.blob.BlobRpc.WriteResult;
 import dev.tessera.protocol.blob.BlobRpc.WriteStatus;
 import dev.tessera.protocol.cluster.ClusterMap;
@@ -16,6 +15,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.VirtualScheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;

@@ -2,9 +2,9 @@ package dev.tessera.gateway.hedge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.gateway.VirtualScheduler;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.VirtualScheduler;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

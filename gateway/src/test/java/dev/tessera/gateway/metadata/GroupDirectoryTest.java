@@ -3,7 +3,6 @@ package dev.tessera.gateway.metadata;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.gateway.VirtualScheduler;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeInfo;
@@ -12,6 +11,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.VirtualScheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

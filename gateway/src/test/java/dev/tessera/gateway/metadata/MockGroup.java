@@ -2,7 +2,6 @@ package dev.tessera.gateway.metadata;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tessera.gateway.VirtualScheduler;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.ClusterMap;
@@ -17,6 +16,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.VirtualScheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.foreign.Arena;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.tessera.gateway.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.gateway.VirtualScheduler;
+import dev.tessera.rpc.VirtualScheduler;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

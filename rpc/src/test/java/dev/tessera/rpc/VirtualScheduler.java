@@ -1,6 +1,5 @@
-package dev.tessera.gateway;
+package dev.tessera.rpc;
 
-import dev.tessera.rpc.Scheduler;
 import java.util.Comparator;
 import java.util.TreeMap;
 
