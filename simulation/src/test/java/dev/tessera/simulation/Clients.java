@@ -16,6 +16,8 @@ import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -36,6 +38,11 @@ final class Clients {
   // The times since which the deletable bucket is certainly open or closed. At most one is set.
   private long bucketOpenTime;
   private long bucketClosedTime = Long.MAX_VALUE;
+
+  /** A closed connection whose request is still in the network. */
+  private record DelayedRequest(SimulatedConnection connection, long disconnectTime) {}
+
+  private final Map<SimulatedProcess, DelayedRequest> delayedRequests = new HashMap<>();
 
   Clients(Cluster cluster, ReadChecker reads, WriteChecker writes) {
     this.simulator = cluster.getSimulator();
@@ -69,7 +76,7 @@ final class Clients {
       GatewayNode gateway, Mutation mutation, boolean mayDisconnect) {
     writes.recordRequest(mutation);
     SimulatedConnection connection =
-        new SimulatedConnection(simulator, gateway.getProcess().getServerThread());
+        selectConnection(gateway.getProcess(), mutation, mayDisconnect);
     CompletableFuture<MutationStatus> status =
         sendRequest(
             gateway,
@@ -89,12 +96,28 @@ final class Clients {
           () -> {
             if (!status.isDone()) {
               connection.disconnect();
-              writes.recordDisconnect(mutation);
+              writes.recordDisconnect(mutation, simulator.nextSequence());
             }
           });
     }
     Futures.onComplete(status, _ -> {}, _ -> writes.recordFailure(mutation));
     return status;
+  }
+
+  /** Sometimes takes {@code mutation} for a request whose client disconnected a while ago. */
+  private SimulatedConnection selectConnection(
+      SimulatedProcess gateway, Mutation mutation, boolean mayDisconnect) {
+    if (mayDisconnect && simulator.drawBoolean(0.05)) {
+      SimulatedConnection closed = new SimulatedConnection(simulator, gateway.getServerThread());
+      closed.disconnect();
+      DelayedRequest previous =
+          delayedRequests.put(gateway, new DelayedRequest(closed, simulator.nextSequence()));
+      if (previous != null) {
+        writes.recordDisconnect(mutation, previous.disconnectTime());
+        return previous.connection();
+      }
+    }
+    return new SimulatedConnection(simulator, gateway.getServerThread());
   }
 
   CompletableFuture<Optional<ObjectRecord>> getObject(GatewayNode gateway, ObjectKey key) {

@@ -78,8 +78,11 @@ final class WriteChecker implements SimulatedGroup.Observer {
         cluster.getGroups().stream().mapToLong(group -> group.getState().clockMillis()).toArray();
   }
 
-  void recordDisconnect(Mutation mutation) {
-    getRequests(mutation).disconnectTime = simulator.nextSequence();
+  void recordDisconnect(Mutation mutation, long time) {
+    Requests requests = getRequests(mutation);
+    requests.disconnectTime = Math.min(requests.disconnectTime, time);
+    // A delayed request is recorded at its delivery, but was sent before the disconnect.
+    requests.firstSentTime = Math.min(requests.firstSentTime, time);
   }
 
   void recordFailure(Mutation mutation) {
