@@ -45,5 +45,5 @@ These were rejected by reasoning, not measured.
 ## Cost
 
 Each change costs one more round trip, and a second file write on each node that holds metadata. The latency was not measured.
-Changes stop while half of the metadata replicas are down, which implies that some group has no majority. A revocation then fails
-with an error, where it used to reach the gateways that could reach a coordinator.
+Changes stop while half of the metadata replicas are down, which implies that some group has no majority. A revocation then reports
+an error, but [is enforced](key-revocation.md#without-a-storage-quorum) by the gateways that reach a coordinator.

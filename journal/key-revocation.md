@@ -29,6 +29,18 @@ majority that a gateway asks includes a node that has it. That moves the undecid
 A request costs one monotonic clock read and one hash lookup. Unlike the freshness of reads, this bound relies on clocks: a gateway whose clock was frozen
 keeps the old keys for up to 8 s of running time, or until its next heartbeat.
 
+## Without a storage quorum
+Since a state is [published only after a storage quorum has saved it](coordinator-recovery.md), the leader rejected a revocation while half of the metadata replicas were down. The remaining groups kept serving the key.
+
+| Option (reasoned; only the last was built) | Result |
+|---|---|
+| Publish a revocation without the quorum | It carries every earlier unpublished change, and a version that restored coordinators may reuse or stay below. Those were the defects that the quorum fixed. |
+| Acknowledge it after the Raft commit | A restore of the coordinators would revive the key, and a gateway that reaches only the other storage nodes keeps it. The 10 s bound would be false. |
+| **Commit it, name the lost rights in heartbeat responses, and still report an error** | Chosen. |
+
+`PendingRevocations` is the intersection of the published and the committed rights. It grants nothing, changes no version and is stored nowhere, so losing it returns a gateway to a published state, and no command had reported success.
+A gateway drops it only after downloading the state that contains it. A leader that is elected during such an outage still accepts no command, because it cannot know that its state is the newest; gateways keep the revocations that they have.
+
 ## Tests
 `AccessKeyTest` runs the production classes in virtual time: a cut-off gateway, one cut off with a stale storage minority, and one paused with a confirmation in
 flight. `AdministrationIT` pauses a real gateway, deletes a key, kills all coordinators, and checks the first request after it wakes.

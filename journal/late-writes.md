@@ -44,9 +44,16 @@ What was open is how an attempt finds a record under another bucket ID. Only the
 | Record all retries in one group, and ask it during a bucket's first 60 s | Every new bucket pays, and the retries of any failover all go to that group. |
 | Copy the records into the new bucket's group | Creation needs every group, and races with retries that find no bucket. |
 | Derive the ID from the name | The old bucket's ranges may have moved, with their records. |
-| **The coordinators list the name's former IDs** | Chosen. An unused name costs one map lookup. A name that was just deleted, or that a retry found missing, costs one more commit per former ID and SDK write, for 2 minutes. |
+| **The coordinators list the name's former IDs** | Chosen. An unused name costs one map lookup. A name that was just deleted, or that a retry found missing, costs one more commit per former ID and SDK write, for 70 to 140 s. |
 
 A rejection may precede the body, which has the keys of DeleteObjects. That call is therefore also recorded and checked at the bucket's empty key, for one more commit.
+
+Three gaps remained, and are closed:
+
+- An attempt could pass that check, wait through a failover, and miss a later rejection. The check is now part of the attempt's [proof](#requests-that-arrive-before-their-fin), so it expires and is repeated with it.
+  Parsing the body of a rejected retry is no alternative, since the body may be what is wrong with it.
+- Former IDs expired by the wall clock. The leader now removes those that it has seen for 70 s of its monotonic clock.
+- A retry was recorded under the ten numbers before it, so attempt 12 did not fence attempt 1. The records now form a Fenwick tree, with one for each set bit of the number.
 
 ## Duplicates in the history
 
@@ -54,6 +61,57 @@ A move appended all results to the destination with a new deadline, so results t
 Overlapping attempts also put one ID into two rows. A running replica forgot it with the first row and a restored one with the second, so they diverged (finding 32).
 An ID is now stored once, with its own deadline; one deadline per row would let each move extend old results to that of the newest. The number of results is bounded too.
 `RestoredReplicaTest` compares all fields and rows of a running replica and of one that is restored at random.
+
+## Requests that arrive before their FIN
+
+[Overloaded separate machines](cells.md) showed 333 late writes from a client with a 15 s timeout and no invocation ID. The manual said that no server could detect them, and that they need a lost FIN. Both were wrong.
+A closed socket keeps retransmitting its request, and after a timeout TCP sends one segment, so the FIN follows a round trip later. In a FIFO queue of seconds, which is what a saturated tunnel was on those machines, it follows as late as it was sent.
+
+`bench` reproduced it in a network namespace: 1,500 requests/s for 35 s, half of them writes, on 3,000 keys, with a 500 ms timeout and six faults of one gateway. A TUN device added the round trip. The machine was shared and heavily loaded.
+
+| Fault | Late writes before: loopback | Before: 10 ms round trip | Now |
+|---|--:|--:|--:|
+| All client packets dropped for 1 s | 25 | 20 | 0 in 4 runs |
+| 30% of them dropped | 0 | 0 | 0 in 1 |
+| Paused for 1 s | 0 | 0 | 0 in 1 |
+| Paused, with an accept queue of 16 and no other loss | 0 | 6 | 0 in 3 |
+| Paused, at its connection limit (5,000 requests/s) | 0 | 0 | |
+
+So an overflow of the gateway's own accept queue is one more way to lose the request's first transmission. The connection limit alone caused none, and nothing pointed to the leader's fence or the checker.
+TCP memory pressure was not tested, because `tcp_mem` is not per namespace.
+The [independent check](independent-check.md) undid 30 of 30 later writes with a FIFO delay of 3 s and no loss, 30 of 30 with lost FINs, and 12 with 30% loss during faults. Each of those scenarios now finds none.
+
+The absence of a FIN proves nothing, but an ACK of new data does: a closed socket responds with a reset. The options were when to pay for that round trip, and what to send. Only the bold ones were built.
+
+| When | Result |
+|---|---|
+| For every write | Exact, but a round trip and a client wake-up for each write, and again for each round on a contended key. |
+| If the signed date is old | It has a resolution of 1 s, clocks may differ by 15 minutes, and a presigned URL has none that is recent. |
+| If `TCP_INFO` shows loss | The receiver sees nothing of a lost or queued request. |
+| **If the key was written since the connection's previous response** | That response is a free proof, and the leader's fence already makes the comparison if the write gets a stamp from before it. A new connection has no proof, so it is probed. |
+| **But not within 200 ms after a proof** | No retransmission timeout is that short. Without this, every overwrite of a popular key would cost a second commit and a probe. It is the only timing assumption, and applies only while the FIN is missing. |
+
+| What | Result |
+|---|---|
+| A TCP keepalive | A closed socket acknowledges it too. |
+| An unsolicited `100 Continue` | Unlimited, but forbidden for HTTP/1.0, and a client that takes it for the response is off by one from then on. Our own generator cannot parse it. |
+| **The first bytes of the status line** | Invisible above TCP. A probe is two segments of one byte, because receivers delay the ACK of a single one. The nine bytes allow four probes. |
+
+curl (HTTP/1.0 and 1.1), boto3 and rclone passed 360 probed writes with retries disabled: with and without TLS, directly and through HAProxy. The integration tests use the AWS SDK for Java.
+
+A connection that closes after a probe ends in a truncated status line. boto3, rclone and the SDK for Java retry that; the independent check's minimal client had to learn it.
+
+| Main mix, three alternating runs on 14 cores of a shared machine | Before | Now |
+|---|---|---|
+| Closed loop: requests/s | 55,300; 43,900; 56,200 | 51,000; 47,000; 64,100 |
+| Requests per server CPU second | 6,240; 4,980; 6,220 | 5,680; 5,470; 6,810 |
+| Open loop at 50,000/s: requests per server CPU second | 6,730; 6,580; 6,560 | 6,120; 6,640; 6,390 |
+| PUT p99, ms | 57; 82; 55 | 133; 79; 44 |
+
+That noise cannot resolve 1%. About 0.5% of the writes were probed in the closed loop and 2% in the open loop, including the preload and each connection's first write.
+
+The limit of four probes has a price. With 400 writers of one key in a closed loop, 1,105 of 5,486 PUTs got 503, against none of 6,266 before. With 16 writers, or 400 that pause for 300 ms, none did.
+Trusting the connection after the fourth probe would avoid that, and bring the late write back on exactly the keys where it is likeliest.
 
 ## On real processes
 
