@@ -47,7 +47,7 @@ Percentiles are those of the median generator. The first run of direct access ha
 ## Late writes at 16 units
 
 The four 16-unit runs reported **333 late writes** (53, 141, 126 and 13), and no other kind of violation. In each, an attempt that the generator had abandoned after 15 s undid a later write. The generator sends no invocation ID.
-The likely cause is that the packet loss above delivered the request before its FIN, which is the [documented limit](../docs/guarantees.md). That was not traced, and the plain option was not run under this overload.
+A request can arrive long before its FIN, which was later [reproduced on one machine and fixed](late-writes.md#requests-that-arrive-before-their-fin).
 No run with 1 or 4 units had a violation.
 
 ## Decision
@@ -80,7 +80,7 @@ Each measured 15 s; server counters cover about 11 s. The network's minimum roun
 | Open | Cells | 4.6, 2.8 | 1.34, 1.45 | 1.13 | 3 |
 
 There were **no violations**, failed requests or 503 responses; one attempt failed in the open loop of direct access. The final verification of all keys was skipped.
-With a quarter of the connections, the earlier overload was not reproduced, so the late writes remain untraced.
+With a quarter of the connections, the earlier overload was not reproduced.
 
 **These results partly contradict the decision.** Direct access beat the plain path: 10% more peak throughput with 18% less CPU time per request, and at the fixed rate 9% less CPU time and
 less than half the PUT p99, although its median GET was 5 ms slower. Cells had the lowest peak, but at the fixed rate they saved 13% of the CPU time and had a lower p99 with the same median GET, so their read latency cost did not recur.
