@@ -70,6 +70,11 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Use HTTPS, and trust the PEM certificates in FILE.")
   @Nullable Path caFile;
 
+  @Option(
+      names = "--least-connections",
+      description = "Choose the gateway with the fewest requests in flight, as a load balancer can.")
+  boolean prefersLeastBusy;
+
   @Mixin WorkloadOptions workload = new WorkloadOptions();
   @Mixin ScenarioOptions scenario = new ScenarioOptions();
 
@@ -109,7 +114,7 @@ public final class BenchCommand implements Callable<Integer> {
           "the directory of --state " + stateFile + " is missing or not writable");
     }
     TargetEnvironment environment = TargetEnvironment.read(dataDirectory);
-    Target target = environment.createTarget(workload.getBucket());
+    Target target = environment.createTarget(workload.getBucket()).withLeastBusyPreference(prefersLeastBusy);
     if (caFile != null) {
       target = target.withHttps(caFile);
     }

@@ -45,7 +45,8 @@ public final class S3Client implements CallSender {
     final ArrayDeque<Connection> idleReadConnections = new ArrayDeque<>();
 
     final ArrayDeque<Connection> idleWriteConnections = new ArrayDeque<>();
-    boolean isSuspected;
+    int inFlightCount;
+ boolean isSuspected;
     long nextProbeNanos;
 
     Endpoint(String host) {
@@ -131,7 +132,8 @@ public final class S3Client implements CallSender {
     exchange.attemptStartNanos = System.nanoTime();
     exchange.endpointIndex = chooseEndpoint(exchange);
     Endpoint endpoint = endpoints.get(exchange.endpointIndex);
-    ArrayDeque<Connection> pool =
+    endpoint.inFlightCount++;
+ ArrayDeque<Connection> pool =
         exchange.call.isRead() ? endpoint.idleReadConnections : endpoint.idleWriteConnections;
     Connection idle = pool.pollLast();
     if (idle != null) {
@@ -182,18 +184,21 @@ public final class S3Client implements CallSender {
     }
   }
 
-  /** Draws uniformly among the usable endpoints. Only a first attempt serves as a probe. */
+  /** Draws uniformly among the best usable endpoints. Only a first attempt serves as a probe. */
   private int chooseEndpoint(Exchange exchange) {
     int chosenIndex = NO_ENDPOINT;
-    int candidateCount = 0;
+    int candidateCount = 0; int lowestLoad = Integer.MAX_VALUE;
     for (int index = 0; index < endpoints.size(); index++) {
       Endpoint endpoint = endpoints.get(index);
       boolean isUsable =
           !endpoint.isSuspected
               || (exchange.attemptCount == 1
                   && exchange.attemptStartNanos - endpoint.nextProbeNanos >= 0);
-      if (isUsable && index != exchange.endpointIndex && random.nextInt(++candidateCount) == 0) {
-        chosenIndex = index;
+      int load = target.prefersLeastBusy() ? endpoint.inFlightCount : 0;
+      if (isUsable && index != exchange.endpointIndex && load <= lowestLoad) {
+        candidateCount = load < lowestLoad ? 1 : candidateCount + 1;
+        lowestLoad = load;
+        if (random.nextInt(candidateCount) == 0) { chosenIndex = index; }
       }
     }
     if (chosenIndex == NO_ENDPOINT) {
@@ -228,7 +233,7 @@ public final class S3Client implements CallSender {
   }
 
   void onResponse(Exchange exchange, HttpResponse response) {
-    endpoints.get(exchange.endpointIndex).isSuspected = false;
+    endpoints.get(exchange.endpointIndex).isSuspected = false; endpoints.get(exchange.endpointIndex).inFlightCount--;
     String result = response.describe();
     if (response.status >= 500) {
       // SlowDown is a rejection. Any other server error leaves the outcome open.
@@ -243,7 +248,7 @@ public final class S3Client implements CallSender {
 
   void onTransportError(Exchange exchange, String reason, boolean wasSent) {
     Endpoint endpoint = endpoints.get(exchange.endpointIndex);
-    endpoint.isSuspected = true;
+    endpoint.inFlightCount--; endpoint.isSuspected = true;
     endpoint.nextProbeNanos = System.nanoTime() + PROBE_INTERVAL_NANOS;
     if (wasSent) {
       exchange.call.onUnknownOutcome();

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The bucket under test, the gateways that serve it, and the credentials.
  *
  * @param tlsContext null for plain HTTP
+ * @param prefersLeastBusy whether a request goes to an endpoint with the fewest attempts in flight
  */
 public record Target(
     List<InetSocketAddress> endpoints,
@@ -20,14 +21,14 @@ public record Target(
     String accessKeyId,
     String secretAccessKey,
     String bucket,
-    @Nullable SslContext tlsContext) {
+    @Nullable SslContext tlsContext, boolean prefersLeastBusy) {
   public Target(
       List<InetSocketAddress> endpoints,
       String region,
       String accessKeyId,
       String secretAccessKey,
       String bucket) {
-    this(endpoints, region, accessKeyId, secretAccessKey, bucket, null);
+    this(endpoints, region, accessKeyId, secretAccessKey, bucket, null, false);
   }
 
   public Target {
@@ -44,7 +45,10 @@ public record Target(
             .trustManager(caFile.toFile())
             .endpointIdentificationAlgorithm("HTTPS")
             .build();
-    return new Target(endpoints, region, accessKeyId, secretAccessKey, bucket, context);
+    return new Target(endpoints, region, accessKeyId, secretAccessKey, bucket, context, prefersLeastBusy); }
+
+  public Target withLeastBusyPreference(boolean enabled) {
+    return new Target(endpoints, region, accessKeyId, secretAccessKey, bucket, tlsContext, enabled);
   }
 
   @Override
