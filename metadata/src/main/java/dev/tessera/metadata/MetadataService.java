@@ -90,12 +90,17 @@ public final class MetadataService {
     server.register(
         MetadataRpc.RELAY_WRITE,
         scheduler,
-        request -> relayToLeader(request.groupId(), MetadataRpc.WRITE, request));
+        request ->
+            relayToLeader(
+                request.groupId(),
+                MetadataRpc.WRITE,
+                new MetadataRpc.WriteCall(request, /* deferrable= */ false)));
     server.register(WitnessRpc.RELAY_VALIDATE, scheduler, this::relayValidation);
     server.register(
         MetadataRpc.WRITE,
         scheduler,
-        request -> getLeader(request.groupId()).enqueueWrite(request));
+        call ->
+            getLeader(call.request().groupId()).enqueueWrite(call.request(), call.deferrable()));
     server.register(
         MetadataRpc.REPORT_CORRUPT_WITNESS,
         scheduler,

@@ -13,7 +13,7 @@ public final class BatchPacer {
    *     that level, so that those of all event loops reach their receiver together
    */
   public record Pacing(int busyBatchSize, long intervalMillis, long tickMillis) {
-    public static final Pacing NONE = new Pacing(Integer.MAX_VALUE, 0, 0);
+    public static final Pacing READS = new Pacing(Integer.MAX_VALUE, 0, 0);
     public static final long WRITE_TICK_MILLIS = 5;
   }
 
@@ -30,32 +30,34 @@ public final class BatchPacer {
     this.sendBatches = sendBatches;
   }
 
-  /** Arranges a call of {@code sendBatches}; without the interval if a batch is {@code full}. */
-  public void requestSend(boolean full) {
+  /**
+   * Arranges a call of {@code sendBatches}: at once if a batch is {@code full}, at the next
+   * multiple of {@code tickMillis} if that is not 0, and otherwise after the interval.
+   */
+  public void requestSend(boolean full, long tickMillis) {
     if (flushScheduled || (timerScheduled && !full)) {
       return;
     }
     long nowMillis = scheduler.getMillis();
-    long tickMillis = pacing.tickMillis() * scheduler.getPacingLevel();
-    long delayMillis =
-        tickMillis > 0
-            ? tickMillis - Math.floorMod(nowMillis, tickMillis)
-            : Math.max(nextSendMillis, nowMillis) - nowMillis;
-    if (full || delayMillis == 0) {
+    if (full || (tickMillis == 0 && nowMillis >= nextSendMillis)) {
       flushScheduled = true;
       scheduler.execute(() -> {
         flushScheduled = false;
         sendBatches.run();
       });
-    } else {
-      timerScheduled = true;
-      scheduler.schedule(
-          delayMillis,
-          () -> {
-            timerScheduled = false;
-            sendBatches.run();
-          });
+      return;
     }
+    timerScheduled = true;
+    if (tickMillis > 0) {
+      scheduler.scheduleAtTick(tickMillis, this::handleTimer);
+    } else {
+      scheduler.schedule(nextSendMillis - nowMillis, this::handleTimer);
+    }
+  }
+
+  private void handleTimer() {
+    timerScheduled = false;
+    sendBatches.run();
   }
 
   public void recordBatch(int size) {

@@ -11,8 +11,16 @@ import java.util.function.ToIntFunction;
 /**
  * Sends items in batches, from one scheduler. An item waits while the limit of batches is in
  * flight, or for the {@link BatchPacer}, so batches grow with the load.
+ *
+ * <p>In a large cluster each queue has few items, and their many messages congest the network and
+ * the receivers. A paced queue with a long round trip therefore sends on ticks
+ * (journal/fan-out.md).
  */
 public final class BatchQueue<T> {
+  private static final int TICKS_PER_ROUND_TRIP = 3;
+  private static final long MAX_ROUND_TRIP_SAMPLE_MILLIS = 20;
+  private static final int ROUND_TRIP_SAMPLE_COUNT = 8;
+
   /**
    * How a queue forms its batches.
    *
@@ -27,12 +35,14 @@ public final class BatchQueue<T> {
       int maxBatchWeight,
       BatchPacer.Pacing pacing) {}
 
+  private final Scheduler scheduler;
   private final Policy policy;
   private final BatchPacer pacer;
   private final ToIntFunction<T> weigher;
   private final Function<List<T>, CompletableFuture<?>> sender;
   private final Queue<T> items = new ArrayDeque<>();
   private long queuedWeight;
+  private double averageRoundTripMillis;
   private int batchesInFlight;
   private int maxFullBatchesInFlight;
 
@@ -47,6 +57,7 @@ public final class BatchQueue<T> {
       Policy policy,
       ToIntFunction<T> weigher,
       Function<List<T>, CompletableFuture<?>> sender) {
+    this.scheduler = scheduler;
     this.policy = policy;
     this.pacer = new BatchPacer(scheduler, policy.pacing(), this::sendBatch);
     this.maxFullBatchesInFlight = policy.maxFullBatchesInFlight();
@@ -85,8 +96,16 @@ public final class BatchQueue<T> {
 
   private void requestSend() {
     if (canSend()) {
-      pacer.requestSend(hasFullBatch());
+      pacer.requestSend(hasFullBatch(), computeTickMillis());
     }
+  }
+
+  private long computeTickMillis() {
+    int level = scheduler.getPacingLevel();
+    // Powers of two coincide, so that the queues of one receiver share a packet.
+    long roundTripTickMillis =
+        Long.highestOneBit((long) averageRoundTripMillis / TICKS_PER_ROUND_TRIP);
+    return level == 0 ? 0 : Math.max(level * policy.pacing().tickMillis(), roundTripTickMillis);
   }
 
   private void sendBatch() {
@@ -106,10 +125,15 @@ public final class BatchQueue<T> {
     queuedWeight -= weight;
     pacer.recordBatch(batch.size());
     batchesInFlight++;
+    long startMillis = scheduler.getMillis();
     sender
         .apply(batch)
         .whenComplete((_, _) -> {
           batchesInFlight--;
+          long sampleMillis =
+              Math.min(scheduler.getMillis() - startMillis, MAX_ROUND_TRIP_SAMPLE_MILLIS);
+          averageRoundTripMillis +=
+              (sampleMillis - averageRoundTripMillis) / ROUND_TRIP_SAMPLE_COUNT;
           requestSend();
         });
     requestSend();

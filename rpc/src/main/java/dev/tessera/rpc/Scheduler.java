@@ -20,6 +20,14 @@ public interface Scheduler extends Executor {
   /** Runs {@code task} on this scheduler after {@code delayMillis}. Callable from any thread. */
   Timer schedule(long delayMillis, Runnable task);
 
+  /**
+   * Runs {@code task} at the next multiple of {@code tickMillis}, with the other tasks of that
+   * time.
+   */
+  default void scheduleAtTick(long tickMillis, Runnable task) {
+    schedule(tickMillis - Math.floorMod(getMillis(), tickMillis), task);
+  }
+
   /** Runs {@code task} every {@code periodMillis}, starting one period from now. */
   default void scheduleRepeating(long periodMillis, Runnable task) {
     schedule(

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchQueueTest {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -16,12 +18,13 @@ class BatchQueueTest {
   private final List<CompletableFuture<Empty>> results = new ArrayList<>();
 
   private int pacingLevel;
+  private long nowMillis;
 
   private final Scheduler scheduler =
       new Scheduler() {
         @Override
         public long getMillis() {
-          return 0;
+          return nowMillis;
         }
 
         @Override
@@ -66,7 +69,7 @@ class BatchQueueTest {
 
   @Test
   void sendsOnlyFullBatchesBesideOneInFlight() {
-    BatchQueue<Integer> queue = createQueue(BatchPacer.Pacing.NONE);
+    BatchQueue<Integer> queue = createQueue(BatchPacer.Pacing.READS);
     addItems(queue, 1, 2);
     addItems(queue, 3);
     assertThat(batches).containsExactly(List.of(1, 2));
@@ -94,9 +97,27 @@ class BatchQueueTest {
     assertThat(batches).endsWith(List.of(2, 3));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 15, 1", "1, 2, 0", "0, 15, 0"})
+  void delaysReadsOnlyIfPacedAndTheRoundTripIsLong(
+      int level, long roundTripMillis, int expectedTimerCount) {
+    BatchQueue<Integer> queue = createQueue(BatchPacer.Pacing.READS);
+    for (int round = 0; round < 20; round++) {
+      addItems(queue, 1);
+      nowMillis += roundTripMillis;
+      results.getLast().complete(Empty.INSTANCE);
+    }
+    pacingLevel = level;
+
+    addItems(queue, 2);
+
+    assertThat(timers).hasSize(expectedTimerCount);
+    assertThat(queue.drain()).hasSize(expectedTimerCount);
+  }
+
   @Test
   void sendsAnItemOfFullWeightAlone() {
-    addItems(createQueue(BatchPacer.Pacing.NONE), 1, 10);
+    addItems(createQueue(BatchPacer.Pacing.READS), 1, 10);
     assertThat(batches).containsExactly(List.of(1), List.of(10));
   }
 

@@ -23,7 +23,7 @@ final class GatewayNode extends Node {
   private record EventLoop(Scheduler scheduler, MetadataClient client) {}
 
   /** A busy gateway leaves the confirmation of epochs to the witness. */
-  private final boolean busy;
+  private boolean busy;
 
   private final List<EventLoop> loops = new ArrayList<>();
   private final List<CompletableFuture<?>> pendingResponses = new ArrayList<>();
@@ -70,6 +70,12 @@ final class GatewayNode extends Node {
   boolean isListening() {
     listening = listening || (getProcess().isRunning() && directory.isReady());
     return listening;
+  }
+
+  void restart(boolean busy) {
+    this.busy = busy;
+    crash();
+    start();
   }
 
   int getPendingCount() {

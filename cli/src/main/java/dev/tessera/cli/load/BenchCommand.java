@@ -72,7 +72,8 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(
       names = "--least-connections",
-      description = "Choose the gateway with the fewest requests in flight, as a load balancer can.")
+      description =
+          "Choose the gateway with the fewest requests in flight, as a load balancer can.")
   boolean prefersLeastBusy;
 
   @Mixin WorkloadOptions workload = new WorkloadOptions();
@@ -114,7 +115,8 @@ public final class BenchCommand implements Callable<Integer> {
           "the directory of --state " + stateFile + " is missing or not writable");
     }
     TargetEnvironment environment = TargetEnvironment.read(dataDirectory);
-    Target target = environment.createTarget(workload.getBucket()).withLeastBusyPreference(prefersLeastBusy);
+    Target target =
+        environment.createTarget(workload.getBucket()).withLeastBusyPreference(prefersLeastBusy);
     if (caFile != null) {
       target = target.withHttps(caFile);
     }

@@ -56,7 +56,7 @@ final class ReadQueue {
   private static final int MIN_READ_WEIGHT = MAX_BATCH_BYTES / 128;
 
   private static final BatchQueue.Policy POLICY =
-      new BatchQueue.Policy(1, 4, MAX_BATCH_BYTES, BatchPacer.Pacing.NONE);
+      new BatchQueue.Policy(1, 4, MAX_BATCH_BYTES, BatchPacer.Pacing.READS);
 
   private final RpcClient client;
   private final NodeRef node;

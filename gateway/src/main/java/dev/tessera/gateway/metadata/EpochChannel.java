@@ -33,7 +33,7 @@ final class EpochChannel {
   private static final long VALIDATE_TIMEOUT_MILLIS = 700;
 
   private static final BatchQueue.Policy VALIDATION_POLICY =
-      new BatchQueue.Policy(1, 1, 4_096, BatchPacer.Pacing.NONE);
+      new BatchQueue.Policy(1, 1, 4_096, BatchPacer.Pacing.READS);
 
   /** A read that waits for the witness or for a replica. */
   interface Reader {

@@ -33,6 +33,9 @@ final class GroupWriter {
       new BatchQueue.Policy(
           4, 4, 256 << 10, new BatchPacer.Pacing(3, 3, BatchPacer.Pacing.WRITE_TICK_MILLIS));
 
+  /** A tick that has collected no more than this leaves the batching to the leader. */
+  private static final int MAX_DEFERRABLE_WRITE_COUNT = 3;
+
   /** A write this close to its deadline fails alone, so that it cannot expire its whole batch. */
   private static final long MIN_REMAINING_MILLIS = 1_000;
 
@@ -205,16 +208,20 @@ final class GroupWriter {
       return;
     }
     EpochRecord record = calls.getRecord(groupId);
+    boolean deferrable =
+        calls.getScheduler().getPacingLevel() > 0 && writes.size() <= MAX_DEFERRABLE_WRITE_COUNT;
     Futures.onComplete(
         policy.callAnyNode(
             calls.selectPaths(record.leader(), record.fenceSet()),
             node ->
-                calls.callInTerm(
-                    groupId,
-                    record,
-                    node,
-                    node.equals(record.leader()) ? MetadataRpc.WRITE : MetadataRpc.RELAY_WRITE,
-                    request),
+                node.equals(record.leader())
+                    ? calls.callInTerm(
+                        groupId,
+                        record,
+                        node,
+                        MetadataRpc.WRITE,
+                        new MetadataRpc.WriteCall(request, deferrable))
+                    : calls.callInTerm(groupId, record, node, MetadataRpc.RELAY_WRITE, request),
             () -> {}),
         result -> {
           finished.complete(Empty.INSTANCE);

@@ -24,7 +24,7 @@ import java.util.function.Function;
  */
 final class QueryBatch<T> {
   private static final BatchQueue.Policy POLICY =
-      new BatchQueue.Policy(2, 2, 256, BatchPacer.Pacing.NONE);
+      new BatchQueue.Policy(2, 2, 256, BatchPacer.Pacing.READS);
   private static final int SCAN_WEIGHT = 8;
 
   private final Map<Query, List<T>> readersByQuery = new LinkedHashMap<>();

@@ -46,7 +46,7 @@ public final class S3Client implements CallSender {
 
     final ArrayDeque<Connection> idleWriteConnections = new ArrayDeque<>();
     int inFlightCount;
- boolean isSuspected;
+    boolean isSuspected;
     long nextProbeNanos;
 
     Endpoint(String host) {
@@ -133,7 +133,7 @@ public final class S3Client implements CallSender {
     exchange.endpointIndex = chooseEndpoint(exchange);
     Endpoint endpoint = endpoints.get(exchange.endpointIndex);
     endpoint.inFlightCount++;
- ArrayDeque<Connection> pool =
+    ArrayDeque<Connection> pool =
         exchange.call.isRead() ? endpoint.idleReadConnections : endpoint.idleWriteConnections;
     Connection idle = pool.pollLast();
     if (idle != null) {
@@ -187,7 +187,8 @@ public final class S3Client implements CallSender {
   /** Draws uniformly among the best usable endpoints. Only a first attempt serves as a probe. */
   private int chooseEndpoint(Exchange exchange) {
     int chosenIndex = NO_ENDPOINT;
-    int candidateCount = 0; int lowestLoad = Integer.MAX_VALUE;
+    int candidateCount = 0;
+    int lowestLoad = Integer.MAX_VALUE;
     for (int index = 0; index < endpoints.size(); index++) {
       Endpoint endpoint = endpoints.get(index);
       boolean isUsable =
@@ -198,7 +199,9 @@ public final class S3Client implements CallSender {
       if (isUsable && index != exchange.endpointIndex && load <= lowestLoad) {
         candidateCount = load < lowestLoad ? 1 : candidateCount + 1;
         lowestLoad = load;
-        if (random.nextInt(candidateCount) == 0) { chosenIndex = index; }
+        if (random.nextInt(candidateCount) == 0) {
+          chosenIndex = index;
+        }
       }
     }
     if (chosenIndex == NO_ENDPOINT) {
@@ -233,7 +236,8 @@ public final class S3Client implements CallSender {
   }
 
   void onResponse(Exchange exchange, HttpResponse response) {
-    endpoints.get(exchange.endpointIndex).isSuspected = false; endpoints.get(exchange.endpointIndex).inFlightCount--;
+    endpoints.get(exchange.endpointIndex).isSuspected = false;
+    endpoints.get(exchange.endpointIndex).inFlightCount--;
     String result = response.describe();
     if (response.status >= 500) {
       // SlowDown is a rejection. Any other server error leaves the outcome open.
@@ -248,7 +252,8 @@ public final class S3Client implements CallSender {
 
   void onTransportError(Exchange exchange, String reason, boolean wasSent) {
     Endpoint endpoint = endpoints.get(exchange.endpointIndex);
-    endpoint.inFlightCount--; endpoint.isSuspected = true;
+    endpoint.inFlightCount--;
+    endpoint.isSuspected = true;
     endpoint.nextProbeNanos = System.nanoTime() + PROBE_INTERVAL_NANOS;
     if (wasSent) {
       exchange.call.onUnknownOutcome();

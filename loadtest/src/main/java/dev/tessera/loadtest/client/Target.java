@@ -21,7 +21,8 @@ public record Target(
     String accessKeyId,
     String secretAccessKey,
     String bucket,
-    @Nullable SslContext tlsContext, boolean prefersLeastBusy) {
+    @Nullable SslContext tlsContext,
+    boolean prefersLeastBusy) {
   public Target(
       List<InetSocketAddress> endpoints,
       String region,
@@ -45,7 +46,9 @@ public record Target(
             .trustManager(caFile.toFile())
             .endpointIdentificationAlgorithm("HTTPS")
             .build();
-    return new Target(endpoints, region, accessKeyId, secretAccessKey, bucket, context, prefersLeastBusy); }
+    return new Target(
+        endpoints, region, accessKeyId, secretAccessKey, bucket, context, prefersLeastBusy);
+  }
 
   public Target withLeastBusyPreference(boolean enabled) {
     return new Target(endpoints, region, accessKeyId, secretAccessKey, bucket, tlsContext, enabled);

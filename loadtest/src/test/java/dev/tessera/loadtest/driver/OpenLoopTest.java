@@ -24,6 +24,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -125,9 +126,43 @@ class OpenLoopTest {
     assertThat(report.unsent()).isPositive();
   }
 
+  @Test
+  void spreadsRequestsInFlightEquallyWithLeastConnections(@TempDir Path directory)
+      throws IOException {
+    Path historyFile = directory.resolve("history.jsonl");
+    try (ServerSocket neverAccepting = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
+        History history = new History(historyFile)) {
+      InetSocketAddress address = (InetSocketAddress) neverAccepting.getLocalSocketAddress();
+
+      TrafficSpec traffic =
+          new TrafficSpec(
+              "main",
+              new Pace(1, 20, 0),
+              new RetryPolicy(1, Duration.ofSeconds(1)),
+              _ -> () -> new PlainRequest(HttpRequest.of("GET", "key", ""), _ -> true));
+      runTraffic(
+          createTarget(Collections.nCopies(20, address)).withLeastBusyPreference(true),
+          traffic,
+          history,
+          PhaseRunner.completeAfter(Duration.ofSeconds(2)));
+    }
+
+    assertThat(Files.readAllLines(historyFile).subList(0, 20))
+        .map(line -> Integer.parseInt(line.replaceAll(".*\"gateway\":(\\d+).*", "$1")))
+        .doesNotHaveDuplicates();
+  }
+
+  private static Target createTarget(List<InetSocketAddress> endpoints) {
+    return new Target(endpoints, "region", "id", "secret", "bench");
+  }
+
   private static TrafficReport runTraffic(
       InetSocketAddress address, TrafficSpec traffic, History history, CompletableFuture<?> end) {
-    Target target = new Target(List.of(address), "region", "id", "secret", "bench");
+    return runTraffic(createTarget(List.of(address)), traffic, history, end);
+  }
+
+  private static TrafficReport runTraffic(
+      Target target, TrafficSpec traffic, History history, CompletableFuture<?> end) {
     return new PhaseRunner(
             target,
             S3Client::new,

@@ -26,11 +26,19 @@ final class GarbageDrain {
   private static final long GRACE_MILLIS = 10_000;
 
   private static final long DELETE_TIMEOUT_MILLIS = 3_000;
+  private static final long PERIOD_MILLIS_PER_GROUP = 150;
+  private static final long MIN_PERIOD_MILLIS = 500;
 
   private final LeaderTerm term;
 
   GarbageDrain(LeaderTerm term) {
     this.term = term;
+  }
+
+  /** Each drain of each group costs most blob nodes an fsync, so many groups drain less often. */
+  long computePeriodMillis() {
+    int groupCount = term.getNode().clusterMap().get().groups().size();
+    return Math.clamp(groupCount * PERIOD_MILLIS_PER_GROUP, MIN_PERIOD_MILLIS, GRACE_MILLIS);
   }
 
   /** Drains all blobs whose grace period has ended. */

@@ -63,8 +63,8 @@ public final class GroupLeader {
     term.repeatTask(TICK_PERIOD_MILLIS, "The clock tick", this::stampClock);
     term.repeatTask(MAINTENANCE_PERIOD_MILLIS, "The witness search", epochs::improveWitness);
     term.repeatTask(MAINTENANCE_PERIOD_MILLIS, "The replica change", replicas::runStep);
-    term.repeatTask(
-        MAINTENANCE_PERIOD_MILLIS, "The garbage drain", new GarbageDrain(term)::drainQueue);
+    GarbageDrain garbage = new GarbageDrain(term);
+    term.repeatTask(garbage.computePeriodMillis(), "The garbage drain", garbage::drainQueue);
     term.repeatTask(
         UPLOAD_EXPIRY_PERIOD_MILLIS,
         "The upload expiry",
@@ -109,8 +109,8 @@ public final class GroupLeader {
     load.recordReadKeys(keys, term.getMillis());
   }
 
-  public CompletableFuture<WriteResult> enqueueWrite(WriteRequest request) {
-    CompletableFuture<WriteResult> result = queue.addRequest(request);
+  public CompletableFuture<WriteResult> enqueueWrite(WriteRequest request, boolean deferrable) {
+    CompletableFuture<WriteResult> result = queue.addRequest(request, deferrable);
     if (pipeline != null) {
       pipeline.requestBatch();
     }
@@ -173,7 +173,9 @@ public final class GroupLeader {
     }
     WriteRequest.Id id = new WriteRequest.Id(term.getNode().random().nextLong(), 0);
     long deadlineMillis = term.getState().clockMillis() + WriteRequest.LIFETIME_MILLIS;
-    return enqueueWrite(new WriteRequest(term.getGroupId(), id, deadlineMillis, mutations))
+    return enqueueWrite(
+            new WriteRequest(term.getGroupId(), id, deadlineMillis, mutations),
+            /* deferrable= */ false)
         .thenApply(result ->
             result instanceof WriteResult.Applied applied ? applied.getStatuses() : List.of());
   }

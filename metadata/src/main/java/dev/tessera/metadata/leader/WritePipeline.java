@@ -33,6 +33,10 @@ final class WritePipeline {
   private static final int BUSY_BATCH_MUTATION_COUNT = 16;
 
   private static final long BUSY_INTERVAL_MILLIS = 3;
+
+  /** Collects the single writes of many gateways (journal/fan-out.md). */
+  private static final long DEFERRED_TICK_MILLIS = 10;
+
   private static final long HEARTBEAT_PERIOD_MILLIS = 50;
 
   /** Receives the events of a pipeline. */
@@ -89,7 +93,7 @@ final class WritePipeline {
   /** Starts a batch soon, if there are queued writes and the pipeline has room. */
   void requestBatch() {
     if (canStartBatch()) {
-      pacer.requestSend(queue.hasFullBatch());
+      pacer.requestSend(queue.hasFullBatch(), queue.isDeferrable() ? DEFERRED_TICK_MILLIS : 0);
     }
   }
 

@@ -27,12 +27,13 @@ final class WriteQueue {
   private final Map<WriteRequest.Id, CompletableFuture<WriteResult>> pendingResults =
       new HashMap<>();
   private int queuedBytes;
+  private boolean allDeferrable;
 
   /**
    * A repetition of a request that has no result yet shares that result. Gateways hedge slow
    * requests, which would otherwise double the work of a leader that is already behind.
    */
-  CompletableFuture<WriteResult> addRequest(WriteRequest request) {
+  CompletableFuture<WriteResult> addRequest(WriteRequest request, boolean deferrable) {
     CompletableFuture<WriteResult> pendingResult = pendingResults.get(request.id());
     if (pendingResult != null) {
       return pendingResult;
@@ -44,6 +45,7 @@ final class WriteQueue {
               "groupId=" + request.groupId() + " has queuedBytes=" + queuedBytes));
     }
     PendingWrite write = new PendingWrite(request, new CompletableFuture<>());
+    allDeferrable = deferrable && (allDeferrable || writes.isEmpty());
     writes.add(write);
     pendingResults.put(request.id(), write.result());
     write.result().whenComplete((_, _) -> pendingResults.remove(request.id()));
@@ -53,6 +55,10 @@ final class WriteQueue {
 
   boolean isEmpty() {
     return writes.isEmpty();
+  }
+
+  boolean isDeferrable() {
+    return allDeferrable;
   }
 
   boolean hasFullBatch() {

@@ -16,8 +16,8 @@ public final class MetadataRpc {
       RpcMethod.of(40, "describeGroups", Empty.class, GroupStatuses.class);
 
   /** To the leader. */
-  public static final RpcMethod<WriteRequest, WriteResult> WRITE =
-      RpcMethod.of(41, "write", WriteRequest.class, WriteResult.class);
+  public static final RpcMethod<WriteCall, WriteResult> WRITE =
+      RpcMethod.of(41, "write", WriteCall.class, WriteResult.class);
 
   /** To any replica. */
   public static final RpcMethod<ReadRequest, ReadResponse> READ =
@@ -56,6 +56,9 @@ public final class MetadataRpc {
       RpcMethod.of(57, "readLinearizable", ReadRequest.class, LinearizableResponse.class);
 
   private MetadataRpc() {}
+
+  /** A {@code deferrable} request may wait a few milliseconds for those of other gateways. */
+  public record WriteCall(WriteRequest request, boolean deferrable) {}
 
   /** The groups of one node, and its wall clock. */
   public record GroupStatuses(List<GroupStatus> groups, long wallClockMillis) {}

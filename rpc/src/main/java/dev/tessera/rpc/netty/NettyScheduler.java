@@ -1,6 +1,7 @@
 package dev.tessera.rpc.netty;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.Scheduler;
@@ -52,8 +53,18 @@ public final class NettyScheduler implements Scheduler {
 
   @Override
   public Timer schedule(long delayMillis, Runnable task) {
+    return scheduleNanos(MILLISECONDS.toNanos(delayMillis), task);
+  }
+
+  @Override
+  public void scheduleAtTick(long tickMillis, Runnable task) {
+    long tickNanos = MILLISECONDS.toNanos(tickMillis);
+    scheduleNanos(tickNanos - Math.floorMod(System.nanoTime(), tickNanos), task);
+  }
+
+  private Timer scheduleNanos(long delayNanos, Runnable task) {
     try {
-      Future<?> future = eventLoop.schedule(() -> runTask(task), delayMillis, MILLISECONDS);
+      Future<?> future = eventLoop.schedule(() -> runTask(task), delayNanos, NANOSECONDS);
       return () -> future.cancel(false);
     } catch (RejectedExecutionException exception) {
       ignoreAfterShutdown(exception);
