@@ -169,10 +169,17 @@ public final class ContentWriter {
     if (last && offset == 0 && size <= limits.inlineBytes) {
       inlineBytes = ByteBufUtil.getBytes(block);
     } else if (block.isReadable() && !result.isDone()) {
-      return writeBlob(block).thenAccept(blob -> blobsByOffset.put(offset, blob));
+      return writeBlob(block).thenAccept(blob -> addBlob(blob, offset));
     }
     block.release();
     return completedFuture(true);
+  }
+
+  private void addBlob(BlobRef blob, long offset) {
+    blobsByOffset.put(offset, blob);
+    if (priority.markStored(offset + blob.length())) {
+      reader.allowFullReadAhead();
+    }
   }
 
   private CompletableFuture<BlobRef> writeBlob(ByteBuf block) {
@@ -202,9 +209,6 @@ public final class ContentWriter {
   private void finishBlock(BlockReader.Block block, @Nullable Throwable failure) {
     if (failure != null) {
       result.completeExceptionally(failure);
-    }
-    if (priority.isNearEnd(size)) {
-      reader.allowFullReadAhead();
     }
     reader.releaseBlock(block);
     if (--blocksInFlight == 0 && reader.isFinished() && !result.isDone()) {

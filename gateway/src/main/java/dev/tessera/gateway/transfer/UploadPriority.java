@@ -25,6 +25,7 @@ final class UploadPriority {
   private @Nullable Long urgentSinceNanos;
   private long urgentOffset;
   private boolean started;
+  private boolean passesQueue;
 
   UploadPriority(ByteSource source) {
     this.source = source;
@@ -35,9 +36,10 @@ final class UploadPriority {
     started = true;
   }
 
-  /** Returns whether the length is known, and waits at {@code offset} count toward the delay. */
-  boolean isNearEnd(long offset) {
-    return hasAtMostBytesAfter(offset, END_BYTES);
+  /** Notes the block that ends at {@code offset}, and returns whether later ones pass the queue. */
+  boolean markStored(long offset) {
+    passesQueue |= hasAtMostBytesAfter(offset, END_BYTES);
+    return passesQueue;
   }
 
   private boolean hasAtMostBytesAfter(long offset, long byteCount) {
@@ -55,8 +57,8 @@ final class UploadPriority {
       urgentSinceNanos = nowNanos;
       urgentOffset = offset;
     }
-    if (source.isFinished() || hasAtMostBytesAfter(offset, RECEIVED_AHEAD_BYTES)) {
-      // The deadline is running, so this passes every block that can still meet its ReadDelay.
+    if (passesQueue || source.isFinished() || hasAtMostBytesAfter(offset, RECEIVED_AHEAD_BYTES)) {
+      // The deadline may be running, so this passes every block that can still meet its ReadDelay.
       return new Priority(
           nowNanos - TimeUnit.MILLISECONDS.toNanos(ReadDelay.MAX_DELAY_MILLIS),
           MemoryBudget.MAX_WAIT_MILLIS);
