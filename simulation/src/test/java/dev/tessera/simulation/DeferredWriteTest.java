@@ -2,7 +2,7 @@ package dev.tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.gateway.metadata.Requester;
+import dev.tessera.gateway.metadata.ClientConnection;
 import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
@@ -56,7 +56,7 @@ class DeferredWriteTest {
           gateway.sendRequest(client ->
               client.writeMutation(
                   mutation,
-                  new WriteSource(client.createDeadline(), Requester.ALWAYS_WAITING, null)));
+                  new WriteSource(client.createDeadline(), ClientConnection.ALWAYS_OPEN, null)));
       simulator.runFor(103);
       assertThat(write).isCompleted();
     }
