@@ -34,13 +34,13 @@ The machine served only about 7,000 requests/s with 48 storage nodes, at which t
 minimum load and the sampling interval by 13. Two more attempts with 48 nodes were starved into continuous elections.
 
 **The leaders' figures leave out failovers.** In each of the balanced runs the starved machine caused some, and a node then led two groups, at twice the mean,
-until the leadership returned 60 s later. The planner follows the placement, so it moved nothing for that.
+until the leadership returned, [then](#returning-the-leadership) 60 s later. The planner follows the placement, so it moved nothing for that.
 
 **Noise caused endless moves.** A group's rate in the scaled runs varied by an estimated 15% from second to second, and each needless move kept the narrow margin in force.
 The margin is now at least five standard errors of the measured noise. In the planner's model with that noise, the moves of a steady minute fell from 71 to 1,
 and the busiest node rose from 1.05 to 1.12.
 
-**Read latency during moves is not shown to stay within twice its usual value.** Each move seals both groups, for 15 to 124 ms on this machine, and their reads wait.
+**These runs did not show read latency to stay within twice its usual value** ([later work](move-latency.md)). Each move sealed both groups, for 15 to 124 ms on this machine.
 After the shift, the p99 of single seconds was 16 to 142 ms during the moves and 8 to 94 ms after them, apart from the generator's first two seconds. The hit rate fell from 94% to 87% and was back after 15 s.
 
 ### Three storage nodes
@@ -54,3 +54,39 @@ Three default clusters ran at the same time on the same cores, each offered 12,0
 
 Only in run 3 did all three sustain the rate. Spreading lowered the busiest storage node from 1.27 to 1.02 times the mean CPU there, by raising all three above it. A cluster of one cell
 therefore splits only near a group's capacity. Larger clusters pay that price for even leaders; `--groups 1` avoids it. It should shrink as batches grow, which was not measured.
+
+## Returning the leadership
+A fixed 60 s as leader limited the handovers to a flapping node, but left one node at twice the mean for the whole time that the goal allows.
+
+| Option | Result |
+|---|---|
+| Plan by the current leaders | Not built. Every failover would move ranges twice. |
+| A shorter fixed time | Not built. A flapping node would cause an outage each time, and a node would lead as soon as it returns from a longer failure. |
+| 10 s from the end of the suspicion, doubled up to 40 s if the replica takes over again within 2 minutes | Chosen. |
+
+With 12 storage nodes and 6,000 requests/s, a leader was paused for 1.5 s, twice, 24 s apart. The busiest node led 1.9 to 2.0 times the mean.
+The leadership returned 11 and 21 s after the failovers, and the busiest node was then at 1.14 to 1.23, without a move. That was one run.
+While a node stays down, another still leads twice the mean, until the coordinator changes the placement.
+
+## One hot key
+`bench --scenario shared-key` gives all generators one key. A single writer would need synchronized clocks for the other generators' checks, so each writes, and checks only the order of its own requests.
+
+The [measured run](../docs/scaling.md#spreading-one-bucket) needed no change in the servers: an event loop already sends one query for all reads of a key in a batch, and one request for a small blob.
+The key's leader counts 2.4 times the mean reads, but the gateways' caches serve them. Its witness must validate 20% of all reads, which would be 3.2 times the mean of 16 witnesses; that size was not run.
+Storage CPU was at 1.2 to 1.4 times the mean, except for two windows at 2.0 and 2.4, in which the busiest node stayed at 1.2 to 1.3 cores while the mean fell. I suspect JIT compilation, and did not trace it.
+
+**An earlier run failed.** It offered 9,000 requests/s on up to 12,288 connections to cold JVMs, and one generator had 6,036 failed requests in the first 20 s, probably at the gateways' connection limit.
+Its three writers offered 30 overwrites/s each on one connection, and achieved 21, 20 and 7. The leader's write count suggests repeated attempts, as the [stamp check](late-writes.md) causes on a contended key.
+The highest rate of concurrent overwrites of one key, and the cause of that unfairness, were not measured. Neither run had a violation.
+
+## Round trips of a cached read
+The kernel had no netem, so a TUN device in a network namespace delayed every TCP packet of the default cluster and its client. `bench` read five cached objects of 4 KiB, for 4 s per row.
+
+| Load | Measured round trip, ms | GET p50, ms |
+|---|---|---|
+| One connection | 0.2, 4.5, 10.7, 20.6 | 1.0, 10.9, 23.6, 44.0 |
+| 200 reads/s | 4.6, 10.7 | 10.3, 22.8 |
+| 3,000 reads/s | 4.8 | 26.2 |
+
+The slope of the first row is 2.1 round trips. **The last row has 5.5,** where I expected 3. A gateway with over 1,000 reads/s leaves the confirmation to the witness, and a read also waits
+for the validation and the confirmation round that are in flight. Queueing in the Python forwarder may have added to it.
