@@ -73,3 +73,15 @@ No long run has shown the steady state.
 ## What failed
 Preparing cache chunks on the common fork-join pool hung a test: its workers were blocked on the shard lock whose holder
 waited for the pool. Chunks are now prepared on virtual threads.
+
+## Why this is not the Raft log
+
+Both logs append to segments, write zeros ahead and reuse files under a new salt. They share the file operations in `DurableFiles`, and nothing more, because each step follows from a stored format:
+
+| | `SegmentLog`, for Raft | `BlobLog` |
+|---|---|---|
+| Records | Consecutive indexes; offsets in memory | Named blobs; offsets in RocksDB |
+| Removal | A prefix or a suffix | Compaction of any segment |
+| Salt | In the file's name | In its first block |
+| Writes | Unpadded, through the page cache, on the caller's thread | Padded and direct, grouped on its own thread |
+| A corrupt record | Stops the replica | Is skipped, and copied from a peer |

@@ -46,4 +46,4 @@ series 2 for 1 s. In series 2 the host withheld up to 5.6 cores during the first
 
 - On the loaded machine, a killed storage node sent no reset within 150 ms, so a kill cost as much as a pause. The kernel frees the heap before it closes the sockets.
 - I did not trace the other misses.
-- The wait for full redundancy after a slow disk grew from about 7 s to over 70 s in three rounds of series 1. I did not find out why.
+- The wait for full redundancy after a slow disk grew from about 7 s to over 70 s in three rounds of series 1: [a backoff never reset](hedged-requests.md#a-backoff-that-never-reset).

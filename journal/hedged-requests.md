@@ -72,3 +72,19 @@ A write that was acknowledged just before its leader failed also delays its read
 - Only calls older than 100 ms were compared with the latest epoch. A hedge is younger than its request, so a write reached the new leader 96 ms late.
 - Hedges hide defects. The mutants without a floor and without a first heartbeat almost stopped failing, because ReadIndex responded first. Half of the simulated runs now drop those responses.
 - The gateway's code did not shrink. It lost 870 lines and gained 1,071, which include the ReadIndex path and the parallel confirmation.
+
+## A backoff that never reset
+
+The wait for full redundancy grew with each slow-disk fault. Ten faults in 50 s, spread over all three nodes, did not show it (0.8 to 3.9 s). Slower faults of mostly one node did.
+The policy forgot a backoff only in its tick, which runs while it watches a call. Blob writes report overdue calls themselves, so their policy had no tick, and each slow commit doubled
+a node's backoff for good, up to 12.8 s. Meanwhile that event loop wrote two copies. The policy now also forgets before it doubles.
+
+Faults of 2 s, 5 s apart, at 20,000 requests/s with 45% writes, on 14 cores of a shared machine. Seconds until `status` was healthy, one run each:
+
+| | Successive faults |
+|---|---|
+| Before; bold ones are of the same node | **2.2**, **2.4**, 3.5, **5.3**, **11.5**, 4.5, **16.4** |
+| After | **3.0**, **2.1**, 2.3, **2.2**, **3.2**, 2.2, **3.2**, 3.3, 3.4 |
+
+The 70 s at 100,000 requests/s were not reproduced. At the longest backoff, one slow commit every 13 s in any event loop would explain them.
+My other suspect was that each comparison lists a whole upload generation. That remains, and may be the small rise in the second row.

@@ -42,7 +42,24 @@ execution. `keytool` had the same problem with a private key, so the certificate
 | No timer depends on the wall clock | Nearly. The heartbeat's delay subtracts two readings of `currentTimeMillis` within one callback, so a backward step just then costs an election. Safety uses no clock; lease reads are off. |
 | Timers that JRaft cancels with an interrupt do no file I/O, which would close a channel | Holds for the heartbeat, retry and transfer timers: they only change state or submit a task. |
 | The node's lock is always released | **No**: `handleVoteTimeout` leaks it if `stepDown` throws. Our storage classes return failures instead of throwing I/O errors, and we found no other cause. Nothing detects a leaked lock. |
-| A replicator may run on the appending thread | Holds: the order node lock, then replicator lock, is JRaft's own. The selection uses a thread's name, so after an upgrade it may silently stop applying, which costs only CPU. |
+
+### Extension points
+
+The log, the vote file, the transport, the timers and the callback pool use JRaft's factories. These needs have no extension point, so check them after an upgrade:
+
+| Need | What the adapter does |
+|---|---|
+| Dispatch an append, or read the applied index, on an event loop without waiting for the node's lock | `ReplicaNode` extends `NodeImpl` to try its protected locks. `Node` has only blocking methods, and the alternative is [a thread hand-off](raft-commit-cost.md#thread-hand-offs) for each append. |
+| An election timer for each node | The timer factory is global, so `ReplicaNode.init` binds the timer in a scoped value. |
+| Start an election when the leader is suspected | `ReplicaOptions` overrides `getElectionTimeoutMs`. |
+
+The callback pool used to run replicators inline when the thread's name was that of JRaft's appending thread. That is removed. Three alternating runs of 4 KiB PUTs on 32 cores, 2 s each in JVMs that were still compiling,
+show no cost, but could hide one of a few percent:
+
+| | Inline | Plain pool |
+|---|---|---|
+| One connection, p50 in ms | 3.68, 3.55, 3.95 | 3.02, 3.73, 2.99 |
+| 32 connections, PUTs/s | 3,735, 4,670, 4,471 | 4,794, 4,286, 4,398 |
 
 ## RocksDB
 

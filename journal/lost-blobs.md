@@ -23,6 +23,9 @@ Counting the marked blobs would be cheaper, but the Bloom filter's false positiv
 That round comes every five minutes at best, and a crash leaves the newest blobs unindexed. So a node that finds a missing or corrupt segment scans the references itself. Starting a round early would
 need a request to the collector, two grace periods and a fence, and would still skip leased generations. Scanning after every crash would also cover a node that lost only unindexed records, but costs each restart a scan of all metadata.
 
+A segment entered the index only with its first records, so the loss of a new one started no scan (finding 37 of the [independent check](independent-check.md)). It now gets its row before its first commit,
+and an open segment without a file counts as missing. The row is not synced at once, so a power loss that also takes the file on all replicas is still left to the orphan round.
+
 Keys come from a scan by the command. A reverse index would add a row to every PUT for an event that should never happen.
 
 ## When an old replica may be dropped

@@ -1,6 +1,6 @@
 # CPU time of photo downloads and of HTTPS
 
-The goal for photo GETs is twice SeaweedFS's MB/s per server core. Tessera had 1.1 times, and now has 1.6: **the goal is missed**.
+The goal for photo GETs is twice SeaweedFS's MB/s per server core. Tessera had 1.1 times, and then 1.6: **the goal is missed**.
 
 All figures are from a default cluster (three fsynced copies) on 32 Xeon vCPUs, with 120 photos of 5 MB in the page cache.
 Other work kept the load average between 40 and 135, so MB/s mean little, and MB/s per core vary by about 10%.
@@ -15,6 +15,15 @@ that had already served this load for at least 30 s. Every body was checked.
 | SeaweedFS 4.18 | 488, 571, 551 | | |
 | Pooled buffers and frames without copies (e8a2436) | 566, 573, 577 | 0.93 | 0.79 |
 | With the four changes below (f271815) | 810, 887, 898 | 0.36 | 0.75 |
+
+After the [changes for slow clients](slow-clients.md), three alternating runs of 5 s on 32 idle EPYC cores, each after 12 s of warm-up on a new cluster:
+
+| | MB/s | MB/s per core | Gateways, CPU-seconds per GB |
+|---|---|---|---|
+| f271815 | 5,011, 4,903, 4,437 | 778, 786, 721 | 0.80, 0.77, 0.84 |
+| With those and other later changes | 6,878, 6,809, 6,756 | 686, 702, 696 | 0.94, 0.94, 0.93 |
+
+The rate rose by 39%, and the rate per core fell by 11%. `TCP_NOTSENT_LOWAT` makes socket writes shorter and may be the cause; I did not test that. SeaweedFS was not run again.
 
 ## Changes
 

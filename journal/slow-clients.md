@@ -45,6 +45,58 @@ The next steps ran on an emulated disk of 170 MB/s per node, which discarded the
 
 With the last version, 500 MB/s and too little CPU time, 32 connections stored 209 MB/s without a 503, and 1,024 stored 320 MB/s with 580. Every upload succeeded within five attempts.
 
+### Rejecting before storing
+
+On a slower disk, 1,024 connections collapsed: the disk was busy with uploads that stored all but their last block, and were then rejected for having waited 10 s. A read-ahead of 1 MiB made it worse,
+because the end of a body then needs 16 round trips. A model in virtual time ran the real transfer classes with 512 connections for 30 s on 125 MB/s, and five attempts for each upload:
+
+| Option | MB/s of successful uploads | 503s | Uploads that failed every attempt |
+|---|--:|--:|--:|
+| Neither change | 15 | 2,491 | 479 |
+| Reject a short upload whose first block has waited 7 s | 118 | 1,194 | 170 |
+| Lift the read-ahead limit near the end, once a block is stored | 115 | 864 | 0 |
+| **Both** | 124 | 1,212 | 124 |
+| Both, but lift the limit when the block is sent | 124 | 1,240 | 177 |
+
+All rows but the first also put started uploads ahead of new ones. Without that, both changes gave the same 124 MB/s, so it was dropped. Over 200 s, waits of 7, 8.5 and 9 s gave 124, 123 and 123 MB/s, with
+231, 119 and 85 failed uploads of about 4,400. The wait is 8.5 s, because at 9 s more uploads were rejected after storing (7 against 1).
+
+Real processes on 14 cores of a shared machine, with the emulated disk. New uploads start for 10 s (15 s at 32 connections); one run each:
+
+| Disk, MB/s | Connections | MB/s | 503s | Uploads that failed every attempt |
+|--:|--:|--:|--:|--:|
+| 250, before | 1,024 | 103 | 3,525 | 528 |
+| 250 | 1,024 | 244†; 245 | 806†; 811 | 0 |
+| 500 | 1,024 | 474† | 11† | 0 |
+| 170, before | 128 | 165 | 9 | 0 |
+| 170 | 128 | 157†; 164 | 17†; 14 | 0 |
+| 170 | 32 | 167† | 0† | 0 |
+
+In the model and in runs with †, an upload could read its last byte while earlier blocks still queued. They now pass the queue once the limit is lifted. That did not remove the 503s at 128 connections,
+as I had expected it to. They are `ServiceUnavailable`, 5 to 11 s into the run, probably of bodies that were read completely before the backlog formed.
+
+**The 503s remain.** By Little's law, 1,024 uploads with a mean of 11.6 MB take 47 s each at 250 MB/s, and 83% of them are short enough to fall under the limit of 10 s.
+Only a weaker bound on late writes would remove them.
+
+### On a real disk
+
+32 idle EPYC cores, with three copies on one disk. Each of three `dd bs=1M oflag=direct` overwrote a file at 680 to 1,280 MB/s while the disk's burst allowance lasted, and at about 180 afterwards. One run each; no upload failed every attempt.
+
+| Connections | Interval | MB/s | `dd` around the run | 503s |
+|--:|---|--:|--:|--:|
+| 1,024 | Nine throttled intervals of 4 s, by growth of a node's files | 171 to 185 | 180 | 465 in the run |
+| 1,024 | Two unthrottled ones of that run | 627, 642 | 961 | |
+| 32 | Two unthrottled intervals | 572, 582 | 690 | 0 |
+| 1,024, before | A whole unthrottled run, with cold JVMs | 594 | 842 to 973 | 23 |
+| 1,024† | Likewise | 648 | 792 to 1,062 | 37 |
+| 128† | Likewise | 609 | 680 to 833 | 0 |
+| 32† | Likewise | 569 | 817 to 1,056 | 0 |
+
+In the two whole runs at 1,024, the p99 of small GETs was 101 ms before and 223 ms after; it was 122 ms in the first row's run.
+
+**A node stores at most about 650 MB/s.** The likely cause is that one thread copies, writes and syncs each 4 MiB in turn. Two unthrottled samples of 2 s gave 495 and 597 MB/s as it is, 581 and 701 with commits of 16 MiB,
+and 608 and 708 with two logs. That is weak evidence of a gain, and in these mostly throttled runs both raised the p50 of small PUTs from 22 and 30 ms to between 44 and 55, so neither was kept.
+
 ## Stalled disks and cached reads
 
 A preloaded library blocked every sync, and every read outside the page cache, on all nodes for 2 s. The main mix ran at 5,000/s on 512 connections with small caches.
