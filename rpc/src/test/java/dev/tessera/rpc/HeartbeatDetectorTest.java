@@ -121,6 +121,20 @@ class HeartbeatDetectorTest implements Scheduler, RpcClient {
   }
 
   @Test
+  void extendsCallTimeoutsOnlyWhileTimersAreLate() {
+    assertThat(detector.getCallTimeoutMillis()).isEqualTo(FailureDetector.MIN_CALL_TIMEOUT_MILLIS);
+    timerLatenessMillis = 12;
+    sendRequests(20_000);
+    assertThat(detector.getCallTimeoutMillis()).isBetween(3_000L, 4_500L);
+    peerResumeMillis = nowMillis + 2_000;
+    sendRequests(3_000);
+    assertThat(notifications).isEmpty();
+    timerLatenessMillis = 0;
+    sendRequests(20_000);
+    assertThat(detector.getStarvationMarginMillis()).isZero();
+  }
+
+  @Test
   void forgetsUnusedPeer() {
     isPeerKilled = true;
     sendRequests(10);

@@ -89,7 +89,9 @@ public enum Scenario {
   /** The only fault is a marker table whose slots exceed every version. */
   EXCESSIVE_MARKERS,
   /** Slots, floors and high watermarks are overwritten, and their checksums are not. */
-  FAULTY_MEMORY;
+  FAULTY_MEMORY,
+  /** See {@link LeaderFaults}. */
+  LEADER_FAILOVER(PAUSE_NODE, PARTITION_NODES);
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<Fault> faults;
@@ -105,6 +107,9 @@ public enum Scenario {
     Scenario scenario = values()[Math.min(Math.floorMod(seed, lastIndex + 3), lastIndex)];
     if (scenario == REPLICA_CHANGES) {
       return List.of(scenario, RECOVERY);
+    }
+    if (scenario == PAUSES) {
+      return List.of(scenario, LEADER_FAILOVER);
     }
     if (scenario == MOVES) {
       return List.of(scenario, BALANCING);

@@ -95,6 +95,10 @@ final class SimulatedGroup {
     return voters;
   }
 
+  long getTerm() {
+    return term;
+  }
+
   int getCommitIndex() {
     return log.size();
   }
@@ -218,6 +222,9 @@ final class SimulatedGroup {
 
   private void announceCommitIndex(SimulatedReplica replica) {
     if (isVoter(replica) && isConnected(leader, replica)) {
+      if (!replica.equals(leader)) {
+        replica.getVoter().getMonitor().recordAppend(leader.getSelf(), term);
+      }
       replica.learnCommitIndex(log.size());
     }
   }
@@ -257,7 +264,7 @@ final class SimulatedGroup {
     return count > voters.size() / 2;
   }
 
-  private boolean isConnected(SimulatedReplica first, SimulatedReplica second) {
+  boolean isConnected(SimulatedReplica first, SimulatedReplica second) {
     return first.isRunning()
         && second.isRunning()
         && cluster.getNetwork().canSend(first.getNode(), second.getNode())

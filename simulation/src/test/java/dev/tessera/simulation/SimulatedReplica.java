@@ -33,6 +33,7 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   private final String name;
   private final SimulatedProcess process;
   private final Scheduler applyThread;
+  private final SimulatedVoter voter;
   private final StateMachine<ApplyResult> stateMachine;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final List<CompletableFuture<?>> pendingProposals = new ArrayList<>();
@@ -63,6 +64,7 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
     this.name = name;
     this.process = node.getProcess();
     this.applyThread = process.createThread();
+    this.voter = new SimulatedVoter(group, this, applyThread);
     this.stateMachine = stateMachine;
     this.checkpointProbability = simulator.drawElement(List.of(0.0, 0.02, 0.2));
     simulator.countPathIf(node.getDisk().containsKey(name), RarePath.RESTART_FROM_OLDER_STATE);
@@ -87,6 +89,14 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
 
   int getAppliedIndex() {
     return appliedIndex;
+  }
+
+  SimulatedVoter getVoter() {
+    return voter;
+  }
+
+  boolean isApplying() {
+    return appliedIndex < knownCommitIndex;
   }
 
   boolean isOpen() {
@@ -255,6 +265,7 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   @Override
   public void close() {
     closed = true;
+    voter.getMonitor().close();
     electedTerm = 0;
     stopLeading();
   }

@@ -141,6 +141,8 @@ public final class Simulation {
     simulator.runFor(FAULT_PHASE_MILLIS / 8);
     if (scenario.corruptsTable()) {
       corruptWitness();
+    } else if (scenario == Scenario.LEADER_FAILOVER) {
+      LeaderFaults.injectFaults(cluster, nodeFaults);
     } else if (scenario == Scenario.RECOVERY) {
       new RecoveryFaults(cluster, injector, RecoveryCase.selectCase(seed))
           .runCase(this::checkDegradedService);

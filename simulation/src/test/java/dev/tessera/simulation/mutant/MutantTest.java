@@ -102,6 +102,8 @@ class MutantTest {
           new Mutant(Rule.GATEWAY_CONFIRMATION_MAJORITY, EPOCH_CHANGES, P2_FRESHNESS),
           new Mutant(Rule.ARRIVAL_VERSION, MOVES, P2_FRESHNESS),
           new Mutant(Rule.ARRIVAL_ENDS_ROW_CACHE, MOVES, P2_FRESHNESS),
+          new Mutant(Rule.SUSPICION_STARTS_ELECTION, Scenario.LEADER_FAILOVER, LIVENESS),
+          new Mutant(Rule.LOWER_NODE_ID_WINS_TIE, Scenario.LEADER_FAILOVER, LIVENESS),
           new Mutant(Rule.READ_KEYS_SAMPLED, Scenario.BALANCING, LIVENESS),
           new Mutant(Rule.MERGE_KEEPS_LATER_ARRIVAL, MOVES, P2_FRESHNESS),
           new Mutant(Rule.CACHE_ENTRY_NAMES_GROUP, MOVES, P2_FRESHNESS),

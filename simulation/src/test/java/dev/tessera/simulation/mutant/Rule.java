@@ -222,6 +222,8 @@ enum Rule {
       replaceValue("BatchTransaction", "unusedParts.values()", "parts.values()")),
   ARRIVAL_ENDS_ROW_CACHE(
       replaceValue("GroupStateMachine", "owned.arrivalVersion() == after.version()", "false")),
+  SUSPICION_STARTS_ELECTION(skipStatement("LeaderMonitor", "suspicion = new Suspicion(")),
+  LOWER_NODE_ID_WINS_TIE(replaceValue("LeaderMonitor", "nodeId < candidateId", "false")),
   READ_KEYS_SAMPLED(skipStatement("ReadSampler", "keys.addLast(")),
   REPLACED_BLOBS_QUEUED(
       skipStatement("BatchTransaction", "garbage.addAll(previous.content().blobs());")),
