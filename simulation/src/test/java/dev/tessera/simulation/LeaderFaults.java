@@ -1,5 +1,6 @@
 package dev.tessera.simulation;
 
+import dev.tessera.raft.LeaderMonitor;
 import java.util.List;
 
 /** Checks that a suspected leader is replaced at once, but only if a majority suspects it. */
@@ -14,13 +15,26 @@ final class LeaderFaults {
 
   private LeaderFaults() {}
 
+  /**
+   * Some simulated processes run their tasks late, and so suspect later by half of their margin.
+   */
+  private static int getStarvationMillis(SimulatedGroup group) {
+    return group.getVotingReplicas().stream()
+            .mapToInt(replica ->
+                replica.getVoter().getMonitor().getQuorumTimeoutMillis()
+                    - LeaderMonitor.MIN_ELECTION_TIMEOUT_MILLIS)
+            .max()
+            .orElseThrow()
+        / 2;
+  }
+
   static void injectFaults(Cluster cluster, NodeFaults nodes) {
     Simulator simulator = cluster.getSimulator();
     simulator.runFor(SETTLING_MILLIS);
     SimulatedGroup group = simulator.drawElement(cluster.getGroups());
     long firstTerm = group.getTerm();
     nodes.pauseNode(group.getLeader().getNode(), FAULT_MILLIS);
-    simulator.runFor(ELECTION_LIMIT_MILLIS);
+    simulator.runFor(ELECTION_LIMIT_MILLIS + getStarvationMillis(group));
     if (group.getTerm() == firstTerm) {
       simulator.reportViolation(
           Invariant.LIVENESS, "groupId=" + group.getId() + " has kept its paused leader");
