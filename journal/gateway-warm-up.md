@@ -19,3 +19,12 @@ Three runs each, alternating:
 | From the kill to readiness, s | 4; 4; 4 | 13; 13; 12 |
 
 The warm-up served 178,000 to 190,000 requests. It leaves the clients for blobs and for metadata writes cold, as well as cache hits and HTTPS. The 61 ms were not traced.
+
+## Warming up the real clients
+
+The proxies for the metadata and blob clients left those cold, and gave their call sites the wrong type profile. The warm-up now runs the real clients, caches and codecs against an in-memory `RpcClient`,
+with the same classes of scheduler, client wrapper and meters. It no longer needs the cluster, so it also fills the wait for storage [after a power loss](restarts.md#class-loading-and-fixed-waits).
+
+- After a restart of everything, gateways reached the offered 27,000 requests/s about 3 s after they listened, instead of 5 s. Those runs also had AOT caches.
+- A rolling restart showed no gain: the longest read after readiness was 106 and 87 ms, and at most 85 ms before. About 45 methods are still deoptimized in the first second.
+- The first stand-in returned random markers, and the cache audit reported a corrupt witness.

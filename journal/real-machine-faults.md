@@ -131,3 +131,50 @@ After the power loss of everything, the processes had started within 7 s. The bu
 At 244686c: three storage machines of 2 cores, and one of 4 for everything else. 12,000 objects of 48 KiB, 1,400 requests/s of which 46% were overwrites, so that each node filled a segment about every 2 s.
 Two machines lost power alone (0.6 and 0.9 s), and then all three, three times (10.2, 11.4 and 14.4 s). At each of those 11 cuts, the node's three newest segments were reused files. In the first four faults, recovery found up to 273 unindexed records in a segment.
 All 475,297 requests and the final verification were right, and no node logged a corrupt record.
+
+## Three zones
+
+Each zone had two storage machines, a gateway and a generator with 4 cores each, and a witness with 2. One storage machine per zone also ran a coordinator. Traffic went through user-space tunnels with a 2 ms round trip, and the processors differed.
+The nodes had AOT caches. The load was the main mix in one bucket, with 90,000 objects at first, three copies and fsync.
+
+No rate that I tried met the latency limits. At 30,000 requests/s the generators' read p99 was 38, 78 and 223 ms, so the runs used 15,000. Each generator timed its own zone's gateway, or all gateways in series 3.
+A second process on it sent 300 checked requests/s through all gateways, with a timeout of 3 s. Every key was verified after each series.
+
+Faults went to the machines of a role in turn, 4 to 20 s apart, so a few hit no leader or no active witness. Partitions and pauses lasted 2 s, a zone's 3 s, and packet loss and slow disks 4 s.
+A machine that loses power resets connections at once. Series 1 and 2 ran f7d28496, and series 3 and 4 ran 76b6e17b. Times are in ms.
+
+| Series | Fault | Longest read | Longest write |
+|---|---|---|---|
+| 1 | Witness cut off | 247, 73, 118, 62, 55 | 294, 227, 243, 195, 224 |
+| 1 | The same one way, in alternating directions | 173, 84, 294, 58, 54 | 264, 174, 320, 172, 165 |
+| 1 | All witnesses cut off | 203, 231, 72, 213, 188 | 288, 474, 247, 480, 385 |
+| 1 | Storage cut off | 243, 75, 125, 227, 164 | 362, 228, 362, 369, 233 |
+| 1 | The same one way | 300, 163, 110, 66, 132 | 506, 244, 304, 262, 255 |
+| 1 | Storage loses power | 202, 107, 95, 63, 126 | 462, 281, 366, 386, 365 |
+| 1 | Slow disk | 173, 73, 88, 89, 163 | 334, 278, 265, 333, 430 |
+| 1 | Storage loses 5% of what it sends | 137, 65, 101, 54, 53 | 176, 91, 233, 152, 110 |
+| 1 | A witness does | 134, 94, 195, 61, 78 | 167, 121, 270, 109, 160 |
+| 1 | Zone cut off | 213, 346, 291, 194, 221 | 562, 401, 250, 481, 307 |
+| 2 | None | 180, 773, 605, 111, 50 | 214, 882, 431, 130, 75 |
+| 2 | Witness killed | 71, 212, 695, 431, 46 | 114, 202, 664, 413, 95 |
+| 2 | Witness paused | 255, 1,981, 86, 227, 84 | 274, 1,884, 217, 257, 249 |
+| 2 | All witnesses paused | 168, 934, 748, 399, 185 | 394, 1,006, 895, 518, 791 |
+| 2 | Storage killed | 258, 1,008, 552, 385, 181 | 409, 1,220, 749, 630, 377 |
+| 2 | Storage paused | 139, 237, 548, 180, 104 | 158, 382, 727, 304, 274 |
+| 2 | Gateway paused | 63, 254, 702, 35, 116 | 145, 269, 682, 55, 258 |
+| 2 | Rotation, with prepared files | 494, 645, 686, 150, 76 | 590, 580, 723, 173, 94 |
+| 3 | Gateway killed | 239, 310, 5,065, 1,329, 317 | 251, 375, 5,105, 1,255, 426 |
+| 3 | Storage machine restarted | 153, 240, 364, 916, 278 | 421, 456, 522, 1,280, 466 |
+| 3 | Witness restarted | 163, 188, 123, 171, 195 | 397, 401, 293, 317, 581 |
+| 3 | Gateway restarted | 315, 457, 250 | 353, 389, 258 |
+| 4 | One zone cut off repeatedly; it had leaders only the first time | 96, 66, 93, 103, 103 | 593, 248, 272, 314, 387 |
+| 4 | Storage and coordinators lose power, and the other nodes are killed | 10,957, 11,855, 11,890, 13,150, 13,179 | 10,535, 14,027, 11,467, 17,665, 17,184 |
+
+- **One late write.** In series 1, a DELETE without an invocation ID timed out just as its zone was reconnected, and undid a later PUT. Presumably it arrived before the client's FIN, a case that 76b6e17b [rejects](late-writes.md).
+  Five reconnections without one are weak evidence, because the first five had only one.
+- **Stolen time.** In the first four rounds of series 2, one gateway mostly lost 30 to 67% of its CPU time, and a generator up to 39%. The last round is the best estimate of the faults' own cost. In series 4 a generator lost up to 54%. Series 1 has no record of it.
+- **Reads during a write** of their key or prefix: in series 1, 1,325 took over 100 ms, or 0.03% of all reads. Leaving them out changes no worst figure of that series by more than 2 ms.
+- **All witnesses** cost the most even in quiet rounds, with 14 to 17 epoch changes for six groups, their return included. I did not trace it.
+- **A killed gateway.** Up to 35 attempts ran into the clients' timeout 5 s after one kill, while other requests stayed under 470 ms. Presumably their connections to the dead process got no reset.
+- **Everything.** In one restart, the start command came after 1.5 s, the storage JVMs needed 3 to 4 s, elections and log replay 2.7 s, and the backlog added 3.8 s. Writes then got `SlowDown` and finished up to 4.5 s after the reads.
+  An earlier trial on other machines took 8.9 s at 20,000 requests/s.

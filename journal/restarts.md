@@ -28,11 +28,41 @@ The longest read in ms, at 15,000 requests/s unless stated. No run had a failed 
 Twice a gateway's backlog lasted into the next coordinator's restart; those count for the gateway. The second rotation run retried 72 requests on closed client connections, presumably
 after the gateway's idle timeout; the first had none. The logs of the second show no election or epoch change during the rotations.
 
+An AOT cache was tried then and dropped: one that was trained with G1 was rejected under ZGC, and the nodes were killed while they wrote theirs.
+
+## Class loading and fixed waits
+
+These runs had 27,000 requests/s on 14 reserved cores, whose disk and memory bus other work shared, and a warm-up of 7 s. No request failed or was wrong.
+One restart of everything at 2b87acd took 8.9 s:
+
+| Step | Seconds | Change | Seconds afterwards |
+|---|--:|---|--:|
+| The killed processes exit | 0.3 | | |
+| ZGC touches 1 GiB of heap, in small pages | 1.1 | 256 MiB, which is never returned | not timed alone |
+| A storage node loads 7,300 classes | 3.3 | AOT caches. Under ZGC, lambdas and method handles are still generated. A coordinator's start fell from 1.3 to 0.7 s. | 2.4 |
+| Replicas open, and wait one election timeout | 1.0 | A restarted replica without a leader requests pre-votes at once. Disk reports are repeated after 100 ms instead of 1 s. | 0.4 |
+| The busy group applies its log | 0.5; up to 1.8 in other runs | None. More frequent flushes would cost throughput, by an unmeasured amount. | |
+| Cold gateways fall further behind | 2.4 | They [warm up](gateway-warm-up.md#warming-up-the-real-clients) while they wait. | about 1.1 |
+
+`create-aot-caches` records and assembles in two steps, has a second storage cache for ZGC, and waits for each JVM itself: `cluster stop` killed slow ones on 4 of 12 small machines.
+It is a step of the installation, because it takes a minute or two and a service cannot write beside its jars.
+
+The longest read in ms:
+
+| Event | 2b87acd | Intermediate builds | f7d28496 |
+|---|---|---|---|
+| Everything killed | 9,661; 8,906; 8,458 | 7,865 with 1 GiB of initial heap; 7,371 | 6,181 |
+| Coordinator | 47, 85, 60 | 45, 47, 48; 239, 140, 61 | 34, 27, 120 |
+| Storage node | 199, 180, 145 | 296, 115, 168; 291, 326, 241; 158, 242, 365 | 112, 166, 95 |
+| Witness | 116, 81 | 84, 78; 106, 120 | 224, 39 |
+| Gateway | 339, 94 | 456, 309; 387, 233 | 106, 87 |
+| Rotation | | | 44, 68, 60, 89, 67 |
+
+A storage node is now ready after 3 s instead of 5.5 to 6. The faster start did not shorten the longest requests of a rolling restart; f7d28496 also has other changes to pacing and failover.
+
 ## What remains
 
-- **Storage node.** A handover takes about 35 ms to a warm node and 90 ms to one that has just restarted, and the new epoch another 35 to 65 ms.
-- **Gateway.** The client gives a cold JVM its full share at once.
-- **Everything.** In one run, ten JVMs needed 3.5 s to start, elections and log replay 1.7 s, and cold gateways 2 s more for the backlog.
-
-**An AOT cache** shortened one start of a witness from 1.7 to 1.3 s, and of a storage node from 3.2 to 2.7 s; a dynamic CDS archive did about the same. The cache must be trained on the installed JDK and jars, and
-one that was trained with G1 was rejected under ZGC. Training a whole cluster produced only one of four caches before the nodes were stopped, so the effect on a full restart is unknown. Neither is used.
+- **Storage node.** I expected the handover to be the cause, but it takes 50 to 90 ms, or up to 180 ms to a node that has just restarted. Most of the worst seconds came while the new JVM started and caught up.
+  Idle time then fell from 33% to 12%, and HEAD suffered as much as GET, so blobs are not the cause.
+- **Gateway.** The worst second followed its stop, not its start: the other gateway's load doubles at once.
+- **Everything.** A storage node still needs about 3 s before its replicas open.
