@@ -40,9 +40,10 @@ public final class MovePlanner {
 
   /**
    * In a cluster of one cell, every node applies every write, and more active groups mean smaller
-   * batches. So a group splits only at about half of the leader cost that it sustains.
+   * batches. So a group splits only at about half of the writes that it sustains. Reads do not
+   * count, because they already run on all threads of the leader.
    */
-  static final double MIN_SINGLE_CELL_COST = 450_000;
+  static final double MIN_SINGLE_CELL_WRITES_PER_SECOND = 45_000;
 
   static final long MIN_SIZE_GAP_BYTES = 256L << 20;
   static final long MIN_SINGLE_CELL_SIZE_GAP_BYTES = 1L << 30;
@@ -224,7 +225,8 @@ public final class MovePlanner {
     private Optional<Group> findLoadDestination(Group source) {
       double sourceLoad = loads.getMaxLoad(source.placement);
       if (sourceLoad <= 1
-          || (singleCell && getRates(source.placement).getLeaderCost() < MIN_SINGLE_CELL_COST)) {
+          || (singleCell
+              && getRates(source.placement).writes() < MIN_SINGLE_CELL_WRITES_PER_SECOND)) {
         return Optional.empty();
       }
       boolean overloaded = sourceLoad > 1 + getMargin(source);

@@ -124,6 +124,8 @@ class MovePlannerTest {
     Supplier<ObjectKey> randomNames = () -> ObjectKey.of(9, "viral/" + random.nextInt());
 
     assertThat(cluster.runWorkload(mainWorkload, 30).moveCount()).isZero();
+    Workload peakMix = new Workload(new Load(270_000, 30_000), randomNames, randomNames);
+    assertThat(cluster.runWorkload(peakMix, 30).moveCount()).isZero();
     cluster.runWorkload(new Workload(new Load(0, 60_000), randomNames, randomNames), 30);
 
     assertThat(cluster.groups).allMatch(group -> group.rates.writes() < 40_000);
