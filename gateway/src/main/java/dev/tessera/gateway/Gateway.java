@@ -81,7 +81,7 @@ public final class Gateway implements AutoCloseable {
     this.admissionFactory =
         loop ->
             new Admission(
-                new NettyScheduler(loop), BusyClock.getCurrent()::getNanos, load, metrics);
+                new NettyScheduler(loop), BusyClock.getCurrent()::getNanosUntilNow, load, metrics);
   }
 
   /** For tests. Call it before {@link #start}. */

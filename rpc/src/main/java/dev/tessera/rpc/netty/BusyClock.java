@@ -24,6 +24,11 @@ public final class BusyClock {
     return totalNanos.getOpaque();
   }
 
+  /** Adds the current interval, which can be long. Call it on the clock's event loop. */
+  public long getNanosUntilNow() {
+    return totalNanos.getPlain() + System.nanoTime() - startNanos;
+  }
+
   void startInterval(long nanos) {
     startNanos = nanos;
   }

@@ -70,6 +70,8 @@ class PollingIoHandlerTest {
           loops
               .submit(() -> {
                 Thread.sleep(duration);
+                assertThat(BusyClock.getCurrent().getNanosUntilNow())
+                    .isGreaterThanOrEqualTo(duration.toNanos());
                 return BusyClock.getCurrent();
               })
               .get();
