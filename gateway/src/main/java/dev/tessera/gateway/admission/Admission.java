@@ -58,7 +58,11 @@ public class Admission {
   /** The last two limits apply only above this count, which exempts closed loops and bulk loads. */
   static final int MIN_GATEWAY_LIMIT = 4_096;
 
-  private static final double SATURATED_UTILIZATION = 0.9;
+  /** Above the utilization at which a gateway starts to use another event loop. */
+  private static final double SATURATED_UTILIZATION = 0.8;
+
+  /** Without smoothing, the clients' backoff after one window of shedding would cause the next. */
+  private static final double UTILIZATION_SMOOTHING_MILLIS = 500;
 
   private static final class PrefixLoad {
     private int writeCount;
@@ -99,7 +103,7 @@ public class Admission {
 
   private long windowStartMillis;
   private long windowStartBusyNanos;
-  private boolean isLoopSaturated;
+  private double utilization;
   private int totalWaitCount;
   private int readCount;
 
@@ -156,7 +160,7 @@ public class Admission {
   }
 
   private boolean allowsShedding(LongAdder gatewayWaitCount) {
-    return !isLoopSaturated && gatewayWaitCount.sum() >= MIN_GATEWAY_LIMIT;
+    return utilization < SATURATED_UTILIZATION && gatewayWaitCount.sum() >= MIN_GATEWAY_LIMIT;
   }
 
   private void addReads(int count) {
@@ -176,7 +180,9 @@ public class Admission {
       List.of(writeLimit, waitLimit, totalWaitLimit, readLimit).forEach(InFlightLimit::startWindow);
       loadsByHash.values().removeIf(load -> !load.startWindow());
       long busyNanos = busyClock.getAsLong() - windowStartBusyNanos;
-      isLoopSaturated = busyNanos / 1e6 > SATURATED_UTILIZATION * (nowMillis - windowStartMillis);
+      utilization =
+          (utilization * UTILIZATION_SMOOTHING_MILLIS + busyNanos / 1e6)
+              / (UTILIZATION_SMOOTHING_MILLIS + (double) (nowMillis - windowStartMillis));
       windowStartBusyNanos += busyNanos;
       windowStartMillis = nowMillis;
     }
