@@ -58,6 +58,7 @@ The connection to a paused process is closed after 5 or 10 s, which fails a call
 
 A partition fails a call in the same way, so with the four informed observers cut off, 104 of 832 acknowledged versions were still lost (finding 36). Waiting for every silent observer would stop a cluster that restarts
 with one machine powered off, which is silent too. At least half must now respond in one round. Exempting an observer that saw an earlier run still lost 66 of 271 versions, because it had been cut off before the copy. A cluster whose dead machine held most observers needs more of them started.
+Such an observer also ended the wait for two paused ones, which lost 6 of 121 versions (finding 40). An earlier generation proves nothing about later ones, so that exemption is gone.
 
 ## What remains
 - Observers know generations, not log positions. A copy from the node's last second passes, and so does an older one if half of the observers have missed or forgotten the later generations and the others are unreachable.

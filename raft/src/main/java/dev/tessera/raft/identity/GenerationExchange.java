@@ -9,10 +9,8 @@ import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -33,11 +31,8 @@ final class GenerationExchange {
    *
    * @param responder null for a {@link DisklessObserver}
    * @param ofCaller what the responder has recorded about the caller
-   * @param sawEarlierGeneration whether this run of the responder has seen a generation below the
-   *     one at which the caller started
    */
-  record Response(
-      @Nullable Report responder, @Nullable Observation ofCaller, boolean sawEarlierGeneration) {}
+  record Response(@Nullable Report responder, @Nullable Observation ofCaller) {}
 
   private static final RpcMethod<Report, Response> EXCHANGE =
       RpcMethod.of(10, "raft.exchangeGeneration", Report.class, Response.class);
@@ -73,24 +68,14 @@ final class GenerationExchange {
   /** Records each report that {@code server} receives in {@code ledger}, and responds to it. */
   static void registerHandler(
       RpcServer server, PeerLedger ledger, Supplier<? extends @Nullable Report> ownReport) {
-    Map<Integer, Long> firstGenerations = new ConcurrentHashMap<>();
     server.register(
         EXCHANGE,
         report -> {
           ledger.recordProgress(report.sender(), PeerLedger.NODE_SCOPE, report.progress());
-          long firstGeneration =
-              firstGenerations.merge(
-                  report.sender().id(), report.progress().current().sequence(), Math::min);
-          if (firstGenerations.size() > 2 * PeerLedger.MAX_ENTRIES) {
-            firstGenerations
-                .keySet()
-                .removeIf(id -> ledger.getObservation(id, PeerLedger.NODE_SCOPE) == null);
-          }
           return completedFuture(
               new Response(
                   ownReport.get(),
-                  ledger.getObservation(report.sender().id(), PeerLedger.NODE_SCOPE),
-                  firstGeneration < report.progress().start().sequence()));
+                  ledger.getObservation(report.sender().id(), PeerLedger.NODE_SCOPE)));
         });
   }
 

@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a restarted node has heard enough from its {@link DisklessObserver}s. Half of them
- * must respond; requiring all would stop a cluster that restarts with one dead machine. Unless one
- * saw the node's earlier run, so must each one that accepts connections. Thread-safe.
+ * must respond; requiring all would stop a cluster that restarts with one dead machine. So must
+ * each one that accepts connections. Thread-safe.
  */
 final class ObserverWait {
   /**
@@ -16,14 +16,14 @@ final class ObserverWait {
 
   private int responseCount;
   private int failureCount;
-  private boolean sawEarlierGeneration;
+
   private int remainingRoundCount;
 
   synchronized void recordOutcome(
       GenerationExchange.@Nullable Response response, @Nullable Throwable failure) {
     if (response != null) {
       responseCount++;
-      sawEarlierGeneration |= response.sawEarlierGeneration();
+
       return;
     }
     failureCount++;
@@ -38,6 +38,6 @@ final class ObserverWait {
     boolean hasQuorum = responseCount > 0 && responseCount >= failureCount;
     responseCount = 0;
     failureCount = 0;
-    return hasQuorum && (sawEarlierGeneration || remainingRoundCount == 0);
+    return hasQuorum && remainingRoundCount == 0;
   }
 }

@@ -7,20 +7,29 @@ import org.junit.jupiter.api.Test;
 
 class ObserverWaitTest {
   private final ObserverWait wait = new ObserverWait();
+  private RpcException.Code failureCode = RpcException.Code.DISCONNECTED;
 
   @Test
-  void observerThatSawAnEarlierRunCountsOnlyAmongHalfOfTheObservers() {
+  void needsHalfOfTheObserversInOneRound() {
     assertThat(runRound(1, 3)).isFalse();
     assertThat(runRound(1, 3)).isFalse();
     assertThat(runRound(2, 2)).isTrue();
   }
 
-  private boolean runRound(int responseCount, int timeoutCount) {
-    for (int index = 0; index < responseCount; index++) {
-      wait.recordOutcome(new GenerationExchange.Response(null, null, true), null);
+  @Test
+  void awaitsAPausedMinority() {
+    failureCode = RpcException.Code.TIMEOUT;
+    for (int round = 0; round < 50; round++) {
+      assertThat(runRound(3, 2)).isFalse();
     }
-    for (int index = 0; index < timeoutCount; index++) {
-      wait.recordOutcome(null, new RpcException(RpcException.Code.TIMEOUT, "No response"));
+  }
+
+  private boolean runRound(int responseCount, int failureCount) {
+    for (int index = 0; index < responseCount; index++) {
+      wait.recordOutcome(new GenerationExchange.Response(null, null), null);
+    }
+    for (int index = 0; index < failureCount; index++) {
+      wait.recordOutcome(null, new RpcException(failureCode, "No response"));
     }
     return wait.finishRound();
   }
