@@ -113,6 +113,9 @@ That noise cannot resolve 1%. About 0.5% of the writes were probed in the closed
 The limit of four probes has a price. With 400 writers of one key in a closed loop, 1,105 of 5,486 PUTs got 503, against none of 6,266 before. With 16 writers, or 400 that pause for 300 ms, none did.
 Trusting the connection after the fourth probe would avoid that, and bring the late write back on exactly the keys where it is likeliest.
 
+The independent check found two defects in this. A stamp from before the proof passed in a recreated bucket, whose keys have other hashes (finding 39), so a name with former IDs now needs a recent proof.
+And a client with a 300 ms round trip lost 16 of 16 PUTs to one nearby writer (finding 41): its proof had expired when the ACK arrived, and so had its reservation of 100 ms. A probe now keeps the version from its start, and a reservation lasts 500 ms.
+
 ## On real processes
 
 `LateWriteIT` gives each key one sequence: a write that a fault of 0.7 to 9 s interrupts, its retries, a later write, and a read at least 16 s later. It draws the first write (inline, blob, 500 KB or conditional PUT,

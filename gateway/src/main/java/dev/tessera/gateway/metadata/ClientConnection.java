@@ -29,6 +29,14 @@ public interface ClientConnection {
    */
   long pollProofAgeMillis();
 
+  /**
+   * Returns whether a write since the last proof may have used another bucket ID, so that the
+   * leader cannot compare it with a stamp from before that proof.
+   */
+  default boolean needsRecentProof() {
+    return false;
+  }
+
   /** Obtains a new proof by a round trip, and returns whether that succeeded. */
   CompletableFuture<Boolean> probeClient();
 }

@@ -19,6 +19,7 @@ import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop's writes to one group. A batch is one {@link WriteRequest}, which is repeated
@@ -60,6 +61,7 @@ final class GroupWriter {
    * @param localDeadlineMillis on the scheduler's clock; after it the write is not sent
    * @param firstVersion the first batch that rejected its stamp, or 0
    * @param lastVersion the last batch that rejected its stamp since its last probe, or 0
+   * @param probe its last probe, if any
    */
   private record PendingWrite(
       Mutation mutation,
@@ -68,6 +70,7 @@ final class GroupWriter {
       WriteSource source,
       long firstVersion,
       long lastVersion,
+      @Nullable Probe probe,
       CompletableFuture<MutationResult> result) {
     PendingWrite withRejection(long version) {
       return new PendingWrite(
@@ -77,15 +80,26 @@ final class GroupWriter {
           source,
           firstVersion == 0 ? version : firstVersion,
           version,
+          probe,
           result);
     }
 
     /** The new proof's stamp may suffice, although it predates the last rejection. */
-    PendingWrite withNewProof() {
+    PendingWrite withNewProof(Probe newProbe) {
       return new PendingWrite(
-          mutation, groupDeadlineMillis, localDeadlineMillis, source, firstVersion, 0, result);
+          mutation,
+          groupDeadlineMillis,
+          localDeadlineMillis,
+          source,
+          firstVersion,
+          0,
+          newProbe,
+          result);
     }
   }
+
+  /** When a write requested a probe, and the latest version at that time. */
+  private record Probe(long requestMillis, long version) {}
 
   private final int groupId;
   private final GroupCalls calls;
@@ -122,6 +136,7 @@ final class GroupWriter {
             source,
             0,
             0,
+            null,
             new CompletableFuture<>());
     queue.add(write);
     return write.result();
@@ -148,7 +163,7 @@ final class GroupWriter {
               ? latestVersion
               : findStampBeforeProof(write, nowMillis, proofAgeMillis);
       if (stamp == NO_STAMP) {
-        probeAndRequeue(write);
+        probeAndRequeue(write, new Probe(nowMillis, latestVersion));
       } else {
         writes.add(write);
         mutations.add(write.mutation());
@@ -178,20 +193,26 @@ final class GroupWriter {
     if (proofAgeMillis == Long.MAX_VALUE) {
       return NO_STAMP;
     }
-    long stamp =
-        calls.getDirectory().getCommittedVersionBefore(groupId, nowMillis - proofAgeMillis);
+    long proofMillis = nowMillis - proofAgeMillis;
+    long stamp = NO_STAMP;
+    if (write.probe() != null
+        && write.probe().requestMillis() - proofMillis < PROOF_LIFETIME_MILLIS) {
+      stamp = write.probe().version(); // A distant client's proof expires before its ACK arrives.
+    } else if (!write.source().connection().needsRecentProof()) {
+      stamp = calls.getDirectory().getCommittedVersionBefore(groupId, proofMillis);
+    }
     long openVersion = Versions.getOpenVersion(calls.getRecord(groupId).epoch());
     return stamp < Math.max(openVersion, write.lastVersion()) ? NO_STAMP : stamp;
   }
 
-  private void probeAndRequeue(PendingWrite write) {
+  private void probeAndRequeue(PendingWrite write, Probe probe) {
     probedWrites.increment();
     Futures.onCompleteAsync(
         write.source().connection().probeClient(),
         calls.getScheduler(),
         acknowledged -> {
           if (acknowledged) {
-            queue.add(write.withNewProof());
+            queue.add(write.withNewProof(probe));
           } else {
             failWrites(List.of(write));
           }

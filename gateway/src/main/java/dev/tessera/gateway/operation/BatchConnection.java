@@ -37,6 +37,11 @@ final class BatchConnection implements ClientConnection {
   }
 
   @Override
+  public boolean needsRecentProof() {
+    return connection.needsRecentProof();
+  }
+
+  @Override
   public CompletableFuture<Boolean> probeClient() {
     if (lastProbe.isDone()) {
       lastProbe = checkAttempt().thenCompose(_ -> connection.probeClient());

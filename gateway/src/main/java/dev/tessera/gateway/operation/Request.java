@@ -38,6 +38,8 @@ final class Request implements Requester, ClientConnection {
   /** Limits the stamps of this request's mutations, except those of its attempt checks. */
   ClientConnection mutationConnection = this;
 
+  boolean hasFormerBucketIds;
+
   private final Authenticator authenticator;
   private final List<Runnable> authorizationChecks = new ArrayList<>(2);
 
@@ -55,6 +57,11 @@ final class Request implements Requester, ClientConnection {
   @Override
   public long pollProofAgeMillis() {
     return exchange.pollProofAgeMillis();
+  }
+
+  @Override
+  public boolean needsRecentProof() {
+    return hasFormerBucketIds;
   }
 
   @Override

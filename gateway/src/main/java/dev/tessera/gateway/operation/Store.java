@@ -86,6 +86,7 @@ record Store(
     if (!request.isWaiting()) {
       throw S3Error.REQUEST_TIMEOUT.withMessage("The connection closed before the commit.");
     }
+    request.hasFormerBucketIds = !attempts.registry().getFormerIds(request.head.bucket()).isEmpty();
     return metadata.writeMutation(
         mutation,
         request.createWriteSource(

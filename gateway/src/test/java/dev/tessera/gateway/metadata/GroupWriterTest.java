@@ -29,6 +29,8 @@ class GroupWriterTest extends MockGroup implements ClientConnection {
   private boolean finLost;
   private long proofMillis;
   private int probeCount;
+  private long probeRoundTripMillis;
+  private boolean hasFormerBucketIds;
   private int staleCount;
   private WriteRequest lastRequest;
 
@@ -87,6 +89,27 @@ class GroupWriterTest extends MockGroup implements ClientConnection {
     assertThat(requestCount).isOne();
   }
 
+  @Test
+  void dropsAWriteToARecreatedBucketWhoseFinWasLost() {
+    commitAroundProof();
+    hasFormerBucketIds = true;
+    connected = false;
+    finLost = true;
+
+    assertThat(writeAndWait()).isCompletedExceptionally();
+    assertThat(requestCount).isZero();
+  }
+
+  @Test
+  void stampsTheWriteOfADistantClientWithTheVersionOfItsRejection() {
+    commitAroundProof();
+    staleCount = 1;
+    probeRoundTripMillis = 300;
+
+    assertThat(writeAndWait()).isCompletedWithValue(MutationResult.OK);
+    assertThat(getLastStamp()).isEqualTo(OPEN_VERSION + 11);
+  }
+
   private void commitAroundProof() {
     directory.observeCommit(1, OPEN_VERSION + 1);
     scheduler.advanceClock(1_000);
@@ -110,7 +133,14 @@ class GroupWriterTest extends MockGroup implements ClientConnection {
     if (connected) {
       proofMillis = scheduler.getMillis();
     }
-    return CompletableFuture.completedFuture(connected);
+    CompletableFuture<Boolean> acknowledged = new CompletableFuture<>();
+    scheduler.schedule(probeRoundTripMillis, () -> acknowledged.complete(connected));
+    return acknowledged;
+  }
+
+  @Override
+  public boolean needsRecentProof() {
+    return hasFormerBucketIds;
   }
 
   private CompletableFuture<MutationResult> writeAndWait() {

@@ -21,8 +21,11 @@ final class WriteFence {
   private static final int SLOT_BITS = 15;
   private static final int SLOT_COUNT = 1 << SLOT_BITS;
 
-  /** A reservation whose holder has disconnected delays the writes of its key for this time. */
-  private static final long RESERVATION_MILLIS = 100;
+  /**
+   * Covers a probe of a distant client. A holder that has disconnected delays the writes of its key
+   * for this time.
+   */
+  private static final long RESERVATION_MILLIS = 500;
 
   /**
    * Makes the next stamp of the oldest waiting write sufficient, so that a distant gateway does not
