@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts two of three replicas beside a coordinator that has seen none of their generations. */
 class DisklessObserverTest {
@@ -90,19 +92,30 @@ class DisklessObserverTest {
     waitUntil(() -> !restored.self.equals(oldSelf) || restored.identity.getRetirement().isDone());
   }
 
-  @Test
-  void currentDiskServesDespiteAnUnresponsiveObserver() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void currentDiskAwaitsAPausedObserverButNotADeadOne(boolean paused) throws Exception {
     TestNode responsive = new TestNode(directory.resolve("responsive"));
     responsive.startObserver();
     restored.identity.setObserverAddresses(List.of(observer.address, responsive.address));
     awaitGenerationReport();
     group.close();
-    observer.pauseNetwork(observerResumption);
+    if (paused) {
+      observer.pauseNetwork(observerResumption);
+    } else {
+      observer.stopNetwork();
+    }
     group.addCoordinator();
 
     group.restartNode(lagging);
     group.restartNode(restored);
 
+    if (paused) {
+      Thread.sleep(4_000); // Longer than the timeout of one round.
+      assertThat(restored.identity.getVerification().isVerifiedFor(List.of(absentAddress)))
+          .isFalse();
+      observerResumption.complete(true);
+    }
     group.assertComplete(restored);
     responsive.stopNetwork();
   }
