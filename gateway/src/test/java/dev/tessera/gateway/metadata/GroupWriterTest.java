@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
@@ -155,7 +156,8 @@ class GroupWriterTest extends MockGroup implements ClientConnection {
   @Override
   void handleRequest(Object request, CompletableFuture<Object> response) {
     requestCount++;
-    lastRequest = (WriteRequest) request;
+    lastRequest =
+        request instanceof MetadataRpc.WriteCall call ? call.request() : (WriteRequest) request;
     connected &= !disconnectsAtRequest;
     MutationStatus status = staleCount-- > 0 ? MutationStatus.STALE_STAMP : MutationStatus.OK;
     scheduler.schedule(
