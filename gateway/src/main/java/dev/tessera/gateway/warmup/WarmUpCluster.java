@@ -126,7 +126,7 @@ final class WarmUpCluster implements RpcClient {
       case MetadataRpc.ReadRequest read ->
           new MetadataRpc.ReadResponse(
               version, read.queries().stream().map(this::runQuery).toList(), true);
-      case WriteRequest write ->
+      case MetadataRpc.WriteCall(WriteRequest write, _) ->
           new WriteResult.Applied(
               ++version, write.mutations().stream().map(this::applyMutation).toList(), List.of());
       case BlobRpc.WriteBlobs write ->

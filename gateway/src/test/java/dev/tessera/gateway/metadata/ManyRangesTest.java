@@ -113,7 +113,7 @@ class ManyRangesTest extends MockGroup {
           case MetadataRpc.ReadRequest read ->
               new MetadataRpc.ReadResponse(
                   1, read.queries().stream().map(this::evaluateQuery).toList(), true);
-          case WriteRequest write ->
+          case MetadataRpc.WriteCall(WriteRequest write, _) ->
               new WriteResult.Applied(
                   1, write.mutations().stream().map(this::applyMutation).toList(), List.of());
           default ->
