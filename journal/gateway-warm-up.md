@@ -26,5 +26,5 @@ The proxies for the metadata and blob clients left those cold, and gave their ca
 with the same classes of scheduler, client wrapper and meters. It no longer needs the cluster, so it also fills the wait for storage [after a power loss](restarts.md#class-loading-and-fixed-waits).
 
 - After a restart of everything, gateways reached the offered 27,000 requests/s about 3 s after they listened, instead of 5 s. Those runs also had AOT caches.
-- A rolling restart showed no gain: the longest read after readiness was 106 and 87 ms, and at most 85 ms before. About 45 methods are still deoptimized in the first second.
+- A rolling restart showed no clear gain: the longest read after readiness was 106, 87, under 50 and 51 ms, and at most 85 ms before. About 45 methods are still deoptimized in the first second.
 - The first stand-in returned random markers, and the cache audit reported a corrupt witness.

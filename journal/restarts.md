@@ -51,11 +51,11 @@ The longest read in ms:
 
 | Event | 2b87acd | Intermediate builds | f7d28496 |
 |---|---|---|---|
-| Everything killed | 9,661; 8,906; 8,458 | 7,865 with 1 GiB of initial heap; 7,371 | 6,181 |
-| Coordinator | 47, 85, 60 | 45, 47, 48; 239, 140, 61 | 34, 27, 120 |
-| Storage node | 199, 180, 145 | 296, 115, 168; 291, 326, 241; 158, 242, 365 | 112, 166, 95 |
-| Witness | 116, 81 | 84, 78; 106, 120 | 224, 39 |
-| Gateway | 339, 94 | 456, 309; 387, 233 | 106, 87 |
+| Everything killed | 9,661; 8,906; 8,458 | 7,865 with 1 GiB of initial heap; 7,371 | 6,181; 4,963; 6,842, 7,175, 5,699 |
+| Coordinator | 47, 85, 60 | 45, 47, 48; 239, 140, 61 | 34, 27, 120; 23, 28, 14 |
+| Storage node | 199, 180, 145 | 296, 115, 168; 291, 326, 241; 158, 242, 365 | 112, 166, 95; 64, 52, 99 |
+| Witness | 116, 81 | 84, 78; 106, 120 | 224, 39; 30, 59 |
+| Gateway | 339, 94 | 456, 309; 387, 233 | 106, 87; 49, 51 |
 | Rotation | | | 44, 68, 60, 89, 67 |
 
 A storage node is now ready after 3 s instead of 5.5 to 6. The faster start did not shorten the longest requests of a rolling restart; f7d28496 also has other changes to pacing and failover.
