@@ -23,14 +23,42 @@ The peak with 30,000 objects, alternately, was 169,000, 246,000 and 229,000/s be
 A request costs a gateway about 55 µs, of which the kernel and HTTP take 30 ([latency-limits.md](latency-limits.md)), and a rejection needs those too. If the gateways' CPU is the limit and clients do not
 back off, merely answering twice the peak takes all of it. Waiting in the socket is cheaper, and the connection limit bounds that wait. Shedding helps when storage is the limit.
 
-**The goal was not confirmed at the real peak.** With 16,000 connections to two gateways the generator ran out of file descriptors after 2 s, in all six runs. A second client's read p99 was 116 to 254 ms
-meanwhile (126 to 622 ms before the change), and 5 to 6 ms in the following second.
+**Shedding on a saturated gateway was harmful.** One gateway on two cores, main mix, twice the peak for 20 s, five attempts per request, one run each:
 
-**With storage as the limit, a real cluster missed the goal.** One gateway, three storage nodes pinned to one core of a busy machine, 90% writes of about 1 KiB, one run. A closed loop of 4,000 connections
-completed 9,217/s with no 503. Offered twice that on 14,000 connections, the cluster completed about 5,000/s for 15 s, and then nearly stalled for 10 s. The longest request took 14 s, and there was no violation.
-An earlier build without these limits stalled for 10 s in the closed loop already, at 1,014/s, so the runs cannot be compared. The stall was not traced. The lowest limit of 4,096 is probably too high for so slow a cluster.
+| General limits | Completed share of the peak | Reads shed |
+|---|--:|--:|
+| Always apply | 34% | 819,000 |
+| Not after a window in which the loop was 90% busy | 58% | 184,000 |
+| The same, counting the unfinished iteration (a wrong guess at the cause) | 59% | 283,000 |
+| **Not above 80%, smoothed over 500 ms** | 82%; 88% after the first 4 s | 7,000 |
+
+The first seconds also open 7,000 connections. Another run of the second row showed 91%, but its peak had been measured on a cold JVM.
+[Storage as the limit](../docs/performance.md#twice-the-peak) meets the goal. There too, the first peak is too low, because the compiler still takes much of the cores.
+
+## The stall of 10 s
+
+With three storage nodes on one core, an overload once completed 55% of the peak and then stalled. A closed loop of 4,000 connections reproduces that if the nodes have had only 10 s of load before.
+
+It was a cascade of needless failovers. About 20 threads were runnable, so a node's one RPC loop got 5% of the core, and was silent for 1 to 3.6 s at a time. Raft's and the witnesses' fixed timeouts expired.
+Each election held all writes, those older than 4 s failed after their blobs had been stored, and their retries kept the load up. A new leader also builds its standby table on that loop.
+
+| Build | Requests/s for 20 s | Epoch changes | Seconds with under 50 requests |
+|---|---|---|---|
+| Before | 1,331 | 10 | 5 |
+| The leader shares a request's result with its hedge | 961; 2,923; 950; 927 | 19; 9; 7; 12 | 8; 2; 4; 4 |
+| Also timeouts that grow under starvation, the replay in short tasks, and unrelated changes (76b6e17) | 4,188; 3,183 | 0; 0 | 0; 0 |
+
+Hedged writes had been proposed twice: leaders counted about twice the writes that clients completed. Removing that did not end the stall. A later, warm run still had 6 epoch changes in its first closed loop, without a stall, and none at twice the peak.
+Blob writes still skip a replica that is slow for a moment, and the repair competes for the core. We do not know whether the waits of up to 19 s on separate machines had this cause.
+
+Flight Recorder misled us twice. It samples with SIGUSR2, for which JRaft installs a handler, so it records no Java samples on a storage node and slows it down. `perf` works.
 
 ## One flooded prefix beside 100,000 requests/s
 
-[The figures](../docs/performance.md#a-viral-prefix) miss both goals. The other prefixes' PUTs were slow too (p50 117 to 176 ms), so the queue is in a shared stage. We suspect the one disk: the flood, the preload
-and the `archive` peak all ended at 110 to 155 MB/s before replication, and this load needs about 185. No run isolated it. The leader's queue is still first-in, first-out.
+[The figures](../docs/performance.md#a-viral-prefix) miss both goals. One machine has two limits, and removing either leaves the other.
+
+- **The disk.** The load needs about 600 MB/s for three copies, and the disk gets 1.2 times that. One run accepted 60,000 writes/s for 8 s, and then a third to a half of that. In the next, the disk stayed at 442 MB/s with 6.7 ms a write instead of 0.2, and 9 cores were idle.
+- **The cores.** On tmpfs, servers and generator used 26.5 of 32 vCPUs at 52,000 writes/s. The event loops of gateways, witnesses and storage waited for a core for 32% to 42% of the time, at every hop of a read.
+  Random names were accepted at 77% there, with 8 loops per gateway. The gateways' profile is flat apart from `sendto`, at 28%.
+
+The leader's apply thread ran for 23% to 45% of the time, so we did not build a fair queue there. Rejecting the flood earlier would protect the other prefixes only if its clients back off.

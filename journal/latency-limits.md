@@ -32,10 +32,32 @@ One run each on an otherwise idle machine of 32 EPYC cores, 10 to 12 s, 100,000 
 Fewer loops gained almost nothing alone, which we had not expected: the gain comes with the ticks, which need few loops to fill a batch. The longer periods pay only at moderate load, so they apply only there.
 Huge pages, flushing together, the larger young generation and two fewer future stages were not separated from the noise.
 
-## Pacing taxed closed loops, twice
+## Pacing taxed closed loops, three times
 
 The first rule paced a gateway with 96 connections. A bulk upload on 512 connections then took 24 ms for each PUT, and ran at 21,000/s. A client with 64 requests in flight kept more than 96 connections open, and fell from 44,500 to 16,900/s.
-The rule now counts requests in progress instead: at least 80 at some time in the last 3 s, and on at most 40% of the connections unless the CPU is short. That client then had 36,900 to 41,900/s, against 36,400 to 45,000 at 4826e5d. A closed loop of several hundred requests over a much larger pool is still paced.
+The second rule counted requests in progress instead: at least 80 at some time in the last 3 s, and on at most 40% of the connections unless the CPU is short. That client then had 36,900 to 41,900/s, against 36,400 to 45,000 at 4826e5d.
+
+**The default closed loop of 512 was still paced,** and served 116,000 to 124,000/s against 129,000 to 146,000 at 4826e5d. A client keeps a pool for each gateway, so each had 215 requests on 592 connections: 36%.
+Forced settings for 4 s each, in one run on 32 cores, in thousands of requests/s:
+
+| | Level 2 | Level 1 | Not paced |
+|---|--:|--:|--:|
+| Few loops | 92 | 104 | 135 |
+| All loops | 87 | 80 | 95 |
+
+| Option | Result |
+|---|---|
+| A lower limit on the pending share | Not built. An unpaced open loop at 120,000/s had 20%, against 12% when paced, so it could stay unpaced for good. |
+| Switch pacing off now and then, and compare the rates | Not built. All gateways would have to do it at once, and the noise is as large as the effect. |
+| **Bound the delay: rate times delay, over the open connections** | Chosen. It does not depend on the latency, and needs no exception for CPU time. With a sixteenth, a disturbed host still paced 512 connections, so it is 4%. |
+| **Use few loops also without pacing** | Chosen. 64 connections served 26, 35 and 34 thousand/s, alternating with 19, 26 and 30 on all loops. |
+| **Measure a loop's elapsed busy time, not its CPU time** | Chosen. On a full machine, loops ran for 64% to 73% of the time and waited for a core for 11% to 25%, which looked like spare capacity. Not measured alone. |
+
+The gateways' loops took 2.8 cores at 50,000/s and 7.8 at 120,000/s before. The whole gateways took 2.2 to 2.9 and 6.4 to 7.0 afterwards, on another machine of that type.
+All servers together then needed 112 to 135 µs a request at 50,000/s, right after three closed loops; a fresh cluster was not measured again. A closed loop of several hundred requests over a much larger pool is still paced.
+
+**4,096 connections had another cause.** They served 244,000 and 240,000/s against 265,000 and 289,000, with storage on 6.5 and 7.1 cores instead of 5.2 and 5.5. In a third pair the disk limited both to about 240,000.
+Reads counted toward the split of a single cell, whose threshold the main mix reaches at 237,000/s; we did not record the moves of those runs. With only writes counted, nothing moved, and storage took 5.3 to 5.7 cores against 5.8 to 7.0.
 
 ## What a request costs now
 
@@ -62,5 +84,3 @@ Parsing GET and HEAD in place, which would address the second row, was not built
   GETs of uncached blobs wait for a stalled disk and fill the pool, as [an injected stall](slow-clients.md#stalled-disks-and-cached-reads) later showed.
 - A storage node once logged an exception from `readSmallBlobs`, in a run with io_uring whose logs were not kept. It did not recur in the 30 minutes.
 - **Writes set the rate within the limits.** At 120,000/s the reads held their limit in two runs of three, but in one of those, three slow seconds raised the write p99 to 59 ms. They were not traced.
-- **The default closed loop of 512 connections became slower.** With 200,000 objects for 25 s, alternately on 32 cores, `4415fe4` served 119,226, 123,569 and 116,362/s, and `4826e5d` 144,996, 145,809 and 129,131.
-  Per server CPU-second they served 10,775, 10,484 and 10,861, against 8,528, 9,120 and 8,456. The servers used only 11 cores, so pacing is the suspect; that was not traced.
