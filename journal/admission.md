@@ -33,7 +33,7 @@ back off, merely answering twice the peak takes all of it. Waiting in the socket
 | **Not above 80%, smoothed over 500 ms** | 82%; 88% after the first 4 s | 7,000 |
 
 The first seconds also open 7,000 connections. Another run of the second row showed 91%, but its peak had been measured on a cold JVM.
-[Storage as the limit](../docs/performance.md#twice-the-peak) meets the goal. There too, the first peak is too low, because the compiler still takes much of the cores.
+[Storage as the limit](../docs/performance.md#twice-the-peak) completes more than its closed loop did, probably through larger batches and a warmer JVM.
 
 ## The stall of 10 s
 
