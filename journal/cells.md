@@ -87,4 +87,4 @@ less than half the PUT p99, although its median GET was 5 ms slower. Cells had t
 
 One run does not settle it. The gains are smaller than the variation between runs at 4 units. The plain path ran first, had unbalanced leaders at its peak and moved the most ranges at the fixed rate.
 Direct access also had 6 witnesses instead of 16, and the witnesses account for 18 of the 65 µs saved at the peak. The next comparison should alternate repeated runs of both, with 6 witnesses each.
-No option scales nearly linearly.
+No option scales nearly linearly. [A later run](fan-out.md) showed that the slowest machine's network set these peaks.

@@ -62,7 +62,7 @@ its 15 s. One long RPC timeout with a separate deadline needs one round, and lat
 ## Reconnection with 300 processes
 
 The reconnection of a zone had cost 5.07 s at 1,000 processes. No machines were left to repeat that after [closing connections once](clock-gaps.md) and [bounding handshakes](reconnection-storms.md), so I put
-300 processes into three network namespaces on one machine ([set-up](../docs/scaling.md#a-zone-of-100-processes)). Storage nodes and gateways used only the C1 compiler. A zone was cut off by taking its link out of the bridge.
+300 processes into three network namespaces on one machine ([set-up](large-clusters.md#a-zone-of-100-processes)). Storage nodes and gateways used only the C1 compiler. A zone was cut off by taking its link out of the bridge.
 The old build (ebc92fc) and the new one alternated. Each cell is the worst of four clients with no gateway in that zone, in ms, and in parentheses the worst of the other four.
 
 | Load | Build | No fault | Cut off | Reconnected | Killed | Gateways closed their connections | Idle, % per group |
