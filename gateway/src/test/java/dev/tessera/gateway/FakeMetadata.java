@@ -63,6 +63,7 @@ final class FakeMetadata {
   final AtomicInteger waitCount = new AtomicInteger();
   final AtomicInteger deadlineCount = new AtomicInteger();
   final List<WriteDeadline> writeDeadlines = new CopyOnWriteArrayList<>();
+  volatile boolean lastWriteNeededRecentProof;
   volatile boolean admitting = true;
   volatile boolean deadlinesExpired;
   volatile boolean hasGroupPerBucket;
@@ -144,6 +145,7 @@ final class FakeMetadata {
               });
         }
         writeDeadlines.add(source.deadline());
+        lastWriteNeededRecentProof = source.connection().needsRecentProof();
         return deadlinesExpired
             ? CompletableFuture.failedFuture(
                 new RpcException(RpcException.Code.UNAVAILABLE, "The deadline has passed"))

@@ -53,6 +53,17 @@ class LateBucketChangeTest extends GatewayFixture {
   }
 
   @Test
+  void onlyAWriteToARecreatedBucketNeedsARecentProof() throws IOException {
+    assertThat(getOutcome(sign("DELETE", "/photos/key", ""))).isEqualTo("204");
+    assertThat(metadata.lastWriteNeededRecentProof).isFalse();
+    s3.deleteBucket(request -> request.bucket(BUCKET));
+    s3.createBucket(request -> request.bucket(BUCKET));
+
+    assertThat(getOutcome(sign("PUT", "/photos/key", "content"))).isEqualTo("200");
+    assertThat(metadata.lastWriteNeededRecentProof).isTrue();
+  }
+
+  @Test
   void rejectsLateDeletionAfterRetryFoundObjects() throws IOException {
     assertThat(getOutcome(sign("PUT", "/photos/key", "content"))).isEqualTo("200");
     assertThat(sendAttempt(2, "DELETE", "/photos", "")).isEqualTo("409 BucketNotEmpty");

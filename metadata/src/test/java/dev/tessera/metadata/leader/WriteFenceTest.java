@@ -65,6 +65,15 @@ class WriteFenceTest {
     assertThat(longestWait).as("in batches").isLessThanOrEqualTo(10 * 7);
   }
 
+  @Test
+  void reservationOutlastsTheProbeOfADistantClient() {
+    assertThat(passes("key", 102, 0, 103)).isTrue();
+    assertThat(passes("key", 101, 101, 104)).isFalse();
+
+    assertThat(passes("key", 399, 0, 400)).as("a newer write").isFalse();
+    assertThat(passes("key", 104, 101, 404)).isTrue();
+  }
+
   /** A batch takes 1 ms. */
   private boolean passes(String name, long stamp, long firstVersion, long version) {
     WriteRequest request =
