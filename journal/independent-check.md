@@ -608,3 +608,60 @@ Every test that changed between `44945e3` and `2b87acd` was read, and each is as
 - **`DisklessObserverTest`'s** new case fails on a build in which any response ends the wait. It has neither variant of finding 36.
 - **`FakeMetadata`** can separate the buckets' retry histories, which makes `LateBucketChangeTest` stricter. **`FakeRegistry`** never expires a former ID, so these tests do not reach the gateway's expiry filter.
 - **`MockGroup`, `ValidatedReadsTest` and `ValidationPathsTest`** share a constructor, and existing cases get the same responses. **`MessageChecker`** gains a P5 check.
+
+## Round 11
+
+A ninth model, which wrote none of the product and changed none of it, ran 27 existing scenarios and 15 new ones on **`76b6e17b`**. The machine was shared, with a load average of 28 to 187.
+They recorded 1,385,910 requests, with 213,398 acknowledged writes, through 165 faults and 1,451 range moves. The checker reported 582 of 582 planted stale reads. **Two new scenarios break P1 and P2.**
+
+| Promise | Tried | Verdict |
+|---|---|---|
+| Findings 33 to 37 are fixed | Their eight scenarios, and that of finding 38 | Held |
+| No late write on a connection that has served a request | TLS, slow uploads, and the documented HAProxy, with delayed packets or a lost FIN | Held: 0 of 72, against 72 of 72 on `2b87acd` |
+| The same for other writes | One or two range moves after the later write; tags, legal holds, parts, bucket changes; a recreated bucket | **Broken** in the last: finding 39. |
+| Real clients | boto3, curl with presigned URLs, and rclone; direct, with TLS and behind HAProxy | Held: all accept probes, and none of the first two's 353 abandoned writes applied late. |
+| A contended key serves every writer | 8 nearby writers; one nearby and one distant writer | **Broken** in the second: finding 41. |
+| An old disk catches up first | Two of five observers outdated and the others unreachable; three uninformed and two paused | **Broken** in the second: finding 40. |
+| Corruption, clocks and disks | Corrupt markers of pages and absent keys; copy and completion with skew; block sizes of 1 KiB to 1 MiB; truncated and zeroed unindexed segments | Held |
+| Security | Chunked Version 2 uploads with conflicting digests; a relay with equal ports; withheld bodies behind HAProxy; the log after 1,100 invalid or failing requests; revocation without a storage quorum | Held |
+
+### Findings
+
+39. **Finding 35 remains across a bucket's recreation.** A client sends a write, whose packets are delayed, and closes. Another writes and deletes the key, and deletes and creates the bucket. The abandoned write then created the object, 3 of 3 times in each of two runs; a versioning change applied too.
+    Its stamp from before the proof passes without a probe, because the fence sees another bucket ID.
+40. **Finding 36 remains if the informed observers are a paused minority.** Two had restarted, and one had been partitioned before the copy: 6 of 121 acknowledged versions were lost, with 38 violations. This was documented, but the node could see that the other two accept connections.
+41. **One nearby writer starves a distant one.** With a round trip of 300 ms, 16 of 16 PUTs got 503 while the other writer paused 50 ms between its PUTs, and 12 of 16 with 200 ms. The reservation of 100 ms ends before the probe's ACK.
+
+### Changed tests
+
+Every test that changed between `2b87acd` and `76b6e17b` was read. No test of a safety rule is weaker, and the three split classes keep every assertion.
+
+- **`WarmUpTest` and `DiagnosisTest` are slightly weaker.** The first no longer tests a rejected warm-up request, nor the second the text of the advice for a slow disk.
+- **`BucketRegistryTest`, `HeartbeatDetectorTest` and `LoopBalancerTest` are as strict for changed rules.** The simulation's clients are stricter.
+- **Round 10's group restart is as strict.** Only its second load is longer.
+- **The scenario of a restart with current disks failed, and was changed.** It demanded service with one or two of five observers, which the fix of finding 36 forbids. It now demands no service with two, and service with three. Someone else reviewed that.
+- **Three new scenarios were corrected after their first run.** Two needed longer than their packet delay of 6 s, now 20 s, and one recorded too few requests to plant a stale read. So did that of finding 41, which is unchanged.
+
+## Round 12
+
+The same model ran all 56 scenarios as one series on **`2ee92fe2`**, and one more beside it, each once. The load average was 47 to 197.
+They recorded 1,640,182 requests, with 254,958 acknowledged writes and 11,201 with an unknown outcome, through 186 faults and 1,559 range moves.
+**No history had a violation,** and the checker reported 835 of 835 planted stale reads. None of 550 scripted abandoned writes applied late. No single fault stopped a bucket for over 3.2 s. **56 passed, and one failed.**
+
+| Promise | Result |
+|---|---|
+| Findings 39 and 40 are fixed | Held |
+| Finding 41 is fixed | Held: 192 of 192 PUTs succeeded, with round trips of 50 to 300 ms. |
+| The longer reservation does not block a key | Held for 32 writers with a timeout of 0.5 s, through four pauses |
+| Every key is readable after the faults | **Finding 38 recurred:** on the busy cluster, one key got only `503 SlowDown` for 20 s, after a healthy `status`. All six gateways were at their connection limit, while `bench` worked off a backlog of up to 70 s. The final LIST was right, but that object's bytes were not read. |
+
+Not checked: power loss, separate machines, F1, F2, lifecycle rules, and round trips over 300 ms. Nor were the documented cases that equal a legal history: a FIN that has not reached the proxy, and an old disk whose informed observers are an unreachable minority.
+The repository's own tests were read, not run.
+
+### Changed tests
+
+Every test that changed between `76b6e17b` and `d248ef5f` was read.
+
+- **`LeaderFaults` (`2187e025`) is weaker.** Its bound of 225 ms for an election grows by a margin that it reads from the code under test, so a wrong margin passes.
+- **`ClusterOverloadTest` (`9520ae7c`) is weaker.** For the smoothed utilization, one case has a second of warm-up, and 2 s instead of 1 s to drain.
+- **`DisklessObserverTest` and `ObserverWaitTest` are as strict for the new rule.** The replaced case demanded service in the state of finding 40. **`GroupWriterTest`** keeps its assertions.
