@@ -1,12 +1,14 @@
 package dev.tessera.simulation;
 
-import dev.tessera.raft.LeaderMonitor;
 import java.util.List;
 
 /** Checks that a suspected leader is replaced at once, but only if a majority suspects it. */
 final class LeaderFaults {
   /** The detector's timeout with two ticks, a repeated pre-vote, and two rounds of messages. */
   private static final int ELECTION_LIMIT_MILLIS = 225;
+
+  /** Timers that are 1.5 ms late on average add 200 ms to the timeout. */
+  private static final int SLOW_FOLLOWER_MILLIS = 200;
 
   private static final int FAULT_MILLIS = 1_500;
 
@@ -15,17 +17,10 @@ final class LeaderFaults {
 
   private LeaderFaults() {}
 
-  /**
-   * Some simulated processes run their tasks late, and so suspect later by half of their margin.
-   */
-  private static int getStarvationMillis(SimulatedGroup group) {
+  private static boolean hasSlowFollower(SimulatedGroup group) {
     return group.getVotingReplicas().stream()
-            .mapToInt(replica ->
-                replica.getVoter().getMonitor().getQuorumTimeoutMillis()
-                    - LeaderMonitor.MIN_ELECTION_TIMEOUT_MILLIS)
-            .max()
-            .orElseThrow()
-        / 2;
+        .anyMatch(replica ->
+            !replica.equals(group.getLeader()) && replica.getNode().getProcess().runsTasksLate());
   }
 
   static void injectFaults(Cluster cluster, NodeFaults nodes) {
@@ -34,7 +29,7 @@ final class LeaderFaults {
     SimulatedGroup group = simulator.drawElement(cluster.getGroups());
     long firstTerm = group.getTerm();
     nodes.pauseNode(group.getLeader().getNode(), FAULT_MILLIS);
-    simulator.runFor(ELECTION_LIMIT_MILLIS + getStarvationMillis(group));
+    simulator.runFor(ELECTION_LIMIT_MILLIS + (hasSlowFollower(group) ? SLOW_FOLLOWER_MILLIS : 0));
     if (group.getTerm() == firstTerm) {
       simulator.reportViolation(
           Invariant.LIVENESS, "groupId=" + group.getId() + " has kept its paused leader");

@@ -16,6 +16,8 @@ import java.util.function.Function;
 
 /** One run of a process, from its start to its crash: threads, clock and RPC handlers. */
 final class SimulatedProcess implements RpcServer {
+  private static final int LATE_TASK_DELAY_MICROS = 3_000;
+
   private final Simulator simulator;
   private final int maxTaskDelayMicros;
   private final List<SimulatedThread> threads = new ArrayList<>();
@@ -28,7 +30,7 @@ final class SimulatedProcess implements RpcServer {
 
   SimulatedProcess(Simulator simulator) {
     this.simulator = simulator;
-    this.maxTaskDelayMicros = simulator.drawBoolean(0.2) ? 3_000 : 100;
+    this.maxTaskDelayMicros = simulator.drawBoolean(0.2) ? LATE_TASK_DELAY_MICROS : 100;
     this.clockOffsetMicros = 1000L * simulator.drawInt(-1_000_000, 1_000_000);
     this.serverThread = createThread();
   }
@@ -62,6 +64,10 @@ final class SimulatedProcess implements RpcServer {
 
   boolean isAlive() {
     return alive;
+  }
+
+  boolean runsTasksLate() {
+    return maxTaskDelayMicros == LATE_TASK_DELAY_MICROS;
   }
 
   boolean isRunning() {
