@@ -61,7 +61,7 @@ A third run had the faster failover as well, and ended at a load average of 38:
 | The leader cut off, twice | 276; 298 | **147**; 53 | 223; 0 | 116; 21 |
 | The leader's fsync takes 450 ms | **440** | 37 | 0 | 0 |
 
-The 147 ms were a stall of both gateways and all prefixes, 0.7 s after the cut and so after the failover. Its cause was not found either.
+The 147 ms were a stall of both gateways and all prefixes, 0.7 s after the cut and so after the failover. Its cause was [found later](failure-detector.md#tracing-the-misses).
 
 A write that was acknowledged just before its leader failed also delays its readers until the next epoch, because the followers have not heard of the commit.
 
