@@ -653,15 +653,16 @@ They recorded 1,640,182 requests, with 254,958 acknowledged writes and 11,201 wi
 | Findings 39 and 40 are fixed | Held |
 | Finding 41 is fixed | Held: 192 of 192 PUTs succeeded, with round trips of 50 to 300 ms. |
 | The longer reservation does not block a key | Held for 32 writers with a timeout of 0.5 s, through four pauses |
-| Every key is readable after the faults | **Finding 38 recurred:** on the busy cluster, one key got only `503 SlowDown` for 20 s, after a healthy `status`. All six gateways were at their connection limit, while `bench` worked off a backlog of up to 70 s. The final LIST was right, but that object's bytes were not read. |
+| The check detects a broken build | Builds without epoch confirmation, ReadIndex, or the check for a disconnect had 2, 735 and 35 violations. |
+| Every key is readable after the faults | **Finding 38 recurred:** on the busy cluster, one key got only `503 SlowDown` for 20 s, after a healthy `status`. All six gateways were at their connection limit, while `bench` drained a backlog of up to 70 s. The final LIST was right, but that object's bytes were not read. |
 
 Not checked: power loss, separate machines, F1, F2, lifecycle rules, and round trips over 300 ms. Nor were the documented cases that equal a legal history: a FIN that has not reached the proxy, and an old disk whose informed observers are an unreachable minority.
 The repository's own tests were read, not run.
 
 ### Changed tests
 
-Every test that changed between `76b6e17b` and `d248ef5f` was read.
+Every test that changed between `76b6e17b` and `ab94dc07` was read.
 
-- **`LeaderFaults` (`2187e025`) is weaker.** Its bound of 225 ms for an election grows by a margin that it reads from the code under test, so a wrong margin passes.
+- **`LeaderFaults` was weaker in `2187e025`,** which read a margin for its election bound from the code under test. Since `ab94dc07` the bound is constant again: 225 ms, or 425 ms if the simulator delays the tasks of a follower.
 - **`ClusterOverloadTest` (`9520ae7c`) is weaker.** For the smoothed utilization, one case has a second of warm-up, and 2 s instead of 1 s to drain.
 - **`DisklessObserverTest` and `ObserverWaitTest` are as strict for the new rule.** The replaced case demanded service in the state of finding 40. **`GroupWriterTest`** keeps its assertions.
