@@ -52,5 +52,8 @@ Alternately on the same machines; 8c49cb3a also has unrelated changes. Requests/
 
 The slow run was not traced. In the first new run at 4 units, the script stopped the cluster before one generator had ended, which failed 1,021 requests.
 
+On one machine at 95,000/s, alternately for 25 s, 2ee92fe2 served 11,088, 10,559 and 10,753 requests per server CPU-second, against 10,058, 9,872 and 9,651 for 2b87acd. All runs held the latency limits,
+but the write p99 rose from 28 to 35 ms, probably by the leader's tick, and the read p99 from 6.2-7.0 to 6.3-7.5 ms.
+
 **I expected 750,000/s at 16 units, and got 487,000.** Twice the machines added 14% to the figure of 8 units, which came from quieter ones. The hit rate falls from 41% to 29%, and with 48 storage nodes a tick of 4 ms rarely collects two reads for one of them.
 Ticks only postpone the fan-out. Cells would bound it, and have not been measured with these ticks or with least connections; that is the next design to try.
