@@ -42,10 +42,10 @@ record AttemptFence(BucketRegistry registry, BucketResolver buckets) {
     if (formerIds.isEmpty()) {
       return completedFuture(true);
     }
-    return CompletableFuture.allOf(
+    return Futures.collectAll(
         formerIds.stream()
             .map(former -> checkFormerKey(request, ObjectKey.of(former.id(), name)))
-            .toArray(CompletableFuture<?>[]::new));
+            .toList());
   }
 
   /** Checks a call whose keys are in its body. Its rejection is recorded at the empty key. */

@@ -127,8 +127,7 @@ class DisklessObserverTest {
     group.addCoordinator();
     restored.startHost();
 
-    Thread.sleep(4_000); // Longer than the timeout of one round.
-    assertThat(restored.identity.getVerification().isVerifiedFor(List.of(absentAddress))).isFalse();
+    assertUnverifiedAfterOneRound();
     observerResumption.complete(true);
     waitUntil(() -> restored.identity.getVerification().isVerifiedFor(List.of(absentAddress)));
   }
@@ -138,15 +137,12 @@ class DisklessObserverTest {
     restored.identity.setObserverAddresses(List.of(observer.address, absentAddress));
     awaitGenerationReport();
     group.close();
-    TestNode restarted = new TestNode(directory.resolve("restarted"));
-    restarted.address = absentAddress;
-    restarted.startObserver();
+    TestNode restarted = restartAbsentObserver();
     observer.pauseNetwork(observerResumption);
     group.addCoordinator();
     restored.startHost();
 
-    Thread.sleep(4_000); // Longer than the timeout of one round.
-    assertThat(restored.identity.getVerification().isVerifiedFor(List.of(absentAddress))).isFalse();
+    assertUnverifiedAfterOneRound();
     observerResumption.complete(true);
     waitUntil(() -> restored.identity.getVerification().isVerifiedFor(List.of(absentAddress)));
     restarted.stopNetwork();
@@ -160,9 +156,7 @@ class DisklessObserverTest {
         List.of(observer.address, unreachable.address, absentAddress));
     awaitGenerationReport();
     group.close();
-    TestNode restarted = new TestNode(directory.resolve("restarted"));
-    restarted.address = absentAddress;
-    restarted.startObserver();
+    TestNode restarted = restartAbsentObserver();
     group.addCoordinator();
     observer.stopNetwork();
     unreachable.stopNetwork();
@@ -202,5 +196,17 @@ class DisklessObserverTest {
 
   private Position getGeneration() {
     return restored.identity.createReport(0).progress().current();
+  }
+
+  private TestNode restartAbsentObserver() throws IOException {
+    TestNode restarted = new TestNode(directory.resolve("restarted"));
+    restarted.address = absentAddress;
+    restarted.startObserver();
+    return restarted;
+  }
+
+  private void assertUnverifiedAfterOneRound() throws InterruptedException {
+    Thread.sleep(4_000); // Longer than the timeout of one round.
+    assertThat(restored.identity.getVerification().isVerifiedFor(List.of(absentAddress))).isFalse();
   }
 }
