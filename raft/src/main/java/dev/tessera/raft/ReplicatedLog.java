@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the result type of the group's {@link StateMachine}
  */
 public interface ReplicatedLog<R> {
-  /** The size limit of an entry, which must not be empty either. */
+  /** The size limit of an entry, which must neither be empty nor start with the byte 255. */
   int MAX_ENTRY_BYTES = 8 << 20;
 
   /**

@@ -29,4 +29,16 @@ public interface StateMachine<R> {
   void onLeaderStart(long term);
 
   void onLeaderStop();
+
+  /**
+   * Returns whether intact replicas of all releases hold the same bytes in the rows whose key
+   * starts with {@code table}. A replica is rebuilt if those differ from a majority's. Callable
+   * from any thread.
+   */
+  default boolean isComparedTable(byte table) {
+    return true;
+  }
+
+  /** Another replica had wrong rows, which it may have served. It applies no later entry. */
+  default void onReplicaOutvoted() {}
 }

@@ -74,6 +74,11 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     return new SnapshotView(getDatabase());
   }
 
+  /** Opens a hasher of the current rows. Callable from any thread. */
+  public PageHasher openHasher() {
+    return new PageHasher(getDatabase());
+  }
+
   @Override
   public byte @Nullable [] get(byte[] key) {
     return useDatabase(open -> open.get(open.latestOptions, key));

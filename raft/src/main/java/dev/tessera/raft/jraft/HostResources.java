@@ -5,6 +5,7 @@ import dev.tessera.raft.identity.NodeIdentity;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.function.BooleanSupplier;
 
 /** What the replicas of a process share. */
 record HostResources(
@@ -15,4 +16,5 @@ record HostResources(
     StoreOptions storeOptions,
     DiskHealth diskHealth,
     SnapshotTransfers snapshotTransfers,
+    BooleanSupplier allowsComparison,
     MeterRegistry meters) {}

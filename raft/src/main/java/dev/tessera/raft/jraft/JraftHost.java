@@ -15,6 +15,7 @@ import dev.tessera.raft.RaftReplica;
 import dev.tessera.raft.StateMachine;
 import dev.tessera.raft.identity.NodeIdentity;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcServer;
@@ -53,6 +54,7 @@ public final class JraftHost implements RaftHost, LogRecovery {
   private final Map<String, JraftReplica<?>> replicas = new ConcurrentHashMap<>();
   private final ExecutorService snapshotReaders =
       Threads.createPool("raft-snapshot-read", SNAPSHOT_READER_THREADS, MAX_QUEUED_SNAPSHOT_READS);
+  private volatile boolean allowsComparison;
   private boolean closed;
 
   /**
@@ -83,12 +85,14 @@ public final class JraftHost implements RaftHost, LogRecovery {
             new StoreOptions(settings.memoryBudgetBytes()),
             new DiskHealth(directory, settings.minFreeBytes(), meters),
             new SnapshotTransfers(scheduler),
+            () -> allowsComparison,
             meters);
     identity.getVerification().recordStoredGroups(listGroups());
     identity.setPeerAddresses(this::getPeerAddresses);
     identity.getRetirement().thenAccept(this::stopReplicas);
     server.register(Envelope.CALL, this::dispatchRequest);
     server.register(Envelope.READ_SNAPSHOT_FILE, snapshotReaders, this::readSnapshotFile);
+    server.register(PageReport.SEND, this::dispatchPageReport);
   }
 
   @Override
@@ -197,6 +201,26 @@ public final class JraftHost implements RaftHost, LogRecovery {
     return resources.diskHealth().isPersistentlySlow();
   }
 
+  /**
+   * Sets whether leaders start comparisons of their replicas, which need wire format version 3.
+   * Callable from any thread.
+   */
+  public void setComparisonAllowed(boolean allowed) {
+    allowsComparison = allowed;
+  }
+
+  /**
+   * Returns the sorted names of the groups whose replicas have different rows and no majority of
+   * equal ones. Callable from any thread.
+   */
+  public List<String> listDivergedGroups() {
+    return replicas.entrySet().stream()
+        .filter(entry -> !entry.getValue().isClosed() && entry.getValue().hasDiverged())
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
   /** Returns the replicas that are open now. Callable from any thread. */
   public List<RaftReplica<?>> getOpenReplicas() {
     return List.copyOf(replicas.values().stream().filter(replica -> !replica.isClosed()).toList());
@@ -224,6 +248,14 @@ public final class JraftHost implements RaftHost, LogRecovery {
               .formatted(self.id(), request.groupName(), request.receiverId()));
     }
     return replica.handleRequest(request);
+  }
+
+  private CompletableFuture<Empty> dispatchPageReport(PageReport report) {
+    JraftReplica<?> replica = replicas.get(report.groupName());
+    if (replica != null) {
+      replica.addPageReport(report);
+    }
+    return completedFuture(Empty.INSTANCE);
   }
 
   private CompletableFuture<Envelope.Payload> readSnapshotFile(Envelope.Payload payload) {

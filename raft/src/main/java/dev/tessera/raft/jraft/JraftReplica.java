@@ -59,6 +59,8 @@ final class JraftReplica<R> implements RaftReplica<R> {
   private final LeadershipTransfer transfer;
   private final SnapshotTrigger snapshotTrigger;
   private final Scrubber scrubber;
+  private final ComparisonReplica comparison;
+  private final ComparisonLeader comparisonLeader;
   private final ScheduledExecutorService control;
   private final ScheduledExecutorService diskExecutor;
 
@@ -89,9 +91,10 @@ final class JraftReplica<R> implements RaftReplica<R> {
     diskExecutor = Threads.createTimer("raft-checkpoint-" + groupName);
     GroupExecutor.registerGroup(groupName);
     node = new ReplicaNode(groupName, PeerIds.toPeerId(self), disk, store);
+    comparison = new ComparisonReplica(groupName, host, store, stateMachine, failure);
     driver =
         new StateMachineDriver<>(
-            node, self, stateMachine, store, disk, failure, diskExecutor, host.meters());
+            node, self, stateMachine, store, disk, failure, comparison, diskExecutor, host.meters());
     guard = new RollbackGuard(node, host, disk, failure);
     leaderMonitor =
         new LeaderMonitor(
@@ -122,6 +125,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
     voterReset = new VoterReset(node, disk, logStorage, guard);
     snapshotTrigger = new SnapshotTrigger(node, log, driver, followers, host.settings());
     scrubber = new Scrubber(groupName, disk, log, store, options.snapshotStorage, failure);
+    comparisonLeader = new ComparisonLeader(node, self, driver, membership, comparison);
   }
 
   /** Opens the files of {@code disk} and starts the replica. */
@@ -202,6 +206,9 @@ final class JraftReplica<R> implements RaftReplica<R> {
         replaceSlowLeader();
       }
       voterReset.resetIfRequested();
+      if (host.allowsComparison().getAsBoolean()) {
+        comparisonLeader.runStep();
+      }
       host.diskHealth().recordTableBytes(node.getGroupId(), store.getTableBytes());
       host.diskHealth().sampleFreeSpace();
       snapshotTrigger.takeSnapshotIfDue(host.diskHealth().getCondition().full());
@@ -258,6 +265,15 @@ final class JraftReplica<R> implements RaftReplica<R> {
         : failedFuture(pendingResults.createStoppedException());
   }
 
+  void addPageReport(PageReport report) {
+    control.execute(() -> comparisonLeader.addReport(report));
+  }
+
+  /** Returns whether the last comparison found different rows and no majority of equal replicas. */
+  boolean hasDiverged() {
+    return comparison.lacksMajority();
+  }
+
   @Override
   public CompletableFuture<R> propose(byte[] entry, long term) {
     if (entry.length == 0 || entry.length > MAX_ENTRY_BYTES) {
@@ -265,6 +281,10 @@ final class JraftReplica<R> implements RaftReplica<R> {
           new RpcException(
               RpcException.Code.INVALID,
               "entry.length=" + entry.length + " is not between 1 and " + MAX_ENTRY_BYTES));
+    }
+    if (entry[0] == ComparisonEntry.PREFIX) {
+      return failedFuture(
+          new RpcException(RpcException.Code.INVALID, "entry[0]=255 is reserved for comparisons"));
     }
     if (term == 0 || term != driver.getLeaderTerm()) {
       return failedFuture(
@@ -371,6 +391,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
       node.shutdown();
       inbound.close();
       node.join();
+      comparison.close();
       diskExecutor.close();
       host.diskHealth().recordTableBytes(node.getGroupId(), 0);
       try (store;

@@ -13,7 +13,8 @@ import java.time.Duration;
  * @param idlePeriod the time without load after which a replica shrinks its files
  * @param minFreeBytes the disk counts as full below this plus the room for compactions, or below
  *     1.5% of its size up to 48 GiB
- * @param scrubPeriod the pause between checksum passes over a replica's files
+ * @param scrubPeriod the pause between checksum passes over a replica's files, and between
+ *     comparisons of its rows
  */
 public record RaftSettings(
     long memoryBudgetBytes,
@@ -25,6 +26,10 @@ public record RaftSettings(
     Duration scrubPeriod) {
   public static final Duration DEFAULT_SNAPSHOT_INTERVAL = Duration.ofMinutes(10);
 
+  /** Tests of whole clusters shorten this. */
+  private static final Duration SCRUB_PERIOD =
+      Duration.ofMillis(Long.getLong("tessera.test.scrubPeriodMillis", Duration.ofHours(6).toMillis()));
+
   public static RaftSettings of(long memoryBudgetBytes, Duration snapshotInterval) {
     return new RaftSettings(
         memoryBudgetBytes,
@@ -33,7 +38,7 @@ public record RaftSettings(
         snapshotInterval,
         Duration.ofSeconds(30),
         384L << 20,
-        Duration.ofHours(6));
+        SCRUB_PERIOD);
   }
 
   int getSegmentBytes() {

@@ -42,6 +42,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   private final RocksDbStore store;
   private final ReplicaDisk disk;
   private final ReplicaFailure failure;
+  private final ComparisonReplica comparison;
   private final Executor checkpointExecutor;
   private final Counter leaderStarts;
   private final Counter snapshotInstallations;
@@ -60,6 +61,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
       RocksDbStore store,
       ReplicaDisk disk,
       ReplicaFailure failure,
+      ComparisonReplica comparison,
       Executor checkpointExecutor,
       MeterRegistry meters) {
     leaderStarts = meters.counter("tessera.raft.leader.starts");
@@ -71,6 +73,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
     this.store = store;
     this.disk = disk;
     this.failure = failure;
+    this.comparison = comparison;
     this.checkpointExecutor = checkpointExecutor;
     voters = disk.getRecord().initialVoters();
   }
@@ -102,11 +105,15 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   }
 
   @SuppressWarnings("unchecked") // Only JraftReplica<R> attaches a closure to an entry.
-  private void applyEntry(Iterator entries) {
+  private void applyEntry(Iterator entries) throws IOException {
     ByteBuffer data = entries.getData();
     // The store can be ahead of the snapshot. An empty entry is a no-op from Membership.
     if (entries.getIndex() > store.getAppliedIndex() && data.hasRemaining()) {
       byte[] entry = ByteBufUtil.getBytes(Unpooled.wrappedBuffer(data));
+      if (entry[0] == ComparisonEntry.PREFIX) {
+        comparison.applyEntry(ComparisonEntry.decodeEntry(entry));
+        return;
+      }
       R result = stateMachine.apply(entries.getIndex(), entries.getTerm(), entry);
       if (entries.done() != null) {
         ((Proposal<R>) entries.done()).result.complete(result);
@@ -149,6 +156,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
     if (store.getAppliedIndex() < index) {
       store.installCheckpoint(Path.of(reader.getPath()), reader.listFiles());
       SnapshotVerifier.verifyAppliedIndex(meta, store.getAppliedIndex());
+      comparison.recordSnapshotInstallation();
       stateMachine.restore(store);
       snapshotInstallations.increment();
       LOG.info("Installed the snapshot of group={} at index={}", groupName, index);

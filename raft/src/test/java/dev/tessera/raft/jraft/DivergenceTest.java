@@ -1,42 +1,178 @@
 package dev.tessera.raft.jraft;
 
+import static dev.tessera.raft.jraft.TestGroup.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.disk.CorruptDataException;
 import dev.tessera.disk.WriteSet;
 import dev.tessera.disk.store.RocksDbStore;
-import dev.tessera.rpc.ExpectedFailure;
+import dev.tessera.rpc.NodeRef;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** The planted rows have valid checksums, as after a memory error or a defect. */
 class DivergenceTest {
   private static final Duration SCRUB_PERIOD = Duration.ofMillis(200);
   private static final String EXTRA_KEY = "extra";
 
+  /** Of 1,000 bytes each. */
+  private static final int ROWS_PER_PAGE = ComparisonLeader.PAGE_BYTES / 1_000;
+
   @TempDir Path directory;
   @AutoClose TestGroup group;
+  private TestNode leader;
+  private List<TestNode> followers;
 
-  /** The row has a valid checksum, as after a memory error or a defect of the state machine. */
-  @Test
-  @ExpectedFailure("Replicas do not compare their rows")
-  void scrubFindsARowThatOnlyOneReplicaHas() throws Exception {
+  @BeforeEach
+  void startGroup() throws IOException {
     group = new TestGroup(directory, node -> node.scrubPeriod = SCRUB_PERIOD);
     group.writeKeys(10, 16);
     group.nodes.forEach(group::assertComplete);
-    TestNode diverged = group.getOthers(group.awaitLeader()).getFirst();
-    RocksDbStore store = (RocksDbStore) diverged.state.store;
-    WriteSet changes = new WriteSet();
-    changes.put(EXTRA_KEY.getBytes(UTF_8), new byte[1]);
-    store.write(changes, store.getAppliedIndex());
+    leader = group.awaitLeader();
+    followers = group.getOthers(leader);
+  }
 
+  @Test
+  void scrubFindsARowThatOnlyOneReplicaHas() throws IOException {
+    plantRow(followers.getFirst(), EXTRA_KEY);
     group.writeKeys(10, 16);
+    allowComparisons();
+
+    assertOnlyRebuilt(followers.getFirst());
+  }
+
+  @Test
+  void rebuildsALeaderWithAChangedValueInALaterPage() throws IOException {
+    group.writeKeys(2 * ROWS_PER_PAGE, 16);
+    TestNode diverged = group.awaitLeader();
+    group.assertComplete(diverged);
+    plantRow(diverged, diverged.state.listKeys().getLast());
+    allowComparisons();
+
+    assertOnlyRebuilt(diverged);
+  }
+
+  /** Each page has a majority, but a rebuild would spread a wrong row. */
+  @Test
+  void destroysNothingIfTwoReplicasDifferInSeparatePages() {
+    group.writeKeys(2 * ROWS_PER_PAGE, 16);
+    group.nodes.forEach(group::assertComplete);
+    plantRow(followers.getFirst(), "a");
+    plantRow(followers.getLast(), "z");
+    allowComparisons();
+    awaitPasses(2);
+
+    for (TestNode node : group.nodes) {
+      assertThat(node.failure).isNotDone();
+      assertThat(node.host.listDivergedGroups()).containsExactly(TestNode.GROUP);
+    }
+  }
+
+  @Test
+  void clearsTheReportOnceAMajorityAgrees() throws IOException {
+    plantRow(followers.getFirst(), "a");
+    plantRow(followers.getLast(), "z");
+    allowComparisons();
+    waitUntil(() -> !leader.host.listDivergedGroups().isEmpty());
+
+    TestNode added = group.addNode();
+    added.openReplica(group.initialVoters);
+    added.host.setComparisonAllowed(true);
+    group.changeMembership(replica -> replica.addVoter(added.self));
+    group.changeMembership(replica -> replica.removeReplica(followers.getFirst().self));
+    waitUntil(followers.getLast().failure::isDone);
+
+    waitUntil(() -> leader.host.listDivergedGroups().isEmpty());
+    assertThat(leader.failure).isNotDone();
+  }
+
+  @Test
+  void ignoresATableThatTheStateMachineExcludes() {
+    plantRow(leader, (char) RowStateMachine.UNCOMPARED_TABLE + EXTRA_KEY);
+    allowComparisons();
+    awaitPasses(2);
+
+    assertThat(group.nodes).allSatisfy(DivergenceTest::assertNoMismatch);
+  }
+
+  @Test
+  void findsNoMismatchDuringWritesRestartsAndSnapshotInstallations() throws IOException {
+    allowComparisons();
+    for (TestNode node : group.nodes) {
+      node.stop();
+      group.writeKeys(100, 16 << 10);
+      group.restartNode(node);
+      node.host.setComparisonAllowed(true);
+      waitUntil(() -> {
+        group.writeKeys(5, 16);
+        return node.countPasses() >= 2;
+      });
+      assertThat(group.nodes).allSatisfy(DivergenceTest::assertNoMismatch);
+    }
+  }
+
+  /** An earlier release would pass the entry to its state machine. */
+  @Test
+  void appendsNoEntryUntilComparisonsAreAllowed() throws InterruptedException {
+    plantRow(leader, EXTRA_KEY);
     Thread.sleep(SCRUB_PERIOD.multipliedBy(10));
 
-    assertThat(diverged.failure.isDone() || !diverged.state.listKeys().contains(EXTRA_KEY))
-        .as("the replica has stopped or repaired its rows")
-        .isTrue();
+    assertThat(group.nodes).allMatch(node -> node.countPasses() == 0 && !node.failure.isDone());
+  }
+
+  @Test
+  void rejectsAProposalThatImitatesAComparison() {
+    byte[] entry = new ComparisonEntry.PassResult(List.of(), true).encodeEntry().array();
+
+    assertThat(leader.replica.propose(entry, leader.state.leaderTerm))
+        .failsWithin(TestGroup.TIMEOUT)
+        .withThrowableThat()
+        .withMessageContaining("reserved");
+  }
+
+  private void assertOnlyRebuilt(TestNode diverged) throws IOException {
+    waitUntil(diverged.failure::isDone);
+    assertThat(diverged.failure.join()).isInstanceOf(CorruptDataException.class);
+    NodeRef oldSelf = diverged.self;
+    diverged.replica.close();
+    diverged.openReplica(group.initialVoters);
+
+    group.nodes.forEach(group::assertComplete);
+    awaitPasses(2);
+    assertThat(diverged.self).isEqualTo(oldSelf);
+    assertThat(diverged.state.listKeys()).doesNotContain(EXTRA_KEY);
+    assertThat(group.nodes).noneMatch(node -> node.failure.isDone());
+    assertThat(group.getOthers(diverged)).allMatch(node -> node.state.hasOutvotedPeer);
+  }
+
+  private static void assertNoMismatch(TestNode node) {
+    assertThat(node.failure).isNotDone();
+    assertThat(node.state.hasOutvotedPeer).isFalse();
+    assertThat(node.host.listDivergedGroups()).isEmpty();
+  }
+
+  private void allowComparisons() {
+    group.nodes.forEach(node -> node.host.setComparisonAllowed(true));
+  }
+
+  private void awaitPasses(int count) {
+    for (TestNode node : group.nodes) {
+      long expectedCount = node.countPasses() + count;
+      waitUntil(() -> node.countPasses() >= expectedCount || node.failure.isDone());
+    }
+  }
+
+  private static void plantRow(TestNode node, String key) {
+    RocksDbStore store = (RocksDbStore) node.state.store;
+    WriteSet changes = new WriteSet();
+    changes.put(key.getBytes(UTF_8), new byte[1]);
+    store.write(changes, store.getAppliedIndex());
   }
 }

@@ -18,6 +18,7 @@ import java.util.concurrent.Semaphore;
 /** Stores each entry as a key, counts the entries in a row, and returns the count. */
 final class RowStateMachine implements StateMachine<Long> {
   static final String FAILING_ENTRY = "fail";
+  static final byte UNCOMPARED_TABLE = 'U';
   private static final byte[] COUNT_KEY = {1};
   private static final int VALUE_BYTES = 1000;
   private static final int UNLIMITED_PERMIT_COUNT = 1 << 24;
@@ -26,6 +27,7 @@ final class RowStateMachine implements StateMachine<Long> {
   volatile long leaderTerm;
   volatile long entryCount;
   volatile boolean failsOnRequest;
+  volatile boolean hasOutvotedPeer;
   volatile CompletableFuture<Empty> applyStall = completedFuture(Empty.INSTANCE);
 
   /** Each entry takes one permit. */
@@ -62,6 +64,16 @@ final class RowStateMachine implements StateMachine<Long> {
   @Override
   public void onLeaderStop() {
     leaderTerm = 0;
+  }
+
+  @Override
+  public boolean isComparedTable(byte table) {
+    return table != UNCOMPARED_TABLE;
+  }
+
+  @Override
+  public void onReplicaOutvoted() {
+    hasOutvotedPeer = true;
   }
 
   void removeStalls() {

@@ -77,6 +77,7 @@ final class TestNode {
   private NettyRpcServer server;
   private NettyScheduler scheduler;
   private RpcClient client;
+  private SimpleMeterRegistry meters;
 
   TestNode(Path directory) {
     this.directory = directory;
@@ -131,7 +132,13 @@ final class TestNode {
             idlePeriod,
             minFreeBytes,
             scrubPeriod);
-    host = new JraftHost(identity, server, scheduler, client, settings, new StallingRegistry());
+    meters = new StallingRegistry();
+    host = new JraftHost(identity, server, scheduler, client, settings, meters);
+  }
+
+  /** Returns the number of comparisons whose result this run has applied. */
+  long countPasses() {
+    return (long) meters.counter("tessera.raft.comparisons").count();
   }
 
   void openReplica(List<NodeRef> initialVoters) {

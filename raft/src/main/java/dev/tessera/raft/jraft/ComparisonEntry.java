@@ -1,0 +1,46 @@
+package dev.tessera.raft.jraft;
+
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.Codec;
+import dev.tessera.rpc.Tag;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A log entry of the comparison of replicas. It changes no row, and the state machine does not get
+ * it. Needs wire format version 3.
+ */
+sealed interface ComparisonEntry {
+  /** The first byte of such an entry, and of no other. */
+  byte PREFIX = (byte) 0xff;
+
+  Codec<ComparisonEntry> CODEC = Codec.of(ComparisonEntry.class);
+
+  /** Each replica hashes its rows from {@code startKey}, and reports that to {@code leader}. */
+  @Tag(1)
+  record HashPage(long requestId, NodeRef leader, byte[] startKey, int maxBytes)
+      implements ComparisonEntry {}
+
+  /**
+   * The result of a complete pass.
+   *
+   * @param outvotedStoreIds the stores that differ from a majority of equal ones
+   * @param lacksMajority whether the stores differ, and no majority of them is equal
+   */
+  @Tag(2)
+  record PassResult(List<Long> outvotedStoreIds, boolean lacksMajority) implements ComparisonEntry {
+    boolean hasDifference() {
+      return lacksMajority || !outvotedStoreIds.isEmpty();
+    }
+  }
+
+  static ComparisonEntry decodeEntry(byte[] entry) {
+    return CODEC.decode(Arrays.copyOfRange(entry, 1, entry.length));
+  }
+
+  default ByteBuffer encodeEntry() {
+    byte[] encoded = CODEC.encode(this);
+    return ByteBuffer.allocate(1 + encoded.length).put(PREFIX).put(encoded).flip();
+  }
+}

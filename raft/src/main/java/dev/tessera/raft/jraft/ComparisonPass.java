@@ -1,0 +1,83 @@
+package dev.tessera.raft.jraft;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+
+import dev.tessera.raft.jraft.ComparisonEntry.PassResult;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the stores of all voters, page by page. Only the whole pass has a result: a majority for
+ * one page may include a store that is wrong in another, and must not become a rebuild's source.
+ */
+final class ComparisonPass {
+  /** The IDs of the stores, grouped by equality of all pages so far. Empty before the first. */
+  private List<List<Long>> equalStoreIds = List.of();
+
+  private byte[] startKey = new byte[0];
+  private boolean repeatsPage;
+
+  /** Returns the start of the page to hash next. */
+  byte[] getStartKey() {
+    return startKey;
+  }
+
+  /**
+   * Adds the {@code reports} of all voters for one log entry with {@link #getStartKey}. Returns the
+   * result after the last page, and null before.
+   */
+  @Nullable PassResult addPage(Collection<PageReport> reports) {
+    Map<Long, ByteBuffer> hashesByStoreId =
+        reports.stream()
+            .collect(toMap(PageReport::storeId, report -> ByteBuffer.wrap(report.digest().hash())));
+    if (equalStoreIds.isEmpty()) {
+      equalStoreIds = List.of(List.copyOf(hashesByStoreId.keySet()));
+    }
+    List<Long> storeIds = equalStoreIds.stream().flatMap(List::stream).toList();
+    if (storeIds.size() != reports.size() || !hashesByStoreId.keySet().containsAll(storeIds)) {
+      // The earlier pages say nothing about another voter or a replaced store.
+      equalStoreIds = List.of();
+      startKey = new byte[0];
+      repeatsPage = false;
+      return null;
+    }
+    List<List<Long>> refined =
+        equalStoreIds.stream()
+            .flatMap(ids ->
+                ids.stream()
+                    .collect(groupingBy(id -> requireNonNull(hashesByStoreId.get(id))))
+                    .values()
+                    .stream())
+            .toList();
+    // A new difference counts only if a second hash shows one too.
+    repeatsPage = !repeatsPage && refined.size() > equalStoreIds.size();
+    if (repeatsPage) {
+      return null;
+    }
+    equalStoreIds = refined;
+    // The pages of stores that differ can end at different keys. The lowest one skips no row.
+    startKey =
+        reports.stream()
+            .map(report -> report.digest().endKey())
+            .filter(endKey -> endKey.length > 0)
+            .min(Arrays::compareUnsigned)
+            .orElse(new byte[0]);
+    return startKey.length > 0 ? null : createResult(storeIds);
+  }
+
+  private PassResult createResult(List<Long> storeIds) {
+    for (List<Long> equalIds : equalStoreIds) {
+      if (equalIds.size() > storeIds.size() / 2) {
+        return new PassResult(
+            storeIds.stream().filter(id -> !equalIds.contains(id)).toList(), false);
+      }
+    }
+    return new PassResult(List.of(), true);
+  }
+}

@@ -1,0 +1,137 @@
+package dev.tessera.raft.jraft;
+
+import dev.tessera.disk.CorruptDataException;
+import dev.tessera.disk.store.PageHasher;
+import dev.tessera.disk.store.RocksDbStore;
+import dev.tessera.raft.StateMachine;
+import dev.tessera.raft.jraft.ComparisonEntry.HashPage;
+import dev.tessera.raft.jraft.ComparisonEntry.PassResult;
+import java.security.SecureRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Each replica's part in the comparison of replicas. See journal/replica-comparison.md. */
+final class ComparisonReplica implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ComparisonReplica.class);
+  private static final SecureRandom STORE_IDS = new SecureRandom();
+  private static final long REPORT_TIMEOUT_MILLIS = 5_000;
+
+  /** The pause before the first pass, and after one that found a difference. */
+  private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** A replay of the log would otherwise hash every page of the earlier passes. */
+  private static final int MAX_QUEUED_PAGES = 1;
+
+  private final String groupName;
+  private final HostResources host;
+  private final RocksDbStore store;
+  private final StateMachine<?> stateMachine;
+  private final ReplicaFailure failure;
+  private final ExecutorService hashExecutor;
+
+  /** Confined to the apply thread. */
+  private long storeId = STORE_IDS.nextLong();
+
+  private volatile long nextPassNanos;
+  private volatile boolean lacksMajority;
+
+  ComparisonReplica(
+      String groupName,
+      HostResources host,
+      RocksDbStore store,
+      StateMachine<?> stateMachine,
+      ReplicaFailure failure) {
+    this.groupName = groupName;
+    this.host = host;
+    this.store = store;
+    this.stateMachine = stateMachine;
+    this.failure = failure;
+    hashExecutor = Threads.createPool("raft-compare-" + groupName, 1, MAX_QUEUED_PAGES);
+    scheduleRetry();
+  }
+
+  /** Returns whether this replica should start a pass if it leads. */
+  boolean isPassDue() {
+    return System.nanoTime() - nextPassNanos >= 0;
+  }
+
+  /** Returns whether the last pass found different rows and no majority of equal replicas. */
+  boolean lacksMajority() {
+    return lacksMajority;
+  }
+
+  void scheduleRetry() {
+    nextPassNanos =
+        System.nanoTime()
+            + Math.min(host.settings().scrubPeriod().toNanos(), MAX_RETRY_DELAY_NANOS);
+  }
+
+  /** Makes the results for the former rows void. Needs the apply thread. */
+  void recordSnapshotInstallation() {
+    storeId = STORE_IDS.nextLong();
+  }
+
+  /** Needs the apply thread, and a store that holds exactly the entries before {@code entry}. */
+  void applyEntry(ComparisonEntry entry) throws CorruptDataException {
+    switch (entry) {
+      case HashPage request -> startHash(request, storeId);
+      case PassResult result -> applyResult(result);
+    }
+  }
+
+  private void startHash(HashPage request, long hashedStoreId) {
+    PageHasher hasher = store.openHasher();
+    try {
+      hashExecutor.execute(() -> {
+        try (hasher) {
+          failure.tryRun(() -> reportPage(request, hashedStoreId, hasher));
+        }
+      });
+    } catch (RejectedExecutionException queueFull) {
+      hasher.close(); // The leader repeats the request.
+    }
+  }
+
+  private void reportPage(HashPage request, long hashedStoreId, PageHasher hasher) {
+    PageReport report =
+        new PageReport(
+            groupName,
+            request.requestId(),
+            host.identity().getSelf().id(),
+            hashedStoreId,
+            hasher.hashPage(request.startKey(), request.maxBytes(), stateMachine::isComparedTable));
+    host.scheduler()
+        .execute(() ->
+            host.client()
+                .call(request.leader().address(), PageReport.SEND, report, REPORT_TIMEOUT_MILLIS));
+  }
+
+  private void applyResult(PassResult result) throws CorruptDataException {
+    host.meters().counter("tessera.raft.comparisons").increment();
+    lacksMajority = result.lacksMajority();
+    if (!result.hasDifference()) {
+      nextPassNanos = System.nanoTime() + host.settings().scrubPeriod().toNanos();
+      return;
+    }
+    host.meters().counter("tessera.raft.comparison.mismatches").increment();
+    scheduleRetry();
+    if (result.outvotedStoreIds().contains(storeId)) {
+      throw new CorruptDataException(
+          "The rows of group=" + groupName + " differ from those of a majority of its replicas");
+    } else if (result.lacksMajority()) {
+      LOG.error("The replicas of group={} have different rows, and no majority agrees", groupName);
+    } else {
+      LOG.warn("Another replica of group={} has different rows, and is rebuilt", groupName);
+      stateMachine.onReplicaOutvoted();
+    }
+  }
+
+  /** Waits for the pages that are being hashed. */
+  @Override
+  public void close() {
+    hashExecutor.close();
+  }
+}
