@@ -54,6 +54,10 @@ final class ImpairmentAdvice {
           "Requests fail on "
               + names
               + ": too few storage nodes are reachable from there. Start or reconnect those, or use another gateway.";
+      case DIVERGED_REPLICA ->
+          "The replicas of a group on "
+              + names
+              + " have different rows, and no majority agrees. Their logs name the group. See \"Replicas that differ\" in docs/recovery.md.";
     };
   }
 

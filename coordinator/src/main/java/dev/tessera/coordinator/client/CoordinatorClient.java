@@ -71,6 +71,7 @@ public final class CoordinatorClient {
   private Supplier<? extends @Nullable List<GroupStatus>> groupReports = () -> null;
   private Supplier<? extends @Nullable BlobReport> blobReports = () -> null;
   private BooleanSupplier isDiskSlow = () -> false;
+  private BooleanSupplier hasDivergedReplica = () -> false;
   private volatile BooleanSupplier canServe = () -> true;
   private long lastServingMillis;
   private long lastResponseMillis;
@@ -132,6 +133,11 @@ public final class CoordinatorClient {
 
   public void reportSlowDisk(BooleanSupplier isSlow) {
     isDiskSlow = isSlow;
+  }
+
+  /** Sets the condition of {@link NodeReport#divergedReplica}. */
+  public void reportDivergence(BooleanSupplier hasDiverged) {
+    hasDivergedReplica = hasDiverged;
   }
 
   /** Sets the condition whose lasting absence is {@link NodeReport#unready}. */
@@ -256,7 +262,8 @@ public final class CoordinatorClient {
                 blobReports.get(),
                 prober.listUnreachableNodeIds(getMap()),
                 isDiskSlow.getAsBoolean(),
-                requestMillis - lastServingMillis >= NodeReport.MIN_FAULT_MILLIS),
+                requestMillis - lastServingMillis >= NodeReport.MIN_FAULT_MILLIS,
+ hasDivergedReplica.getAsBoolean()),
             wallClock.millis(),
             startedWithGroups);
     Futures.onComplete(

@@ -59,6 +59,9 @@ final class ImpairedNodes {
     if (node.isFull()) {
       impairments.add(Impairment.FULL_DISK);
     }
+    if (node.report().divergedReplica()) {
+      impairments.add(Impairment.DIVERGED_REPLICA);
+    }
     if (node.report().unready()) {
       impairments.add(Impairment.NOT_READY);
     }

@@ -30,12 +30,28 @@ class ImpairedNodesTest {
             new ImpairedNode(3, "node3", 0, List.of(), List.of(Impairment.SLOW_DISK)));
   }
 
+  @Test
+  void reportsADivergedReplica() {
+    ObservedNode node =
+        new ObservedNode(
+            createNode(1, NodeHealth.LIVE, false).info(),
+            NodeHealth.LIVE,
+            new NodeReport(null, null, List.of(), false, false, true),
+            0);
+
+    assertThat(
+            new ImpairedNodes(new ClusterView(ClusterMap.EMPTY, List.of(node), List.of(), Map.of()))
+                .findNodes())
+        .containsExactly(
+            new ImpairedNode(1, "node1", 0, List.of(), List.of(Impairment.DIVERGED_REPLICA)));
+  }
+
   private static ObservedNode createNode(
       int id, NodeHealth health, boolean slowDisk, Integer... unreachableNodeIds) {
     NodeInfo info =
         new NodeInfo(
             new NodeRef(id, "host:" + id), "node" + id, NodeInfo.Role.STORAGE, "", "", true, false);
     return new ObservedNode(
-        info, health, new NodeReport(null, null, List.of(unreachableNodeIds), slowDisk, false), 0);
+        info, health, new NodeReport(null, null, List.of(unreachableNodeIds), slowDisk, false, false), 0);
   }
 }

@@ -86,6 +86,15 @@ final class EpochSupervisor {
     return changeEpoch("an audit found a stale validation");
   }
 
+  /** Invalidates the entries that gateways may have cached from an outvoted replica. */
+  CompletableFuture<Empty> invalidateOutvotedEntries() {
+    return term.getState().record().ranges().stream()
+                .anyMatch(owned -> owned.arrivalVersion() <= term.getOutvotedVersion())
+            && !term.isRestarting()
+        ? changeEpoch("a replica was outvoted", () -> completedFuture(new RangeChange.Invalidate()))
+        : completedFuture(Empty.INSTANCE);
+  }
+
   /** Keeps the standby witnesses current, and changes to a better witness once it is ready. */
   CompletableFuture<?> improveWitness() {
     int epoch = term.getState().record().epoch();

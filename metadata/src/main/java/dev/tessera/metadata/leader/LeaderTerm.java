@@ -78,6 +78,11 @@ public final class LeaderTerm {
     return stateMachine.getState();
   }
 
+  /** See {@link GroupStateMachine#getOutvotedVersion}. */
+  long getOutvotedVersion() {
+    return stateMachine.getOutvotedVersion();
+  }
+
   long getMillis() {
     return node.scheduler().getMillis();
   }

@@ -29,6 +29,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
 
   private final ObjectRowCache rowCache;
   private volatile CacheGeneration cachedRows;
+  private volatile long outvotedVersion;
 
   public GroupStateMachine(Listener listener, ObjectRowCache rowCache) {
     this.rowCache = rowCache;
@@ -39,6 +40,11 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   /** Returns the last applied state. */
   public GroupState getState() {
     return state;
+  }
+
+  /** Returns the last version at which an outvoted replica may have served wrong rows, or 0. */
+  public long getOutvotedVersion() {
+    return outvotedVersion;
   }
 
   public KeyValueStore getStore() {
@@ -117,6 +123,20 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   @Override
   public void onLeaderStop() {
     listener.onLeaderStop();
+  }
+
+  /**
+   * These two tables depend on the release that applied an entry: 0.1.0 stored a request's result
+   * without its deadline, and releases before wire version 3 queued any number of blobs.
+   */
+  @Override
+  public boolean isComparedTable(byte table) {
+    return table != RowKeys.REQUEST_HISTORY && table != RowKeys.GARBAGE;
+  }
+
+  @Override
+  public void onReplicaOutvoted() {
+    outvotedVersion = state.version();
   }
 
   /**

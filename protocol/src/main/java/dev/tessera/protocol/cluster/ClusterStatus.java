@@ -85,7 +85,12 @@ public record ClusterStatus(
     /** A gateway lacks current access keys or a route, or a disk awaits its verification. */
     NOT_READY,
     /** A gateway reaches too few storage nodes for some requests. */
-    STORAGE_UNREACHABLE
+    STORAGE_UNREACHABLE,
+    /**
+     * The replicas of one of the node's groups have different rows, and no majority of them is
+     * equal. Wire format version 3.
+     */
+    DIVERGED_REPLICA
   }
 
   /** A node whose wall clock is {@code offsetMillis} ahead of the coordinator leader's. */

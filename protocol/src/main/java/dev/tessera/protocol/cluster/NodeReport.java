@@ -13,19 +13,21 @@ import org.jspecify.annotations.Nullable;
  * @param unreachableNodeIds live nodes that have not responded for {@link #MIN_FAULT_MILLIS}
  * @param slowDisk whether the node's disk is persistently slow
  * @param unready whether the node has been unable to serve for {@link #MIN_FAULT_MILLIS}
+ * @param divergedReplica see {@link ClusterStatus.Impairment#DIVERGED_REPLICA}
  */
 public record NodeReport(
     @Nullable List<GroupStatus> groups,
     @Nullable BlobReport blobs,
     List<Integer> unreachableNodeIds,
     boolean slowDisk,
-    boolean unready) {
+    boolean unready,
+    boolean divergedReplica) {
   /** How long a fault lasts before it changes the cluster's health. */
   public static final long MIN_FAULT_MILLIS = 5_000;
 
   public static final NodeReport EMPTY = new NodeReport(null, null);
 
   public NodeReport(@Nullable List<GroupStatus> groups, @Nullable BlobReport blobs) {
-    this(groups, blobs, List.of(), false, false);
+    this(groups, blobs, List.of(), false, false, false);
   }
 }

@@ -210,15 +210,12 @@ public final class JraftHost implements RaftHost, LogRecovery {
   }
 
   /**
-   * Returns the sorted names of the groups whose replicas have different rows and no majority of
+   * Returns whether the replicas of a group on this node have different rows and no majority of
    * equal ones. Callable from any thread.
    */
-  public List<String> listDivergedGroups() {
-    return replicas.entrySet().stream()
-        .filter(entry -> !entry.getValue().isClosed() && entry.getValue().hasDiverged())
-        .map(Map.Entry::getKey)
-        .sorted()
-        .toList();
+  public boolean hasDivergedReplica() {
+    return replicas.values().stream()
+        .anyMatch(replica -> !replica.isClosed() && replica.hasDiverged());
   }
 
   /** Returns the replicas that are open now. Callable from any thread. */

@@ -71,7 +71,7 @@ class DivergenceTest {
 
     for (TestNode node : group.nodes) {
       assertThat(node.failure).isNotDone();
-      assertThat(node.host.listDivergedGroups()).containsExactly(TestNode.GROUP);
+      assertThat(node.host.hasDivergedReplica()).isTrue();
     }
   }
 
@@ -80,7 +80,7 @@ class DivergenceTest {
     plantRow(followers.getFirst(), "a");
     plantRow(followers.getLast(), "z");
     allowComparisons();
-    waitUntil(() -> !leader.host.listDivergedGroups().isEmpty());
+    waitUntil(leader.host::hasDivergedReplica);
 
     TestNode added = group.addNode();
     added.openReplica(group.initialVoters);
@@ -89,7 +89,7 @@ class DivergenceTest {
     group.changeMembership(replica -> replica.removeReplica(followers.getFirst().self));
     waitUntil(followers.getLast().failure::isDone);
 
-    waitUntil(() -> leader.host.listDivergedGroups().isEmpty());
+    waitUntil(() -> !leader.host.hasDivergedReplica());
     assertThat(leader.failure).isNotDone();
   }
 
@@ -155,7 +155,7 @@ class DivergenceTest {
   private static void assertNoMismatch(TestNode node) {
     assertThat(node.failure).isNotDone();
     assertThat(node.state.hasOutvotedPeer).isFalse();
-    assertThat(node.host.listDivergedGroups()).isEmpty();
+    assertThat(node.host.hasDivergedReplica()).isFalse();
   }
 
   private void allowComparisons() {
