@@ -18,10 +18,24 @@ import org.jspecify.annotations.Nullable;
 public final class InMemoryKeyValueStore implements KeyValueStore {
   private Rows current = new Rows(new TreeMap<>(Arrays::compareUnsigned));
   private long appliedIndex;
+  private WriteSet lastChanges = new WriteSet();
 
   /** Returns the {@code logIndex} of the last write, or 0. */
   public synchronized long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  /** Returns a hash of the changes of the last write. */
+  public synchronized int hashLastChanges() {
+    return Arrays.deepHashCode(
+        lastChanges.getChanges().stream()
+            .map(change ->
+                switch (change) {
+                  case WriteSet.Put put -> new Object[] {put.key(), put.value()};
+                  case WriteSet.Delete delete -> new Object[] {delete.key()};
+                  case WriteSet.DeleteRange range -> new Object[] {range.start(), range.end(), 0};
+                })
+            .toArray());
   }
 
   /** Returns an independent store with the same rows and applied index. */
@@ -50,6 +64,7 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
       }
     }
     appliedIndex = logIndex;
+    lastChanges = changes;
   }
 
   @Override

@@ -20,6 +20,8 @@ public enum Invariant {
   ABANDONED_WRITE_ORDER,
   /** Each committed result equals that of the sequential reference model. */
   CORRECT_RESULT,
+  /** Each replica of a group writes the same bytes for a log entry. */
+  IDENTICAL_ROWS,
   /** A page is ordered, within its limit, and full unless it is the last. */
   WELL_FORMED_PAGE,
   /** A blob that an object or a part references is never deleted. */

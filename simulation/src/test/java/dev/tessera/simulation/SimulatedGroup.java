@@ -9,7 +9,9 @@ import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -52,7 +54,9 @@ final class SimulatedGroup {
       new GroupStateMachine(new IgnoredEvents(), StorageNode.createRowCache());
 
   private final InMemoryKeyValueStore committedStore = new InMemoryKeyValueStore();
+  private final Map<Integer, Integer> changeHashesByIndex = new HashMap<>();
   private final List<NodeRef> initialVoters;
+  private int divergedIndex;
   private List<NodeRef> voters;
   private SimulatedReplica leader;
   private long term;
@@ -128,6 +132,24 @@ final class SimulatedGroup {
   void delayCommits(int entryCount) {
     slowCommitCount = entryCount;
     nextCommitMillis = simulator.getMillis() + SLOW_COMMIT_MILLIS;
+  }
+
+  /** Compares what {@code replica} has just written with the committed machine's changes. */
+  void compareChanges(SimulatedReplica replica) {
+    int index = replica.getAppliedIndex();
+    if (divergedIndex == 0
+        && changeHashesByIndex.get(index) != replica.getStore().hashLastChanges()) {
+      divergedIndex = index;
+    }
+  }
+
+  /** Runs last, so that a divergence hides no violation that a client can see. */
+  void checkIdenticalRows() {
+    if (divergedIndex != 0) {
+      simulator.reportViolation(
+          Invariant.IDENTICAL_ROWS,
+          "A replica of groupId=" + id + " wrote other rows at index=" + divergedIndex);
+    }
   }
 
   void addObserver(Observer observer) {
@@ -243,6 +265,7 @@ final class SimulatedGroup {
       GroupState before = getState();
       GroupCommand command = GroupCommand.CODEC.decode(entry.command());
       ApplyResult result = committedMachine.apply(log.size(), entry.term(), entry.command());
+      changeHashesByIndex.put(log.size(), committedStore.hashLastChanges());
       simulator.trace(() -> "groupId=" + id + " commits " + command + " = " + result);
       observers.forEach(observer -> observer.onCommitted(this, command, before, result));
     }

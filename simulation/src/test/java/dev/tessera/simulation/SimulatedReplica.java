@@ -121,6 +121,11 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
     failsNextProposal = true;
   }
 
+  /** Applies the result of a comparison that has outvoted another replica. */
+  void reportOutvotedPeer() {
+    applyThread.execute(stateMachine::onReplicaOutvoted);
+  }
+
   /** Stops the replica as a storage error would. */
   void injectFailure() {
     if (isOpen()) {
@@ -341,6 +346,7 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
       voters = entry.voterChange().apply(voters.isEmpty() ? group.getInitialVoters() : voters);
     } else if (entry.command() != null) {
       result = stateMachine.apply(appliedIndex, entry.term(), entry.command());
+      group.compareChanges(this);
     } else if (voters.isEmpty()) {
       // In JRaft, the first entry of a term carries the configuration to every replica.
       voters = group.getInitialVoters();

@@ -311,6 +311,7 @@ public final class Simulation {
     if (!scenario.corruptsTable() && readCounter("tessera.audit.mismatches") > 0) {
       simulator.reportViolation(Invariant.ACCURATE_AUDIT, "The audit reported a correct witness");
     }
+    cluster.getGroups().forEach(SimulatedGroup::checkIdenticalRows);
     simulator.countPath(RarePath.CACHE_HIT, readCounter("tessera.cache.hits"));
     simulator.runFor(0);
   }

@@ -162,6 +162,11 @@ enum Rule {
           "$OFF && !record.ownsRange(dev.tessera.protocol.KeyRange.ofKey(request.mutations().getFirst().key())) ? null : $0")),
   REQUEST_HISTORY_RESTORED(
       skipStatement("RequestHistory", "row.results().forEach(result -> resultsById.put(")),
+  EXPIRY_QUEUE_RESTORED(
+      new Patch(
+          "RequestHistory",
+          "Row row = CODEC.decode(value);",
+          "Row row = CODEC.decode(value); if ($OFF) row = new Row(row.version(), row.lastDeadlineMillis() + 1_000, row.results());")),
   WRITE_DEADLINE(
       replaceValue("StateTransition", "request.deadlineMillis() < clockMillis", "false")),
   CLOCK_GAP_CLOSES_CONNECTIONS(
