@@ -149,7 +149,7 @@ final class Segment {
     return getEndOffset() - offsets[Math.clamp(index + 1 - firstIndex, 0, recordCount)];
   }
 
-  private CorruptDataException createCorruptionException(long index) {
+  CorruptDataException createCorruptionException(long index) {
     return new CorruptDataException("Log record index=" + index + " is corrupt in file=" + file);
   }
 }

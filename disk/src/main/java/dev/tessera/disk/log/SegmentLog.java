@@ -33,6 +33,7 @@ public final class SegmentLog implements AutoCloseable {
   private final int segmentBytes;
   private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
   private @Nullable SegmentWriter writer;
+  private @Nullable SyncMarkerFile syncMarker;
   private long firstRetainedIndex;
   private int startedSegmentCount;
   private volatile long lastIndex;
@@ -72,9 +73,16 @@ public final class SegmentLog implements AutoCloseable {
       Long nextIndex = log.segments.higherKey(segment.firstIndex);
       segment.loadRecords(nextIndex == null ? Long.MAX_VALUE : nextIndex, visitor);
     }
+    SyncMarkerFile.verifySegment(directory, log.getLastSegment());
     // A killed process may have left its last batch in the page cache only.
     DurableFiles.syncPath(log.getLastSegment().file);
     log.truncateSuffix(log.getLastSegment().getEndIndex() - 1);
+    try {
+      log.syncMarker = new SyncMarkerFile(directory);
+    } catch (IOException failure) {
+      log.close();
+      throw failure;
+    }
     return log;
   }
 
@@ -107,6 +115,7 @@ public final class SegmentLog implements AutoCloseable {
       startSegment(lastIndex + 1, countSpareSegments() > 0 ? getFirstSegment() : null);
     }
     requireNonNull(writer).appendRecords(payloads);
+    requireNonNull(syncMarker).markSegment(getLastSegment());
     lastIndex = getLastSegment().getEndIndex() - 1;
   }
 
@@ -167,13 +176,19 @@ public final class SegmentLog implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    try (SyncMarkerFile _ = syncMarker) {
+      closeWriter();
+    }
+  }
+
+  private void closeWriter() throws IOException {
     if (writer != null) {
       writer.close();
     }
   }
 
   private void startSegment(long firstIndex, @Nullable Segment recycled) throws IOException {
-    close();
+    closeWriter();
     Segment segment = Segment.ofNewFile(directory, firstIndex);
     if (recycled == null) {
       DurableFiles.createFile(segment.file);

@@ -31,8 +31,7 @@ final class SegmentWriter implements AutoCloseable {
       batchBytes += RecordHeader.BYTES + payload.length;
     }
     int offset = segment.getEndOffset();
-    int zeroBytes =
-        (long) offset + batchBytes + RecordHeader.BYTES > fileBytes ? EXTENSION_BYTES : 0;
+    int zeroBytes = (long) offset + batchBytes > fileBytes ? EXTENSION_BYTES : 0;
     ByteBuffer batch = ByteBuffer.allocate(batchBytes + zeroBytes);
     long batchIndex = segment.getEndIndex();
     long index = batchIndex;
@@ -43,23 +42,12 @@ final class SegmentWriter implements AutoCloseable {
     try {
       DurableFiles.writeFully(channel, batch.clear(), offset);
       channel.force(false);
-      writeSyncMarker(index, (long) offset + batchBytes);
     } catch (IOException failure) {
       discardFailedWrite(offset, failure);
       throw failure;
     }
     fileBytes = Math.max(fileBytes, (long) offset + batch.capacity());
     payloads.forEach(payload -> segment.addRecord(payload.length));
-  }
-
-  /**
-   * Lets recovery tell damage to the last batch from a torn write. The marker is not synced, and
-   * the next batch overwrites it.
-   */
-  private void writeSyncMarker(long nextIndex, long offset) throws IOException {
-    ByteBuffer marker = ByteBuffer.allocate(RecordHeader.BYTES);
-    RecordHeader.ofSyncMarker(nextIndex).writeTo(marker, segment.salt);
-    DurableFiles.writeFully(channel, marker.flip(), offset);
   }
 
   /** After a failed fsync, Linux keeps the pages as clean: recovery must not find them there. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessera.disk.CorruptDataException;
 import dev.tessera.disk.FileDamage;
-import dev.tessera.rpc.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,10 +93,11 @@ class SegmentLogTest {
   @Test
   void dropsATornBatchWhoseLaterRecordsReachedTheDisk() throws IOException {
     appendBatch(2);
+    byte[] earlierMarker = Files.readAllBytes(directory.resolve(SyncMarkerFile.NAME));
     appendBatch(3);
     FileDamage.flipByte(listSegments().getLast(), 2 * RECORD_BYTES + 50);
     // The marker follows the fsync, so a torn batch has none.
-    FileDamage.flipByte(listSegments().getLast(), 5 * RECORD_BYTES);
+    Files.write(directory.resolve(SyncMarkerFile.NAME), earlierMarker);
     reopenLog();
     assertThat(log.getLastIndex()).isEqualTo(2);
 
@@ -133,16 +133,39 @@ class SegmentLogTest {
     assertThat(log.getLastIndex()).isEqualTo(3);
   }
 
-  /** The file equals that of {@link #dropsATornBatchWhoseLaterRecordsReachedTheDisk}. */
+  /** The segment equals that of {@link #dropsATornBatchWhoseLaterRecordsReachedTheDisk}. */
   @Test
-  @ExpectedFailure(
-      "Damage to the last batch passes as a torn write if a power loss took its marker")
   void reportsDamageToASyncedBatchWhoseMarkerWasLost() throws IOException {
     appendBatch(2);
     appendBatch(3);
     FileDamage.flipByte(listSegments().getLast(), 2 * RECORD_BYTES + 50);
     FileDamage.flipByte(listSegments().getLast(), 5 * RECORD_BYTES);
     assertThatThrownBy(this::reopenLog).isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void reportsALastBatchOfWhichNoByteIsLeft() throws IOException {
+    appendBatch(2);
+    byte[] earlierContent = Files.readAllBytes(listSegments().getLast());
+    appendBatch(3);
+    Files.write(listSegments().getLast(), earlierContent);
+
+    assertThatThrownBy(this::reopenLog).isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void keepsEveryRecordIfTheMarkerIsTornOrMissing() throws IOException {
+    Path marker = directory.resolve(SyncMarkerFile.NAME);
+    for (int offset = 0; offset < RecordHeader.BYTES; offset++) {
+      appendBatch(1);
+      FileDamage.flipByte(marker, offset);
+      reopenLog();
+    }
+    appendBatch(1);
+    Files.delete(marker);
+    reopenLog();
+
+    assertThat(log.getLastIndex()).isEqualTo(RecordHeader.BYTES + 1);
   }
 
   @Test
