@@ -26,6 +26,11 @@
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
+      <artifactId>tessera-disk</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
       <artifactId>tessera-rpc</artifactId>
       <type>test-jar</type>
     </dependency>

@@ -1,6 +1,10 @@
 package dev.tessera.disk;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +28,17 @@ public final class FileDamage {
   public static void makeUnreadable(Path file) throws IOException {
     Files.delete(file);
     Files.createDirectory(file);
+  }
+
+  /** Returns each length of a RocksDB {@code manifest} of one block that ends between records. */
+  public static List<Integer> listRecordOffsets(Path manifest) throws IOException {
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(manifest)).order(LITTLE_ENDIAN);
+    List<Integer> offsets = new ArrayList<>();
+    // A header has a checksum of 4 bytes, a length of 2 and a type of 1.
+    for (int offset = 0; offset < content.limit(); offset += 7 + content.getChar(offset + 4)) {
+      offsets.add(offset);
+    }
+    return offsets;
   }
 
   /** Returns the files below {@code directory} whose names end with {@code suffix}, sorted. */

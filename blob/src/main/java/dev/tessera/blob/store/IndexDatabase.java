@@ -60,6 +60,7 @@ final class IndexDatabase implements AutoCloseable {
   private final Options options;
   private final WriteOptions writeOptions;
   private final RocksDB database;
+  private final WriteSequence writes;
   private final Path directory;
   private final Path damageMarker;
   private volatile @Nullable IOException damage;
@@ -74,7 +75,9 @@ final class IndexDatabase implements AutoCloseable {
     this.directory = directory;
     damageMarker = directory.resolveSibling(directory.getFileName() + "-damaged");
     try {
-      database = openDatabase();
+      Instance instance = openDatabase();
+      database = instance.database();
+      writes = instance.writes();
     } catch (RocksDBException failure) {
       throw wrapFailure(failure);
     } catch (IOException failure) {
@@ -82,13 +85,15 @@ final class IndexDatabase implements AutoCloseable {
     }
   }
 
-  private RocksDB openDatabase() throws IOException, RocksDBException {
+  private record Instance(RocksDB database, WriteSequence writes) {}
+
+  private Instance openDatabase() throws IOException, RocksDBException {
     if (hasIncompleteManifest()) {
       DurableFiles.replaceFile(damageMarker, new byte[0]);
     }
     if (Files.notExists(damageMarker)) {
       try {
-        return RocksDB.open(options, directory.toString());
+        return openInstance();
       } catch (RocksDBException failure) {
         if (!isDamage(failure)) {
           throw failure;
@@ -101,7 +106,17 @@ final class IndexDatabase implements AutoCloseable {
     DurableFiles.deleteDirectory(directory);
     Files.delete(damageMarker);
     DurableFiles.syncPath(damageMarker.toAbsolutePath().resolveSibling("."));
-    return RocksDB.open(options, directory.toString());
+    return openInstance();
+  }
+
+  private Instance openInstance() throws RocksDBException {
+    RocksDB opened = RocksDB.open(options, directory.toString());
+    try {
+      return new Instance(opened, WriteSequence.readFrom(opened));
+    } catch (RocksDBException failure) {
+      opened.close();
+      throw failure;
+    }
   }
 
   /**
@@ -173,7 +188,7 @@ final class IndexDatabase implements AutoCloseable {
           batch.put(change.key(), change.value());
         }
       }
-      database.write(writeOptions, batch);
+      writes.writeBatch(database, writeOptions, batch);
     } catch (RocksDBException failure) {
       throw wrapFailure(failure);
     }

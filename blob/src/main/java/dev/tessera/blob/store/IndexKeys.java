@@ -28,6 +28,9 @@ final class IndexKeys {
   /** Volume ID to {@link VolumeState}. */
   static final byte VOLUME = 'V';
 
+  /** A number of the {@link WriteSequence}, without a value. */
+  static final byte WRITE = 'W';
+
   /** Batch key, for each row with a corrupt slot. */
   static final byte CORRUPT = 'X';
 

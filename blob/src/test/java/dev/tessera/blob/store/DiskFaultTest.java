@@ -15,7 +15,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import dev.tessera.disk.FileDamage;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +111,32 @@ class DiskFaultTest extends BlobStoreFixture {
           FileChannel.open(findIndexFile("MANIFEST.*"), StandardOpenOption.WRITE)) {
         manifest.truncate(length - cutLength);
       }
+      openStore();
+      assertStatus(blobs, ReadStatus.FOUND);
+      assertThat(store.getIndex().getVolume(1).blobCount()).isEqualTo(blobs.size());
+    }
+  }
+
+  /** With one restart, the lost table file has the first write; with more, a later one. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void keepsCountersExactIfTheManifestEndsBetweenTwoRecords(int restartCount) throws IOException {
+    List<BlobRef> blobs = new ArrayList<>(writeBlobs(100, 10));
+    for (int count = 0; count < restartCount; count++) {
+      store.close();
+      openStore();
+      blobs.addAll(writeBlobs(100, 10));
+    }
+    store.getIndex().indexQueuedCommits();
+    Path root = directory;
+    Path original = copyIndex();
+    for (int length : FileDamage.listRecordOffsets(findIndexFile("MANIFEST.*"))) {
+      store.close();
+      directory = Files.createTempDirectory(root, "image");
+      copyFiles(original.resolve("index"), directory.resolve("index"));
+      copyFiles(root.resolve("segments"), directory.resolve("segments"));
+      Path manifest = findIndexFile("MANIFEST.*");
+      Files.write(manifest, Arrays.copyOf(Files.readAllBytes(manifest), length));
       openStore();
       assertStatus(blobs, ReadStatus.FOUND);
       assertThat(store.getIndex().getVolume(1).blobCount()).isEqualTo(blobs.size());

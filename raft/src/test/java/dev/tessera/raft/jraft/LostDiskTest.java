@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -165,6 +166,30 @@ class LostDiskTest {
         FileDamage.findFiles(damaged.getReplicaDirectory().resolve("log"), ".log").getFirst(), 10);
     assertNoElectionWithoutLeader();
     assertRebuiltUnderTheSameId();
+  }
+
+  /** The store returns to an earlier state or is corrupt, and the log or a peer has the rest. */
+  @Test
+  void replicaRecoversFromAManifestThatEndsBetweenTwoRecords() throws IOException {
+    // The later entries follow a snapshot, and each restart flushes them into a table file.
+    group.writeKeys(100, 16 << 10);
+    for (int cutCount = 1; ; cutCount++) {
+      group.restartNode(damaged);
+      group.writeKeys(10, 16);
+      group.assertComplete(damaged);
+      damaged.stop();
+      Path store = damaged.getReplicaDirectory().resolve("state");
+      Path manifest = store.resolve(Files.readString(store.resolve("CURRENT")).strip());
+      List<Integer> offsets = FileDamage.listRecordOffsets(manifest);
+      if (cutCount > offsets.size()) {
+        return;
+      }
+      Files.write(
+          manifest, Arrays.copyOf(Files.readAllBytes(manifest), offsets.reversed().get(cutCount - 1)));
+
+      group.restartNode(damaged);
+      group.assertComplete(damaged);
+    }
   }
 
   /** An empty replica rejects pre-votes anyway, but not once it has copied part of the log. */
