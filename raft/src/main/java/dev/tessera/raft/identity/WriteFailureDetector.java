@@ -2,6 +2,7 @@ package dev.tessera.raft.identity;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /**
  * Decides that a disk has failed for good, from the write of each generation. Its node could not
@@ -14,6 +15,13 @@ final class WriteFailureDetector {
   /** A full disk has not failed: it serves reads, and deletions free it. */
   private static final long MIN_USABLE_BYTES = 16 << 20;
 
+  /**
+   * Inodes, a quota or file descriptors can run out on all nodes at once, which could then not
+   * start again. Java has no codes for these errors.
+   */
+  private static final Pattern EXHAUSTION_MESSAGE =
+      Pattern.compile("No space left on device|Disk quota exceeded|Too many open files");
+
   private final CompletableFuture<IOException> diskFailure = new CompletableFuture<>();
   private int failureCount;
 
@@ -22,7 +30,9 @@ final class WriteFailureDetector {
   }
 
   void recordFailure(IOException failure, long usableBytes) {
-    failureCount = usableBytes < MIN_USABLE_BYTES ? 0 : failureCount + 1;
+    boolean isExhausted =
+        usableBytes < MIN_USABLE_BYTES || EXHAUSTION_MESSAGE.matcher(failure.toString()).find();
+    failureCount = isExhausted ? 0 : failureCount + 1;
     if (failureCount >= MAX_FAILURE_COUNT) {
       diskFailure.complete(failure);
     }

@@ -4,7 +4,10 @@ import static dev.tessera.raft.identity.WriteFailureDetector.MAX_FAILURE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteFailureDetectorTest {
   private final WriteFailureDetector detector = new WriteFailureDetector();
@@ -19,6 +22,16 @@ class WriteFailureDetectorTest {
 
     recordFailures(1, 1 << 30);
     assertThat(detector.getDiskFailure()).isDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"No space left on device", "Disk quota exceeded", "Too many open files"})
+  void exhaustedResourceIsNoDiskFailure(String reason) {
+    for (int index = 0; index < 2 * MAX_FAILURE_COUNT; index++) {
+      detector.recordFailure(new FileSystemException("identity.tmp", null, reason), 1 << 30);
+    }
+
+    assertThat(detector.getDiskFailure()).isNotDone();
   }
 
   private void recordFailures(int count, long usableBytes) {
