@@ -95,8 +95,9 @@ public final class DiskVerification {
     return addresses.stream().filter(each -> !isVerifiedFor(List.of(each))).sorted().toList();
   }
 
-  boolean isComplete() {
-    return verifiedForAllGroups || (!voterAddresses.isEmpty() && isVerifiedFor(voterAddresses));
+  /** Returns whether each replica on disk, open or not, may take part in its group. */
+  synchronized boolean isComplete() {
+    return verifiedForAllGroups || (!voterAddresses.isEmpty() && isAcceptedByAllVoters());
   }
 
   /** Returns whether some replica may take part in its group, and so can acknowledge writes. */
@@ -146,13 +147,15 @@ public final class DiskVerification {
     }
   }
 
+  private boolean isAcceptedByAllVoters() {
+    return unopenedGroupNames != null
+        && unopenedGroupNames.isEmpty()
+        && acceptingAddresses.containsAll(voterAddresses);
+  }
+
   private boolean hasEvidence() {
-    boolean isAcceptedByAllVoters =
-        unopenedGroupNames != null
-            && unopenedGroupNames.isEmpty()
-            && acceptingAddresses.containsAll(voterAddresses);
     return acceptedByOperator
-        || isAcceptedByAllVoters
+        || isAcceptedByAllVoters()
         || !Collections.disjoint(acceptingLastContacts, voterAddresses)
         || hasObserverQuorum(acceptingLastContacts);
   }

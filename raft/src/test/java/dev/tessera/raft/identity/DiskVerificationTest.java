@@ -1,0 +1,29 @@
+package dev.tessera.raft.identity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class DiskVerificationTest {
+  /** A complete verification advances the generation, and replaces the disk's last contacts. */
+  @Test
+  void isIncompleteUntilTheVotersOfEveryStoredGroupHaveAccepted() {
+    DiskVerification verification = new DiskVerification("self", List.of("coordinator"), Set.of());
+    verification.recordStoredGroups(List.of("first", "second"));
+    verification.addVoters(List.of("self", "a"));
+    verification.recordOpenedGroup("first");
+    verification.recordAcceptance("a", 1, true);
+
+    assertThat(verification.isVerifiedForAnyGroup()).isTrue();
+    assertThat(verification.isComplete()).isFalse();
+
+    verification.addVoters(List.of("self", "b"));
+    verification.recordOpenedGroup("second");
+    assertThat(verification.isComplete()).isFalse();
+
+    verification.recordAcceptance("b", 2, true);
+    assertThat(verification.isComplete()).isTrue();
+  }
+}
