@@ -140,8 +140,8 @@ class BlobRepairTest extends BlobClusterFixture {
   @Test
   void removedReplicaDiscardsOnlyItsOwnCopy() throws IOException {
     startCluster(4);
-    new FakeGroup(cluster, client);
-    var contents = client.writeMix(100);
+    // The blobs are referenced, so only the orphans of a repeated write can go as garbage.
+    var contents = new FakeGroup(cluster, client).uploadMix(100);
     cluster.setVolume(1, 1, 2, 3, 4);
     waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.isSynced(2)));
     cluster.setVolume(1, 2, 3, 4);
