@@ -127,20 +127,13 @@ class SnapshotInstallationTest {
     group.restartNode(third);
     waitUntil(() -> {
       group.writeKeys(20, 8000);
-      return getFirstIndex(sender) > receiverLastIndex + 10
-          && getFirstIndex(third) > receiverLastIndex + 10;
+      return sender.findFirstLogIndex() > receiverLastIndex + 10
+          && third.findFirstLogIndex() > receiverLastIndex + 10;
     });
     group.assertComplete(sender);
     third.stop();
     sender.snapshotLogBytes = 32 << 20; // No later snapshot replaces the damaged one.
     group.restartNode(sender);
-  }
-
-  private static long getFirstIndex(TestNode node) {
-    return Arrays.stream(node.getReplicaDirectory().resolve("log").toFile().list())
-        .mapToLong(name -> Long.parseLong(name.substring(0, name.indexOf('-'))))
-        .min()
-        .orElse(0);
   }
 
   private Path findSnapshotFile(String name) throws IOException {

@@ -33,6 +33,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -198,6 +199,15 @@ final class TestNode {
 
   Path getReplicaDirectory() {
     return directory.resolve("node-" + self.id()).resolve("raft").resolve(GROUP);
+  }
+
+  /** Returns the first index of the oldest segment file. */
+  long findFirstLogIndex() {
+    return Arrays.stream(getReplicaDirectory().resolve("log").toFile().list())
+        .filter(name -> name.endsWith(".log"))
+        .mapToLong(name -> Long.parseLong(name.substring(0, name.indexOf('-'))))
+        .min()
+        .orElse(0);
   }
 
   /** Cuts the network first, so that a leader cannot hand over. */
