@@ -100,6 +100,7 @@ public final class CoordinatorNode extends NodeCommand {
             settings);
     CoordinatorService.start(context, node.getServer(), disk.dataDirectory(), node.getMeters());
     CoordinatorClient coordinator = node.createCoordinatorClient(loop, disk.self());
+    ReplicaComparisons.connectHost(disk.raftHost(), coordinator);
     coordinator.start();
     node.getLifecycle().addShutdownStep(disk::handOverGroups);
     node.getLifecycle().setReadiness(coordinator::isKeySetCurrent);

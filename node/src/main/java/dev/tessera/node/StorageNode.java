@@ -127,6 +127,7 @@ public final class StorageNode extends NodeCommand {
         Node.startBlockingThread("cluster-state"));
     checkServices(onlyService, disk.self(), coordinator.getMap());
     coordinator.reportSlowDisk(disk.raftHost()::isDiskSlow);
+    ReplicaComparisons.connectHost(disk.raftHost(), coordinator);
     node.followWireVersion(coordinator.getMap());
     coordinator.setStartedWithGroups(!disk.raftHost().listGroups().isEmpty());
 
