@@ -49,7 +49,8 @@ final class WriteSequence {
   }
 
   /** Writes {@code batch} with the next number. */
-  synchronized void writeBatch(RocksDB database, WriteOptions options, WriteBatch batch) throws RocksDBException {
+  synchronized void writeBatch(RocksDB database, WriteOptions options, WriteBatch batch)
+      throws RocksDBException {
     if (lastNumber == 0) {
       batch.put(encodeRow(0), IndexUpdate.EMPTY_VALUE);
     } else {

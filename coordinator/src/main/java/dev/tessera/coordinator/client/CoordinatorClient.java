@@ -263,7 +263,7 @@ public final class CoordinatorClient {
                 prober.listUnreachableNodeIds(getMap()),
                 isDiskSlow.getAsBoolean(),
                 requestMillis - lastServingMillis >= NodeReport.MIN_FAULT_MILLIS,
- hasDivergedReplica.getAsBoolean()),
+                hasDivergedReplica.getAsBoolean()),
             wallClock.millis(),
             startedWithGroups);
     Futures.onComplete(

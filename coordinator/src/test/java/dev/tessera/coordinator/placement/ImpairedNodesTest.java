@@ -52,6 +52,9 @@ class ImpairedNodesTest {
         new NodeInfo(
             new NodeRef(id, "host:" + id), "node" + id, NodeInfo.Role.STORAGE, "", "", true, false);
     return new ObservedNode(
-        info, health, new NodeReport(null, null, List.of(unreachableNodeIds), slowDisk, false, false), 0);
+        info,
+        health,
+        new NodeReport(null, null, List.of(unreachableNodeIds), slowDisk, false, false),
+        0);
   }
 }

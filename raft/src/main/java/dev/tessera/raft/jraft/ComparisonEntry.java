@@ -1,7 +1,7 @@
 package dev.tessera.raft.jraft;
 
-import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.Codec;
+import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.Tag;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

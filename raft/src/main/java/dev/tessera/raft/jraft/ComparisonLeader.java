@@ -1,9 +1,9 @@
 package dev.tessera.raft.jraft;
 
 import com.alipay.sofa.jraft.entity.Task;
-import dev.tessera.rpc.NodeRef;
 import dev.tessera.raft.jraft.ComparisonEntry.HashPage;
 import dev.tessera.raft.jraft.ComparisonEntry.PassResult;
+import dev.tessera.rpc.NodeRef;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

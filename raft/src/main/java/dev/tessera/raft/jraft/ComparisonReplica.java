@@ -113,6 +113,7 @@ final class ComparisonReplica implements AutoCloseable {
     host.meters().counter("tessera.raft.comparisons").increment();
     lacksMajority = result.lacksMajority();
     if (!result.hasDifference()) {
+      LOG.info("The replicas of group={} have equal rows", groupName);
       nextPassNanos = System.nanoTime() + host.settings().scrubPeriod().toNanos();
       return;
     }

@@ -94,7 +94,15 @@ final class JraftReplica<R> implements RaftReplica<R> {
     comparison = new ComparisonReplica(groupName, host, store, stateMachine, failure);
     driver =
         new StateMachineDriver<>(
-            node, self, stateMachine, store, disk, failure, comparison, diskExecutor, host.meters());
+            node,
+            self,
+            stateMachine,
+            store,
+            disk,
+            failure,
+            comparison,
+            diskExecutor,
+            host.meters());
     guard = new RollbackGuard(node, host, disk, failure);
     leaderMonitor =
         new LeaderMonitor(

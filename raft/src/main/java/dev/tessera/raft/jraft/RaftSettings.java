@@ -28,7 +28,8 @@ public record RaftSettings(
 
   /** Tests of whole clusters shorten this. */
   private static final Duration SCRUB_PERIOD =
-      Duration.ofMillis(Long.getLong("tessera.test.scrubPeriodMillis", Duration.ofHours(6).toMillis()));
+      Duration.ofMillis(
+          Long.getLong("tessera.test.scrubPeriodMillis", Duration.ofHours(6).toMillis()));
 
   public static RaftSettings of(long memoryBudgetBytes, Duration snapshotInterval) {
     return new RaftSettings(

@@ -185,7 +185,8 @@ class LostDiskTest {
         return;
       }
       Files.write(
-          manifest, Arrays.copyOf(Files.readAllBytes(manifest), offsets.reversed().get(cutCount - 1)));
+          manifest,
+          Arrays.copyOf(Files.readAllBytes(manifest), offsets.reversed().get(cutCount - 1)));
 
       group.restartNode(damaged);
       group.assertComplete(damaged);
