@@ -40,12 +40,12 @@ final class NextRelease {
               ", " + WIRE_VERSION + ");"),
           new Patch(
               "metadata/state/GroupCommand",
-              "record Tick(long clockMillis) implements GroupCommand {}",
-              "record Tick(long clockMillis, boolean isNew) implements GroupCommand { public Tick(long millis) { this(millis, false); } }"),
+              "record Tick(long clockMillis, long dateLimitMillis) implements GroupCommand {",
+              "record Tick(long clockMillis, long dateLimitMillis, boolean isNew) implements GroupCommand { public Tick(long millis, long limitMillis) { this(millis, limitMillis, false); }"),
           new Patch(
               "metadata/leader/LeaderTerm",
               "CODEC.encode(command)",
-              "CODEC.encode(command instanceof GroupCommand.Tick tick ? new GroupCommand.Tick(tick.clockMillis(), node.clusterMap().get().wireVersion() >= %d) : command)"
+              "CODEC.encode(command instanceof GroupCommand.Tick tick ? new GroupCommand.Tick(tick.clockMillis(), tick.dateLimitMillis(), node.clusterMap().get().wireVersion() >= %d) : command)"
                   .formatted(WIRE_VERSION)),
           new Patch(
               "metadata/state/GroupStateMachine",

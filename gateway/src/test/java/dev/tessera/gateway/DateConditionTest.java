@@ -3,10 +3,10 @@ package dev.tessera.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.object.ObjectRecord;
-import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.s3.Timestamps;
 import java.io.IOException;
 import java.time.Instant;
@@ -101,8 +101,6 @@ class DateConditionTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedFailure(
-      "A write that commits over a second after its proposal can get a date that was sent")
   void distrustsADateThatWasSentWhileAWriteWasPending() throws IOException {
     long pastMillis = -SECOND_MILLIS / 4 * 3;
     putAt(first, pastMillis + 100);
@@ -114,6 +112,69 @@ class DateConditionTest extends GatewayFixture {
     putAt(first, pastMillis + 950);
 
     assertThat(readWithDate(sentOffsetMillis)).isEqualTo(MODIFIED);
+  }
+
+  @Test
+  void sendsNoDateThatAPendingWriteCanGet() throws IOException {
+    // The gateway's clock is far ahead of the log, as while the third write is pending.
+    long pastMillis = -SECOND_MILLIS / 4 * 3;
+    metadata.clockOffsetMillis = SECOND_MILLIS + pastMillis - 60_000 - System.currentTimeMillis();
+    putAt(first, pastMillis + 100);
+    putAt(second, pastMillis + 900);
+    long sentOffsetMillis = readOffsetMillis();
+    putAt(first, pastMillis + 950);
+
+    assertThat(readWithDate(sentOffsetMillis)).isEqualTo(MODIFIED);
+  }
+
+  @Test
+  void selectsTheDateWithALimitFromBeforeTheRead() throws IOException {
+    putAt(first, 100);
+    putAt(second, 900);
+    metadata.afterNextRead =
+        () -> {
+          putAt(first, 950);
+          metadata.applyTick(SECOND_MILLIS + 5_000);
+        };
+
+    assertThat(readWithDate(readOffsetMillis())).isEqualTo(MODIFIED);
+  }
+
+  @Test
+  void keepsTheDateOfABusyKeyFromRunningAheadOrFalling() throws IOException {
+    long sentOffsetMillis = -1_000;
+    for (int offsetMillis = 0; offsetMillis < 3_000; offsetMillis += 100) {
+      metadata.applyTick(SECOND_MILLIS + offsetMillis);
+      putAt(offsetMillis % 200 == 0 ? first : second, offsetMillis);
+      assertThat(readWithDate(sentOffsetMillis)).isEqualTo(MODIFIED);
+      assertThat(readOffsetMillis()).isBetween(sentOffsetMillis, (long) offsetMillis);
+      sentOffsetMillis = readOffsetMillis();
+    }
+
+    metadata.applyTick(SECOND_MILLIS + 3_000);
+    assertThat(readOffsetMillis()).isEqualTo(3_000);
+    assertThat(readWithDate(3_000)).isEqualTo(UNMODIFIED);
+  }
+
+  @Test
+  void distrustsADateThatAnObjectOfADeletedBucketMayHaveHad() throws IOException {
+    s3.deleteObject(request -> request.bucket(BUCKET).key("a"));
+    s3.deleteObject(request -> request.bucket(BUCKET).key("b"));
+    s3.deleteBucket(request -> request.bucket(BUCKET));
+    s3.createBucket(request -> request.bucket(BUCKET));
+    // The coordinator's clock is ahead, so the write is in the second of the creation.
+    registry.current.compute(
+        BUCKET,
+        (name, bucket) -> new Bucket(name, bucket.id(), SECOND_MILLIS, 0, false, List.of(), 0));
+    registry.fetchBucket(BUCKET).join();
+    put("key", "BBBB");
+    Instant writeTime =
+        s3.listObjectsV2(request -> request.bucket(BUCKET)).contents().getFirst().lastModified();
+
+    assertThat(readWithDate(writeTime.toEpochMilli() - SECOND_MILLIS)).isEqualTo(MODIFIED);
+    metadata.applyTick(SECOND_MILLIS);
+    assertThat(readOffsetMillis()).isNegative();
+    assertThat(readWithDate(readOffsetMillis())).isEqualTo(UNMODIFIED);
   }
 
   @Test

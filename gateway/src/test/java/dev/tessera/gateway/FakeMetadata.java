@@ -7,6 +7,7 @@ import dev.tessera.gateway.admission.Admission;
 import dev.tessera.gateway.admission.WritePermit;
 import dev.tessera.gateway.metadata.BucketClosedException;
 import dev.tessera.gateway.metadata.ClientConnection;
+import dev.tessera.gateway.metadata.DateLimits;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteDeadline;
@@ -21,6 +22,7 @@ import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
@@ -108,6 +110,10 @@ final class FakeMetadata {
     return applyMutation(mutation, null);
   }
 
+  synchronized void applyTick(long dateLimitMillis) {
+    applyCommand(new GroupCommand.Tick(0, dateLimitMillis));
+  }
+
   MetadataClient createClient(EventLoop loop) {
     return new MetadataClient() {
       @Override
@@ -137,6 +143,27 @@ final class FakeMetadata {
       @Override
       public OptionalLong correctTime(long localMillis) {
         return clocksAgree ? OptionalLong.of(localMillis) : OptionalLong.empty();
+      }
+
+      @Override
+      public DateLimits getDateLimits() {
+        GroupState state = machine.getState();
+        return new DateLimits(
+            Map.of(
+                1,
+                new GroupStatus(
+                    1,
+                    state.record(),
+                    0,
+                    0,
+                    true,
+                    true,
+                    List.of(),
+                    false,
+                    0,
+                    0,
+                    0,
+                    state.dateLimitMillis())));
       }
 
       @Override

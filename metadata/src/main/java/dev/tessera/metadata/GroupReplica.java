@@ -242,7 +242,9 @@ public final class GroupReplica {
         state.moves().isMoving(),
         sizeBytes,
         currentLeader == null ? 0 : currentLeader.getWritesPerSecond(),
-        currentLeader == null ? 0 : currentLeader.getReadsPerSecond());
+        currentLeader == null ? 0 : currentLeader.getReadsPerSecond(),
+        // Any other replica may have applied a write that reads do not return yet.
+        leadsTermOf(state.record()) ? state.dateLimitMillis() : 0);
   }
 
   private void awaitCatchUp(ReplicatedLog<ApplyResult> replicatedLog) {

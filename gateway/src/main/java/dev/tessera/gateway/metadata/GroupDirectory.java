@@ -56,6 +56,7 @@ public final class GroupDirectory {
   private final AtomicInteger validationCount = new AtomicInteger();
   private volatile boolean wasIdle = true;
   private volatile RoutingTable table = RoutingTable.EMPTY;
+  private volatile DateLimits dateLimits = DateLimits.NONE;
   private Map<String, String> zonesByAddress = Map.of();
   private long zonesMapVersion = -1;
   private long lastResponseMillis;
@@ -117,6 +118,10 @@ public final class GroupDirectory {
 
   WriteDeadline getClocks() {
     return clocks.getCurrent();
+  }
+
+  DateLimits getDateLimits() {
+    return dateLimits;
   }
 
   StorageClocks getWallClocks() {
@@ -222,6 +227,7 @@ public final class GroupDirectory {
                 statuses.wallClockMillis(),
                 statuses.monotonicMillis(),
                 startMillis);
+            dateLimits = dateLimits.withStatuses(statuses.groups());
             RoutingTable updated = table;
             for (GroupStatus status : statuses.groups()) {
               observeCommit(status.groupId(), status.version());

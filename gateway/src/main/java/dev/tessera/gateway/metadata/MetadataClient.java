@@ -87,6 +87,9 @@ public interface MetadataClient {
    */
   OptionalLong correctTime(long localMillis);
 
+  /** Returns the limits for the dates of the objects that reads return if they start afterwards. */
+  DateLimits getDateLimits();
+
   /**
    * Fixes a write's deadline. Call it as soon as the request's last byte has been read, and once.
    */

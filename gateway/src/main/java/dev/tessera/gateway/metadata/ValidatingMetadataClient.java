@@ -53,6 +53,11 @@ public final class ValidatingMetadataClient implements MetadataClient {
   }
 
   @Override
+  public DateLimits getDateLimits() {
+    return directory.getDateLimits();
+  }
+
+  @Override
   public WriteDeadline createDeadline() {
     return directory.getClocks();
   }

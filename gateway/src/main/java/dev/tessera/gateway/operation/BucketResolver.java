@@ -11,6 +11,7 @@ import dev.tessera.gateway.metadata.VersionClient;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
+import dev.tessera.protocol.cluster.FormerBucketId;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.rpc.Futures;
@@ -76,6 +77,12 @@ final class BucketResolver {
     return registry.getFormerIds(name).isEmpty()
         ? Math.min(firstUseNanos, nowNanos - FORMER_ID_NANOS)
         : firstUseNanos;
+  }
+
+  /** Returns whether another bucket has recently had the name of {@code bucket}. */
+  boolean isRecreated(Bucket bucket) {
+    return registry.getFormerIds(bucket.name()).stream()
+        .anyMatch(former -> former.id() != FormerBucketId.MISSING_BUCKET_ID);
   }
 
   /** Reads one key, which fails if the ID is closed. */

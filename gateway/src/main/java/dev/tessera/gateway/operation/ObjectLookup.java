@@ -1,6 +1,7 @@
 package dev.tessera.gateway.operation;
 
 import dev.tessera.gateway.admission.Admission;
+import dev.tessera.gateway.metadata.DateLimits;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.VersionClient;
 import dev.tessera.protocol.ObjectKey;
@@ -8,6 +9,7 @@ import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.s3.S3Request;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,20 +28,28 @@ record ObjectLookup(MetadataClient metadata, BucketResolver buckets, Admission a
   }
 
   /**
-   * Returns version {@code id}, or the current object if that is null. Never returns a delete
-   * marker.
+   * Returns version {@code id}, or the current object if that is null, with the modification time
+   * that its {@code Last-Modified} shows. Never returns a delete marker.
    */
   CompletableFuture<ObjectRecord> getObject(
       Request request, String bucketName, String name, @Nullable VersionId id) {
-    return buckets
-        .withBucket(
-            bucketName,
-            bucket -> {
-              ObjectKey key = ObjectKey.of(bucket.id(), name);
-              return id == null
+    return buckets.withBucket(
+        bucketName,
+        bucket -> {
+          ObjectKey key = ObjectKey.of(bucket.id(), name);
+          DateLimits limits = metadata.getDateLimits();
+          CompletableFuture<Optional<ObjectRecord>> read =
+              id == null
                   ? metadata.getObject(key, request)
                   : new VersionClient(metadata).getVersion(key, id, request);
-            })
-        .thenApply(object -> VersionHeaders.requireObject(object, id));
+          return read.thenApply(
+              found -> selectDate(VersionHeaders.requireObject(found, id), key, limits));
+        });
+  }
+
+  private static ObjectRecord selectDate(ObjectRecord object, ObjectKey key, DateLimits limits) {
+    return object.replacedMillis() == 0
+        ? object
+        : object.withLastModified(object.getDateRange().selectMillis(limits.getLimitMillis(key)));
   }
 }

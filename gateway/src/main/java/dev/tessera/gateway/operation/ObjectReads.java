@@ -166,26 +166,12 @@ record ObjectReads(Store store) {
     }
   }
 
-  /**
-   * An object that shares its date with earlier content gets a later one, so that a client can use
-   * it in a condition. That date is first sent once its second has ended, when no write can get it.
-   */
-  private long selectDateMillis(ObjectRecord object) {
-    if (object.replacedMillis() != 0) {
-      long localMillis = System.currentTimeMillis();
-      long nowMillis = store.metadata().correctTime(localMillis).orElse(localMillis);
-      if (nowMillis / 1_000 > object.getChangedMillis() / 1_000) {
-        return object.getChangedMillis();
-      }
-    }
-    return object.summary().lastModifiedMillis();
-  }
-
   private S3Response createResponse(int status, ObjectRecord object) {
     ObjectSummary summary = object.summary();
     return VersionHeaders.setVersion(new S3Response(status), object.version())
         .setEtag(summary.etag())
-        .setHeader(HttpHeaderNames.LAST_MODIFIED, Timestamps.formatHttp(selectDateMillis(object)));
+        .setHeader(
+            HttpHeaderNames.LAST_MODIFIED, Timestamps.formatHttp(summary.lastModifiedMillis()));
   }
 
   /** A resumed download of a replaced object gets the whole new version, by {@code If-Range}. */

@@ -124,7 +124,9 @@ record Store(
                             request,
                             bucket,
                             name,
-                            mutation.apply(ObjectKey.of(bucket.id(), name)),
+                            new RecreationDates(this)
+                                .markDateConflict(
+                                    bucket, mutation.apply(ObjectKey.of(bucket.id(), name))),
                             guarded -> writeMutation(request, guarded))))
         .thenApply(result -> {
           Failures.checkStatus(result.status());

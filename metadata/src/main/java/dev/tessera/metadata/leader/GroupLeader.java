@@ -20,6 +20,7 @@ import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.WireVersions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -197,8 +198,12 @@ public final class GroupLeader {
 
   private CompletableFuture<?> stampClock() {
     long clockMillis = term.readGroupClock();
+    boolean allowsVersion3 =
+        term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);
     return clockMillis - term.getState().clockMillis() > TICK_PERIOD_MILLIS * 3 / 2
-        ? term.propose(new GroupCommand.Tick(clockMillis))
+        ? term.propose(
+            new GroupCommand.Tick(
+                clockMillis, allowsVersion3 ? term.getWallClock().getMinMillis() : 0))
         : completedFuture(Empty.INSTANCE);
   }
 

@@ -237,7 +237,8 @@ final class RangeMover {
                                 id,
                                 term.getState().minGeneration(),
                                 retryResults,
-                                getAdoptionSequence()))))
+                                getAdoptionSequence(),
+                                term.getState().dateLimitMillis()))))
             : destination.callLeader(
                 MoveRpc.IMPORT,
                 new MoveRpc.ImportRequest(groupId, new GroupCommand.AbortImport(id))),

@@ -45,7 +45,12 @@ final class BatchTransaction {
   private final GarbageBlobs garbage = new GarbageBlobs();
 
   BatchTransaction(
-      KeyValueView store, EpochRecord record, int minGeneration, GroupCommand.Batch batch) {
+      KeyValueView store,
+      EpochRecord record,
+      int minGeneration,
+      GroupCommand.Batch batch,
+      CallHistory calls,
+      long dateLimitMillis) {
     this.diskFull = batch.diskFull();
     this.view = new MeteredView(store);
     this.record = record;
@@ -55,7 +60,9 @@ final class BatchTransaction {
     this.versionRows = new VersionRows(view);
     this.versions = new VersionChanges(objects, versionRows, garbage, batch);
     this.dateConflicts =
-        batch.ordersTimes() ? new DateConflicts(view, objects, batch.minWallClockMillis()) : null;
+        batch.ordersTimes()
+            ? new DateConflicts(objects, calls, batch.minWallClockMillis(), dateLimitMillis)
+            : null;
     this.raisesTimes =
         batch.minWallClockMillis() != 0
             || batch.requests().stream().anyMatch(request -> !request.origins().isEmpty());
@@ -154,9 +161,6 @@ final class BatchTransaction {
     objects.saveTo(changes);
     uploads.saveTo(changes);
     versionRows.saveTo(changes);
-    if (dateConflicts != null) {
-      dateConflicts.saveTo(changes);
-    }
     changedFences.forEach(bucketId ->
         changes.put(BucketFence.getRow(bucketId), BucketFence.CODEC.encode(getFence(bucketId))));
     return garbage.getBlobs();

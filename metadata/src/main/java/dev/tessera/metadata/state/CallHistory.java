@@ -3,10 +3,12 @@ package dev.tessera.metadata.state;
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
+import dev.tessera.protocol.object.DateRange;
 import dev.tessera.protocol.object.VersionInfo;
 import dev.tessera.rpc.Codec;
 import java.util.ArrayList;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * applies a mutation, and none applies after a later attempt has got a final result.
  *
  * <p>A call has one row for each of its keys, which moves with that key. Rows are removed only by
- * age.
+ * age. A row of the same kind keeps the dates of a key's deleted object for {@link DateConflicts}.
  */
 public final class CallHistory {
   /** For each row. Only attempts that differ in their content add more than two. */
@@ -29,15 +31,23 @@ public final class CallHistory {
 
   private static final int PAGE_ROW_COUNT = 4_096;
   private static final Codec<Call> CODEC = Codec.of(Call.class);
-  private static final Call NO_CALL = new Call(0, 0, List.of());
+  private static final Call NO_CALL = new Call(0, 0, List.of(), null);
+
+  /** The call hash of the row with a key's {@code deletedDates}. */
+  private static final long DELETED_DATES_HASH = 0;
 
   /**
    * The value of a row.
    *
    * @param expiryMillis on the group's clock; relative to that clock in a range move
    * @param finalAttemptNumber the last attempt that has got a final result
+   * @param deletedDates the dates of the key's last deleted object, or null
    */
-  record Call(long expiryMillis, int finalAttemptNumber, List<AppliedMutation> mutations) {}
+  record Call(
+      long expiryMillis,
+      int finalAttemptNumber,
+      List<AppliedMutation> mutations,
+      @Nullable DateRange deletedDates) {}
 
   /** A mutation whose result was {@code OK}. */
   record AppliedMutation(long hash, int attemptNumber, @Nullable VersionInfo version) {}
@@ -107,6 +117,16 @@ public final class CallHistory {
     putCall(row, Math.max(call.finalAttemptNumber(), invocation.attemptNumber()), mutations);
   }
 
+  @Nullable DateRange findDeletedDates(ObjectKey key) {
+    return readCall(RowKeys.getCallRow(key, DELETED_DATES_HASH)).deletedDates();
+  }
+
+  void putDeletedDates(ObjectKey key, DateRange dates) {
+    changedCalls.put(
+        RowKeys.getCallRow(key, DELETED_DATES_HASH),
+        new Call(clockMillis + Invocation.RETENTION_MILLIS, 0, List.of(), dates));
+  }
+
   List<byte[]> listChangedRows() {
     return List.copyOf(changedCalls.keySet());
   }
@@ -134,7 +154,8 @@ public final class CallHistory {
 
   private void putCall(byte[] row, int finalAttemptNumber, List<AppliedMutation> mutations) {
     changedCalls.put(
-        row, new Call(clockMillis + Invocation.RETENTION_MILLIS, finalAttemptNumber, mutations));
+        row,
+        new Call(clockMillis + Invocation.RETENTION_MILLIS, finalAttemptNumber, mutations, null));
   }
 
   /** Returns the page after {@code afterRow}, which is empty for the first, or null at the end. */
@@ -180,7 +201,10 @@ public final class CallHistory {
               row.key(),
               CODEC.encode(
                   new Call(
-                      call.expiryMillis() + millis, call.finalAttemptNumber(), call.mutations())));
+                      call.expiryMillis() + millis,
+                      call.finalAttemptNumber(),
+                      call.mutations(),
+                      call.deletedDates())));
         })
         .toList();
   }

@@ -1,38 +1,38 @@
 package dev.tessera.metadata.state;
 
-import dev.tessera.disk.KeyValueView;
-import dev.tessera.disk.WriteSet;
-import dev.tessera.protocol.KeyHashes;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
+import dev.tessera.protocol.object.DateRange;
 import dev.tessera.protocol.object.ObjectRecord;
-import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sets {@link ObjectRecord#replacedMillis}. An HTTP date has whole seconds, so it cannot tell an
- * object from earlier content of its key that has the same second or a later one.
+ * Sets {@link ObjectRecord#replacedMillis}, so that a date that a client was given for one content
+ * never validates another content of its key. An HTTP date has whole seconds, and an older version
+ * can become current again, so the time of a write does not ensure that.
  *
- * <p>A deleted object has no row, so a fixed number of rows keep the times of recently modified
- * ones by key hash. A collision only makes a date condition treat an object as modified.
+ * <p>A gateway selects a date from an object's {@link DateRange} with a date limit that the leader
+ * had applied before the read. The limit never falls, so the same selection at the write that
+ * replaces the object covers every date that was sent, however late that write commits. The limit
+ * also keeps the dates of a busy key from running ahead by a second for each write.
  */
 final class DateConflicts {
-  private static final int ROW_COUNT = 1 << 16;
-
-  /** Above the difference between the times that two gateways give to concurrent writes. */
+  /** Above the age of a write's time at its commit, plus the difference between agreeing clocks. */
   private static final long RECENT_MILLIS = 60_000;
 
   private final ObjectChanges objects;
-  private final PendingRows deletionTimes;
+  private final CallHistory calls;
   private final long nowMillis;
+  private final long dateLimitMillis;
 
-  /** {@code nowMillis} is a lower bound of the time. */
-  DateConflicts(KeyValueView view, ObjectChanges objects, long nowMillis) {
+  /** {@code nowMillis} is a lower bound of the time, and at most {@code dateLimitMillis}. */
+  DateConflicts(ObjectChanges objects, CallHistory calls, long nowMillis, long dateLimitMillis) {
     this.objects = objects;
-    this.deletionTimes = new PendingRows(view);
+    this.calls = calls;
     this.nowMillis = nowMillis;
+    this.dateLimitMillis = dateLimitMillis;
   }
 
   /** Runs {@code write}, which applies {@code mutation}, and checks the object that it leaves. */
@@ -61,10 +61,6 @@ final class DateConflicts {
     return result;
   }
 
-  void saveTo(WriteSet changes) {
-    deletionTimes.saveTo(changes);
-  }
-
   private long findReplacedMillis(
       Mutation mutation, @Nullable ObjectRecord before, ObjectRecord after) {
     // The versions between an uncovered one and the removed one may have been removed before.
@@ -72,37 +68,22 @@ final class DateConflicts {
     if (before != null) {
       return !uncovers && before.summary().etag().equals(after.summary().etag())
           ? before.replacedMillis()
-          : getLatestMillis(before);
+          : before.getDateRange().selectMillis(dateLimitMillis);
     }
-    long baseMillis = uncovers ? nowMillis : 0;
-    long limitMillis = Math.max(baseMillis, after.summary().lastModifiedMillis()) + RECENT_MILLIS;
-    return Math.max(baseMillis, readDeletionTime(mutation.key(), limitMillis));
+    long baseMillis = uncovers ? dateLimitMillis : 0;
+    DateRange deletedDates = calls.findDeletedDates(mutation.key());
+    // A date that is far ahead stems from wrong clocks, and a deletion is the way to drop it.
+    return deletedDates == null
+            || deletedDates.minMillis()
+                > Math.max(dateLimitMillis, after.summary().lastModifiedMillis()) + RECENT_MILLIS
+        ? baseMillis
+        : Math.max(baseMillis, deletedDates.selectMillis(dateLimitMillis));
   }
 
+  /** Older dates precede the time of any later write, and the date limit of an uncovering. */
   private void recordDeletion(ObjectKey key, ObjectRecord object) {
-    long timeMillis = getLatestMillis(object);
-    if (timeMillis > nowMillis - RECENT_MILLIS
-        && timeMillis > readDeletionTime(key, timeMillis + RECENT_MILLIS)) {
-      deletionTimes.putRow(
-          getRow(key), ByteBuffer.allocate(Long.BYTES).putLong(timeMillis).array());
+    if (object.getChangedMillis() > nowMillis - RECENT_MILLIS) {
+      calls.putDeletedDates(key, object.getDateRange());
     }
-  }
-
-  /** Returns 0 for a time above {@code limitMillis}, which stems from a wrong clock. */
-  private long readDeletionTime(ObjectKey key, long limitMillis) {
-    byte[] value = deletionTimes.readRow(getRow(key));
-    long timeMillis = value == null ? 0 : ByteBuffer.wrap(value).getLong();
-    return timeMillis <= limitMillis ? timeMillis : 0;
-  }
-
-  /** Includes the date that gateways send for a conflict, as far as the time has reached it. */
-  private long getLatestMillis(ObjectRecord object) {
-    return Math.max(
-        Math.max(object.summary().lastModifiedMillis(), object.replacedMillis()),
-        Math.min(object.getChangedMillis(), nowMillis));
-  }
-
-  private static byte[] getRow(ObjectKey key) {
-    return RowKeys.getNumberedRow(RowKeys.DELETION_TIMES, KeyHashes.hashKey(key) & (ROW_COUNT - 1));
   }
 }

@@ -61,9 +61,18 @@ public sealed interface GroupCommand {
     }
   }
 
-  /** Advances the clock of a group that has no writes. */
+  /**
+   * Advances the clock of a group that has no writes.
+   *
+   * @param dateLimitMillis the least {@link GroupState#dateLimitMillis} afterwards; 0 before wire
+   *     version 3
+   */
   @Tag(2)
-  record Tick(long clockMillis) implements GroupCommand {}
+  record Tick(long clockMillis, long dateLimitMillis) implements GroupCommand {
+    public Tick(long clockMillis) {
+      this(clockMillis, 0);
+    }
+  }
 
   /** Ends the current epoch. */
   @Tag(3)

@@ -10,6 +10,8 @@ import dev.tessera.rpc.Codec;
  * @param version the last applied batch or {@code Open}
  * @param clockMillis the group's clock: time with a leader, as stamped in the log
  * @param minGeneration the lowest upload generation that a new blob reference may have
+ * @param dateLimitMillis the highest wall clock time in the log, and in those of the groups from
+ *     which ranges were adopted; see {@link DateConflicts}. It is 0 before wire version 3.
  */
 public record GroupState(
     int formatVersion,
@@ -19,7 +21,8 @@ public record GroupState(
     int minGeneration,
     ChangeLog changeLog,
     GarbageQueue garbage,
-    MoveState moves) {
+    MoveState moves,
+    long dateLimitMillis) {
   static final int FORMAT_VERSION = 1;
   static final Codec<GroupState> CODEC = Codec.of(GroupState.class);
 
@@ -32,7 +35,8 @@ public record GroupState(
           0,
           new ChangeLog(0, 0, 0),
           new GarbageQueue(0, 0),
-          MoveState.NONE);
+          MoveState.NONE,
+          0);
 
   public static GroupState readFrom(KeyValueView view) {
     byte[] row = view.get(RowKeys.STATE);

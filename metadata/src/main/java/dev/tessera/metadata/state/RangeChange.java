@@ -22,14 +22,24 @@ public sealed interface RangeChange {
    * Takes over the range of an incoming move, with the source's generation limit and retries.
    *
    * @param sequence the least {@link MoveState#sequence} afterwards; 0 before wire version 3
+   * @param dateLimitMillis the source's {@link GroupState#dateLimitMillis} after the handoff
    */
   @Tag(4)
   record Adopt(
       MoveState.MoveId id,
       int minGeneration,
       List<RequestHistory.RequestResult> retryResults,
-      long sequence)
+      long sequence,
+      long dateLimitMillis)
       implements RangeChange {
+    public Adopt(
+        MoveState.MoveId id,
+        int minGeneration,
+        List<RequestHistory.RequestResult> retryResults,
+        long sequence) {
+      this(id, minGeneration, retryResults, sequence, 0);
+    }
+
     public Adopt(
         MoveState.MoveId id, int minGeneration, List<RequestHistory.RequestResult> retryResults) {
       this(id, minGeneration, retryResults, 0);

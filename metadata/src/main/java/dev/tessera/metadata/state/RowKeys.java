@@ -20,7 +20,6 @@ final class RowKeys {
   static final byte[] STATE = {'S'};
   static final byte BUCKET_FENCES = 'B';
   static final byte CHANGE_LOG = 'C';
-  static final byte DELETION_TIMES = 'D';
   static final byte GARBAGE = 'G';
   static final byte REQUEST_HISTORY = 'H';
   static final byte RETRY_HISTORY = 'I';

@@ -34,6 +34,7 @@ final class StateTransition {
   private ChangeLog changeLog;
   private GarbageQueue garbage;
   private MoveState moves;
+  private long dateLimitMillis;
   private List<WriteResult> writeResults = List.of();
   private List<byte[]> versionRows = List.of();
 
@@ -54,13 +55,17 @@ final class StateTransition {
     this.changeLog = state.changeLog();
     this.garbage = state.garbage();
     this.moves = state.moves();
+    this.dateLimitMillis = state.dateLimitMillis();
   }
 
   ApplyResult applyCommand(GroupCommand command, long index, long term) {
     boolean accepted = true;
     switch (command) {
       case GroupCommand.Batch batch -> accepted = applyBatch(batch, term);
-      case GroupCommand.Tick tick -> clockMillis = Math.max(clockMillis, tick.clockMillis());
+      case GroupCommand.Tick tick -> {
+        clockMillis = Math.max(clockMillis, tick.clockMillis());
+        raiseDateLimit(tick.dateLimitMillis());
+      }
       case GroupCommand.Seal _ -> record = record.toSealed();
       case GroupCommand.Open open -> accepted = openEpoch(open, term);
       case GroupCommand.TrimGarbage trim ->
@@ -88,7 +93,8 @@ final class StateTransition {
             minGeneration,
             changeLog,
             garbage,
-            moves);
+            moves,
+            dateLimitMillis);
     changes.put(RowKeys.STATE, GroupState.CODEC.encode(state));
     return new ApplyResult(accepted, state, writeResults, versionRows);
   }
@@ -103,8 +109,12 @@ final class StateTransition {
     }
     clockMillis = Math.max(clockMillis, batch.clockMillis());
     advanceVersion(batch.version(), batch.hashes());
-    BatchTransaction transaction = new BatchTransaction(view, record, minGeneration, batch);
+    if (batch.ordersTimes()) {
+      raiseDateLimit(batch.minWallClockMillis());
+    }
     CallHistory calls = new CallHistory(view, clockMillis);
+    BatchTransaction transaction =
+        new BatchTransaction(view, record, minGeneration, batch, calls, dateLimitMillis);
     writeResults = new ArrayList<>(batch.requests().size());
     int mutationCount = 0;
     for (WriteRequest request : batch.requests()) {
@@ -199,6 +209,10 @@ final class StateTransition {
     return true;
   }
 
+  private void raiseDateLimit(long millis) {
+    dateLimitMillis = Math.max(dateLimitMillis, millis);
+  }
+
   private void advanceVersion(long newVersion, int[] hashes) {
     changeLog = changeLog.appendRecord(ChangeRecord.of(newVersion, version, hashes), view, changes);
     version = newVersion;
@@ -253,6 +267,7 @@ final class StateTransition {
     }
     moves = moves.withIncoming(null).raiseSequence(adopt.sequence());
     minGeneration = Math.max(minGeneration, adopt.minGeneration());
+    raiseDateLimit(adopt.dateLimitMillis());
     retries.addMovedResults(adopt.retryResults(), clockMillis);
     retries.saveBatch(version, clockMillis, changes);
     return OwnedRanges.addRange(ranges, incoming.range(), version);

@@ -163,7 +163,8 @@ class RestartRangesTest {
         0,
         initial.changeLog(),
         initial.garbage(),
-        moves);
+        moves,
+        0);
   }
 
   private static EpochRecord createRecord(KeyRange... ranges) {

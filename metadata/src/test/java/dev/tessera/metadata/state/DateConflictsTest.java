@@ -9,7 +9,6 @@ import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.WriteResult;
-import dev.tessera.rpc.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -39,22 +38,61 @@ class DateConflictsTest {
   }
 
   @Test
-  @ExpectedFailure("A range move does not carry the times of deleted objects")
   void findsAConflictWithAnObjectThatWasDeletedBeforeAMove() {
     TestGroup destination = new TestGroup(new KeyRange[0]);
     group.ordersTimes = true;
     destination.ordersTimes = true;
     group.write(createPutAt(5_100), DELETE);
 
+    moveBucket(destination);
+    destination.write(createPutAt(5_900));
+
+    assertThat(readReplacedMillis(destination)).isEqualTo(5_100);
+  }
+
+  @Test
+  void countsTheDateLimitOfTheSourceAfterAMove() {
+    TestGroup destination = new TestGroup(new KeyRange[0]);
+    group.ordersTimes = true;
+    destination.ordersTimes = true;
+    group.write(createPutAt(5_100), createPutAt(5_900));
+    group.apply(new GroupCommand.Tick(0, 6_050));
+
+    moveBucket(destination);
+    destination.write(createPutAt(5_950));
+
+    assertThat(readReplacedMillis(destination)).isEqualTo(6_050);
+  }
+
+  @Test
+  void countsTheLaterDateOfADeletedObject() {
+    group.ordersTimes = true;
+    group.write(createPutAt(5_100), createPutAt(5_900), DELETE);
+    group.apply(new GroupCommand.Tick(0, 6_050));
+    group.write(createPutAt(6_000));
+
+    assertThat(readReplacedMillis(group)).isEqualTo(6_050);
+  }
+
+  @Test
+  void storesNoDateLimitForABatchOfAnEarlierWireVersion() {
+    group.minWallClockMillis = 5_000;
+    group.write(createPutAt(5_100), DELETE);
+
+    assertThat(group.getState().dateLimitMillis()).isZero();
+    assertThat(group.countRows(RowKeys.CALLS)).isZero();
+  }
+
+  private void moveBucket(TestGroup destination) {
     KeyRange range = KeyRange.ofBucket(TestGroup.BUCKET_ID);
     MoveState.MoveId id = new MoveState.MoveId(1, 1);
     destination.apply(new GroupCommand.BeginImport(id, range));
     destination.apply(
         new GroupCommand.ImportChunk(id, 0, RangeRows.readPage(group.store, range).chunk()));
-    destination.changeEpoch(new RangeChange.Adopt(id, 0, List.of()));
-    destination.write(createPutAt(5_900));
-
-    assertThat(readReplacedMillis(destination)).isEqualTo(5_100);
+    destination.apply(
+        new GroupCommand.ImportChunk(id, 1, RangeRows.readVersionPage(group.store, range, null)));
+    destination.changeEpoch(
+        new RangeChange.Adopt(id, 0, List.of(), 0, group.getState().dateLimitMillis()));
   }
 
   private static Mutation createPutAt(long millis) {

@@ -12,6 +12,8 @@ import java.util.List;
  * @param confirming whether this replica has caught up since it started, and so confirms epochs
  * @param moving whether a range is moving into or out of the group
  * @param readsPerSecond reads that the witness validated
+ * @param dateLimitMillis the group's date limit if this replica leads the epoch of {@code record};
+ *     otherwise, and before wire version 3, 0
  */
 public record GroupStatus(
     int groupId,
@@ -24,4 +26,32 @@ public record GroupStatus(
     boolean moving,
     long sizeBytes,
     int writesPerSecond,
-    int readsPerSecond) {}
+    int readsPerSecond,
+    long dateLimitMillis) {
+  public GroupStatus(
+      int groupId,
+      EpochRecord record,
+      long version,
+      long clockMillis,
+      boolean leading,
+      boolean confirming,
+      List<NodeRef> voters,
+      boolean moving,
+      long sizeBytes,
+      int writesPerSecond,
+      int readsPerSecond) {
+    this(
+        groupId,
+        record,
+        version,
+        clockMillis,
+        leading,
+        confirming,
+        voters,
+        moving,
+        sizeBytes,
+        writesPerSecond,
+        readsPerSecond,
+        0);
+  }
+}

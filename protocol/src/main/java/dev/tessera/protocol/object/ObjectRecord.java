@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param version null unless the object was written after versioning was enabled, or has been
  *     noncurrent
  * @param lock null unless the version has had a retention or a legal hold
- * @param replacedMillis the latest modification time of other content that the key had earlier, if
+ * @param replacedMillis the latest date that a client may have for earlier content of the key, if
  *     that is not in an earlier second than this object's; otherwise 0
  */
 public record ObjectRecord(
@@ -98,6 +98,11 @@ public record ObjectRecord(
   /** Returns the time for date conditions, which follows the date of any earlier content. */
   public long getChangedMillis() {
     return replacedMillis == 0 ? summary.lastModifiedMillis() : replacedMillis + 1_000;
+  }
+
+  public DateRange getDateRange() {
+    return new DateRange(
+        Math.max(summary.lastModifiedMillis(), replacedMillis), getChangedMillis());
   }
 
   public VersionInfo getVersion() {

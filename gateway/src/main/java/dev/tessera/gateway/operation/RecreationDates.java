@@ -1,0 +1,39 @@
+package dev.tessera.gateway.operation;
+
+import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.rpc.WireVersions;
+
+/**
+ * Keeps the date of an object in a deleted bucket from validating one in the next bucket of that
+ * name. No group can compare the two, because their keys have different bucket IDs.
+ */
+record RecreationDates(Store store) {
+  /** The error up to which a gateway dates a write by its own clock. */
+  private static final long CLOCK_TOLERANCE_MILLIS = 500;
+
+  Mutation markDateConflict(Bucket bucket, Mutation mutation) {
+    if (!store.buckets().isRecreated(bucket)
+        || !store.metadata().allowsWireVersion(WireVersions.VERSION_3)) {
+      return mutation;
+    }
+    return switch (mutation) {
+      case Mutation.PutObject put ->
+          new Mutation.PutObject(put.key(), markObject(bucket, put.object()), put.condition());
+      case Mutation.CompleteUpload complete ->
+          new Mutation.CompleteUpload(
+              complete.key(), markObject(bucket, complete.object()), complete.condition());
+      default -> mutation;
+    };
+  }
+
+  private ObjectRecord markObject(Bucket bucket, ObjectRecord object) {
+    // A coordinator whose clock is ahead must not give the object a date in the future.
+    long replacedMillis =
+        Math.min(bucket.createdMillis(), store.getCurrentMillis()) + CLOCK_TOLERANCE_MILLIS;
+    return replacedMillis / 1_000 >= object.summary().lastModifiedMillis() / 1_000
+        ? object.withReplacedMillis(replacedMillis)
+        : object;
+  }
+}
