@@ -125,8 +125,8 @@ class SettingsTest {
           witness --coordinators=a:1,a:1                           | 2 | each address once
           gateway --coordinators=a:1 --tls-cert=c.pem              | 2 | pass --tls-key
           coordinator --coordinators=a:1 --data-dir=d              | 2 | must contain this node's advertised address
-          witness --coordinators=a:1 --credentials=missing.pem     | 1 | missing.pem does not exist
-          witness --coordinators=a:1 --credentials=pom.xml         | 1 | not a cluster credentials file
+          witness --coordinators=a:1 --credentials=missing.pem     | 2 | missing.pem does not exist
+          witness --coordinators=a:1 --credentials=pom.xml         | 2 | not a cluster credentials file
           gateway --domain=s3.example.test:9000                    | 2 | without scheme and port
           witness --config=missing.toml                            | 2 | missing.toml does not exist
           cluster start --storage=2                                | 2 | at least 3
@@ -149,7 +149,7 @@ class SettingsTest {
   void readsClusterAddressFromNodeFile() throws IOException {
     Path file =
         writeConfig("threads = 2\ncoordinators = [\"a:1\"]\ncredentials = \"missing.pem\"\n");
-    assertThat(runCommand(Map.of("TESSERA_CONFIG", file.toString()), "status")).isEqualTo(1);
+    assertThat(runCommand(Map.of("TESSERA_CONFIG", file.toString()), "status")).isEqualTo(2);
     assertThat(errors.toString()).contains(directory.resolve("missing.pem") + " does not exist");
   }
 }

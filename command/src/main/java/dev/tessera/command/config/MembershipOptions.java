@@ -1,5 +1,6 @@
 package dev.tessera.command.config;
 
+import dev.tessera.command.Failures;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -49,8 +50,13 @@ public final class MembershipOptions {
     return Settings.requireValue(spec, "credentials", credentialsFile);
   }
 
-  public ClusterCredentials readCredentials(CommandSpec spec) throws IOException {
-    ClusterCredentials credentials = ClusterCredentials.read(getCredentialsFile(spec));
-    return encryptsLoopback ? credentials.withLoopbackEncryption() : credentials;
+  public ClusterCredentials readCredentials(CommandSpec spec) {
+    try {
+      ClusterCredentials credentials = ClusterCredentials.read(getCredentialsFile(spec));
+      return encryptsLoopback ? credentials.withLoopbackEncryption() : credentials;
+    } catch (IOException exception) {
+      throw new ParameterException(
+          spec.commandLine(), "credentials: " + Failures.describe(exception), exception);
+    }
   }
 }
