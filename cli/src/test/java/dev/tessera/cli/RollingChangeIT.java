@@ -83,6 +83,12 @@ class RollingChangeIT {
         .contains("Every node has keys [2-", "No rotation is in progress");
     assertThat(Launcher.runTessera("status", coordinators, "--credentials=" + oldFile).errors())
         .contains("another cluster");
+    writer.awaitWrites(10);
+    for (var node : cluster.getStatus().nodes()) {
+      assertThat(Path.of(node.logFile()))
+          .content()
+          .doesNotContain("credentials file no longer has");
+    }
     stopMachine(1);
     cluster.startMissingNodes();
   }

@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Applies changes of the credentials file to a running node. */
-final class CredentialsReloader {
+/** Applies changes of the credentials file to a running process. */
+public final class CredentialsReloader {
   private static final Logger LOG = LoggerFactory.getLogger(CredentialsReloader.class);
   private static final long POLL_PERIOD_MILLIS = 1_000;
 
@@ -20,12 +20,12 @@ final class CredentialsReloader {
   private final ClusterCredentials credentials;
   private boolean hasLoggedFailure;
 
-  CredentialsReloader(Path file, ClusterCredentials credentials) {
+  public CredentialsReloader(Path file, ClusterCredentials credentials) {
     this.file = file;
     this.credentials = credentials;
   }
 
-  void start() {
+  public void start() {
     Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("credentials-reload").daemon().factory())
         .scheduleWithFixedDelay(

@@ -85,6 +85,9 @@ final class Node {
     serverLoops = EventLoops.createGroup("rpc", serverThreadCount);
     server = new NettyRpcServer(serverLoops, description.listenAddress(), credentials);
     server.setRoleName(description.role().name().toLowerCase(Locale.ROOT));
+    server.register(
+        OutdatedConnections.REPLACE,
+        _ -> completedFuture(new OutdatedConnections(credentials.replaceOutdatedConnections())));
     // A halting JVM keeps its sockets open for 300 ms, and peers would wait for a timeout.
     lifecycle.addShutdownStep(server);
     meters.config().meterFilter(new MetricDescriptions());

@@ -7,6 +7,7 @@ import dev.tessera.command.config.ConfigOption;
 import dev.tessera.command.config.MembershipOptions;
 import dev.tessera.coordinator.client.CoordinatorAdmin;
 import dev.tessera.launcher.ClusterDirectory;
+import dev.tessera.node.CredentialsReloader;
 import dev.tessera.node.RpcLoop;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
 import dev.tessera.rpc.netty.ClusterCredentials;
@@ -49,6 +50,7 @@ public final class ClusterOptions {
       addresses = membership.getCoordinatorAddresses(requireNonNull(spec));
       credentials = membership.readCredentials(requireNonNull(spec));
     }
+    new CredentialsReloader(getCredentialsFile(), credentials).start();
     RpcLoop loop = RpcLoop.start("admin", credentials);
     return new Connection(loop, loop.createAdmin(addresses));
   }

@@ -58,6 +58,9 @@ public final class CredentialsCommand {
       Path file = cluster.getCredentialsFile().toRealPath();
       ClusterKeys keys = ClusterKeys.read(file);
       LoadedKeys.awaitAllNodes(connection, keys, skipsUnreachable);
+      if (keys.getNextRotationStep() == ClusterKeys.ROTATION_STEP_COUNT) {
+        ConnectionReplacement.replaceOnAllNodes(connection, skipsUnreachable);
+      }
       ClusterKeys nextKeys = keys.advanceRotation();
       // The operator is usually root, and the nodes are not.
       PosixFileAttributes previous = Files.readAttributes(file, PosixFileAttributes.class);

@@ -1,14 +1,17 @@
 package dev.tessera.rpc.netty;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.rpc.Codec;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.HeartbeatDetector;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcException.Code;
 import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.netty.AuthenticatedChannels.ReplacementRequest;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -19,6 +22,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +46,8 @@ final class ClientConnection extends FrameReader {
   /** 10 s, for a proxy that acknowledges what it cannot forward. A local pause does not count. */
   private static final int MAX_PROBE_CHECKS = 100;
 
+  private static final long DELIVERY_TIMEOUT_MILLIS = 10_000;
+  private static final long DRAIN_CHECK_PERIOD_MILLIS = 100;
   private static final int MAX_PENDING_CALLS = 65_536;
   private static final long MAX_QUEUED_BYTES = 64L << 20;
   private static final long PING_CALL_ID = 0;
@@ -58,6 +64,7 @@ final class ClientConnection extends FrameReader {
   private final FrameWriter writer;
   private final PendingCalls calls;
   private @Nullable EpollSocketChannel channel;
+  private Consumer<ReplacementRequest> replacementListener = _ -> {};
   private long lastCallId = PING_CALL_ID;
   private boolean isProbing;
   private boolean hasReceivedSinceProbe;
@@ -69,6 +76,42 @@ final class ClientConnection extends FrameReader {
     this.listener = listener;
     writer = new FrameWriter(scheduler);
     calls = new PendingCalls(address, scheduler, this::startProbe);
+  }
+
+  void setReplacementListener(Consumer<ReplacementRequest> newListener) {
+    replacementListener = newListener;
+  }
+
+  /**
+   * Completes once the server has accepted this connection and dispatched its earlier requests. A
+   * failure closes the connection.
+   */
+  CompletableFuture<Empty> confirmDelivery() {
+    writer.write(++lastCallId, FrameWriter.PING_METHOD_ID, EMPTY_CODEC, Empty.INSTANCE);
+    return calls
+        .add(lastCallId, HeartbeatDetector.HEARTBEAT, DELIVERY_TIMEOUT_MILLIS)
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            close(String.valueOf(failure.getMessage()));
+          }
+        });
+  }
+
+  /** Queues the requests of an authenticated connection until {@link #resumeSending}. */
+  void suspendSending() {
+    writer.detach();
+  }
+
+  void resumeSending() {
+    writer.attach(requireNonNull(channel));
+  }
+
+  void closeWhenDrained() {
+    if (hasPendingCalls()) {
+      scheduler.schedule(DRAIN_CHECK_PERIOD_MILLIS, this::closeWhenDrained);
+    } else {
+      close("the client replaced the connection");
+    }
   }
 
   void connect(ClusterCredentials credentials) {
@@ -132,11 +175,16 @@ final class ClientConnection extends FrameReader {
     return calls.add(lastCallId, method, timeoutMillis);
   }
 
+  boolean isClosed() {
+    return isClosed;
+  }
+
   boolean hasPendingCalls() {
     return calls.getCount() > 0;
   }
 
-  private void startProbe() {
+  /** Closes this connection if its server turns out to be unreachable. */
+  void startProbe() {
     if (!isProbing) {
       isProbing = true;
       hasReceivedSinceProbe = false;
@@ -162,6 +210,15 @@ final class ClientConnection extends FrameReader {
   @Override
   void onAuthenticated(Channel authenticatedChannel) {
     writer.attach(authenticatedChannel);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ReplacementRequest request) {
+      replacementListener.accept(request);
+    } else {
+      super.userEventTriggered(context, event);
+    }
   }
 
   @Override

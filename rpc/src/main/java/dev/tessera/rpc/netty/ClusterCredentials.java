@@ -1,19 +1,22 @@
 package dev.tessera.rpc.netty;
 
 import dev.tessera.rpc.WireVersions;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 
 /**
  * What a process presents and accepts in a handshake. The keys authenticate every connection by
- * HMAC, and run mutual TLS on connections that leave the machine. A change applies to later
- * handshakes. Thread-safe.
+ * HMAC, and run mutual TLS on connections that leave the machine. A connection lasts only while
+ * every key that its handshake used is among the keys. Thread-safe.
  */
 public final class ClusterCredentials {
   private final boolean encryptsLoopback;
+  private final AuthenticatedChannels channels = new AuthenticatedChannels();
   private volatile ClusterKeys keys;
   private volatile WireVersions wireVersions = WireVersions.SUPPORTED;
   private volatile boolean preparesTls;
@@ -42,12 +45,31 @@ public final class ClusterCredentials {
     return keys;
   }
 
-  /** Blocks while it creates the TLS contexts, so that no event loop waits for that. */
+  /**
+   * Closes the connections that used a key outside {@code newKeys}. Blocks for that, and while it
+   * creates the TLS contexts, so that no event loop waits for them.
+   */
   public void setKeys(ClusterKeys newKeys) {
     if (preparesTls) {
       newKeys.prepareTls();
     }
     keys = newKeys;
+    channels.closeUntrusted(newKeys.listFingerprints());
+  }
+
+  /**
+   * Starts to replace some of the outgoing connections that used another key than the first,
+   * without failing a call. Returns how many of those are still open.
+   */
+  public int replaceOutdatedConnections() {
+    return channels.replaceOutgoing(keys.listFingerprints().getFirst());
+  }
+
+  /** Returns false if one of the keys has been removed since the handshake began. */
+  boolean registerChannel(Channel channel, boolean isClient, Set<String> fingerprints) {
+    // In this order, either this check or a concurrent setKeys rejects the channel.
+    channels.addChannel(channel, isClient, fingerprints);
+    return keys.listFingerprints().containsAll(fingerprints);
   }
 
   String getNetworkNamespace() {

@@ -15,9 +15,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -105,8 +108,18 @@ public final class ClusterKeys {
     return keys.getFirst().computeHmac(parts);
   }
 
-  boolean verifyHmac(byte[] hmac, List<byte[]> parts) {
-    return keys.stream().anyMatch(key -> MessageDigest.isEqual(hmac, key.computeHmac(parts)));
+  /** Returns the fingerprint of the key that computed {@code hmac}, if it is one of these. */
+  Optional<String> verifyHmac(byte[] hmac, List<byte[]> parts) {
+    return findFingerprint(key -> MessageDigest.isEqual(hmac, key.computeHmac(parts)));
+  }
+
+  /** Returns the fingerprint of the key whose own certificate is {@code certificate}. */
+  Optional<String> verifyCertificate(byte[] certificate) {
+    return findFingerprint(key -> Arrays.equals(certificate, key.certificate()));
+  }
+
+  private Optional<String> findFingerprint(Predicate<ClusterKey> predicate) {
+    return keys.stream().filter(predicate).findFirst().map(ClusterKey::computeFingerprint);
   }
 
   void prepareTls() {

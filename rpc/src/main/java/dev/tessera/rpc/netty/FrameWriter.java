@@ -59,6 +59,11 @@ final class FrameWriter {
     flush();
   }
 
+  /** Lets frames accumulate until the next {@link #attach}. */
+  void detach() {
+    channel = null;
+  }
+
   /** Returns the number of bytes that the socket has not accepted yet. */
   long getQueuedBytes() {
     return queuedBytes;

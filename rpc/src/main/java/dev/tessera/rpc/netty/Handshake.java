@@ -10,12 +10,18 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.security.cert.CertificateEncodingException;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Future;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,10 +79,11 @@ final class Handshake extends ByteToMessageDecoder {
     if (usesTls && !isClient) {
       channel.pipeline().addLast(new PlaintextDetector());
     }
+    Handshake handshake = new Handshake(credentials, isClient, usesTls);
     if (usesTls) {
-      channel.pipeline().addLast(credentials.getKeys().createTlsHandler(isClient));
+      channel.pipeline().addLast(handshake.keys.createTlsHandler(isClient));
     }
-    channel.pipeline().addLast(new Handshake(credentials, isClient, usesTls));
+    channel.pipeline().addLast(handshake);
   }
 
   @Override
@@ -113,7 +120,8 @@ final class Handshake extends ByteToMessageDecoder {
   }
 
   @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
+      throws SSLPeerUnverifiedException, CertificateEncodingException {
     if (isFinished) {
       input.skipBytes(input.readableBytes());
     } else if (peerHello == null) {
@@ -124,10 +132,16 @@ final class Handshake extends ByteToMessageDecoder {
       }
     } else if (input.readableBytes() >= PROOF_BYTES) {
       byte[] proof = ByteBufUtil.getBytes(input.readSlice(PROOF_BYTES));
-      if (keys.verifyHmac(proof, buildTranscript(context.channel(), !isClient, peerHello, hello))) {
-        isFinished = true;
-        context.fireUserEventTriggered(COMPLETED);
-        context.pipeline().remove(this);
+      Optional<String> proofKey =
+          keys.verifyHmac(proof, buildTranscript(context.channel(), !isClient, peerHello, hello));
+      // The holder of a certificate's key can relay the proof of another key.
+      Optional<String> certificateKey =
+          usesTls ? keys.verifyCertificate(getPeerCertificate(context)) : proofKey;
+      if (proofKey.isPresent() && certificateKey.isPresent()) {
+        completeHandshake(
+            context,
+            Set.copyOf(
+                List.of(keys.listFingerprints().getFirst(), proofKey.get(), certificateKey.get())));
       } else {
         rejectPeer(
             context,
@@ -136,6 +150,22 @@ final class Handshake extends ByteToMessageDecoder {
                     ? ""
                     : ", or a process relays the connection; a tunnel needs encrypt-loopback"));
       }
+    }
+  }
+
+  private static byte[] getPeerCertificate(ChannelHandlerContext context)
+      throws SSLPeerUnverifiedException, CertificateEncodingException {
+    SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
+    return session.getPeerCertificates()[0].getEncoded();
+  }
+
+  private void completeHandshake(ChannelHandlerContext context, Set<String> fingerprints) {
+    if (credentials.registerChannel(context.channel(), isClient, fingerprints)) {
+      isFinished = true;
+      context.fireUserEventTriggered(COMPLETED);
+      context.pipeline().remove(this);
+    } else {
+      rejectPeer(context, PeerRejectedException.REMOVED_KEY);
     }
   }
 

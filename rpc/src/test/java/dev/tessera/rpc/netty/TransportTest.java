@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcException.Code;
 import dev.tessera.rpc.RpcMethod;
@@ -221,7 +220,6 @@ class TransportTest extends TransportFixture {
   }
 
   @Test
-  @ExpectedFailure("An open connection survives the removal of the key that authenticated it")
   void stopsServingAPeerWhoseKeyWasRemoved() throws IOException {
     ClusterCredentials rotated = ClusterCredentials.generate();
     rotated.setKeys(credentials.getKeys());
