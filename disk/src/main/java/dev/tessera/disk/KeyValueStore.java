@@ -1,5 +1,7 @@
 package dev.tessera.disk;
 
+import java.util.function.Supplier;
+
 /**
  * The rows of one replica. Keys that start with a zero byte are reserved for the store. Only the
  * state machine's thread calls the inherited read methods and {@link #write}.
@@ -11,6 +13,12 @@ public interface KeyValueStore extends KeyValueView {
    * @throws RpcException {@code UNAVAILABLE} while the store is closed or being replaced
    */
   Snapshot openSnapshot();
+
+  /**
+   * Moves {@code value} out of memory, for a write whose values may not fit. The result reads it,
+   * until the end of the next {@link #write}. Only the state machine's thread calls either.
+   */
+  Supplier<byte[]> spillValue(byte[] value);
 
   /** Applies {@code changes} and records {@code logIndex} as applied, atomically. */
   void write(WriteSet changes, long logIndex);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
             .map(change ->
                 switch (change) {
                   case WriteSet.Put put -> new Object[] {put.key(), put.value()};
+                  case WriteSet.SpilledPut put -> new Object[] {put.key(), put.value().get()};
                   case WriteSet.Delete delete -> new Object[] {delete.key()};
                   case WriteSet.DeleteRange range -> new Object[] {range.start(), range.end(), 0};
                 })
@@ -52,6 +54,11 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
   }
 
   @Override
+  public Supplier<byte[]> spillValue(byte[] value) {
+    return () -> value;
+  }
+
+  @Override
   public synchronized void write(WriteSet changes, long logIndex) {
     if (current.readerCount.get() > 0) {
       current = new Rows(new TreeMap<>(current.map));
@@ -59,6 +66,7 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
     for (WriteSet.Change change : changes.getChanges()) {
       switch (change) {
         case WriteSet.Put put -> current.map.put(put.key(), put.value());
+        case WriteSet.SpilledPut put -> current.map.put(put.key(), put.value().get());
         case WriteSet.Delete delete -> current.map.remove(delete.key());
         case WriteSet.DeleteRange range -> current.getRange(range.start(), range.end()).clear();
       }

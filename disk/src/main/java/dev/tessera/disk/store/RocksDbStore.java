@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
@@ -41,6 +42,8 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   private final Path directory;
   private final Path stagingDirectory;
   private final Path trashDirectory;
+  private final Path ingestedFile;
+  private final SpillFile spillFile;
   private final StoreOptions options;
   private final Consumer<IOException> onFailure;
   private volatile @Nullable Database database;
@@ -60,6 +63,10 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     trashDirectory = directory.resolveSibling(directory.getFileName() + ".trash");
     DurableFiles.deleteDirectory(stagingDirectory);
     DurableFiles.deleteDirectory(trashDirectory);
+    ingestedFile = directory.resolveSibling(directory.getFileName() + ".ingested");
+    Files.deleteIfExists(ingestedFile);
+    spillFile =
+        new SpillFile(directory.resolveSibling(directory.getFileName() + ".spill"), onFailure);
     DurableFiles.createDirectories(directory);
     openDatabase();
   }
@@ -97,28 +104,43 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   }
 
   @Override
+  public Supplier<byte[]> spillValue(byte[] value) {
+    return spillFile.appendValue(value);
+  }
+
+  @Override
   public void write(WriteSet changes, long logIndex) {
+    byte[] indexValue =
+        ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+            .putInt(FORMAT_VERSION)
+            .putLong(logIndex)
+            .array();
     appliedIndex =
         useDatabase(open -> {
-          try (WriteBatch batch = new WriteBatch()) {
-            addChanges(changes, batch);
-            batch.put(
-                APPLIED_INDEX_KEY,
-                ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
-                    .putInt(FORMAT_VERSION)
-                    .putLong(logIndex)
-                    .array());
-            open.rocks.write(options.writeOptions, batch);
+          if (changes.hasSpilledValues()) {
+            List<WriteSet.Change> indexed = new ArrayList<>(changes.getChanges());
+            indexed.add(new WriteSet.Put(APPLIED_INDEX_KEY, indexValue));
+            // This first flushes the earlier writes, because they all have the index's key too.
+            new TableIngestion(indexed)
+                .ingestTable(open.rocks, this, options.databaseOptions, ingestedFile);
+          } else {
+            try (WriteBatch batch = new WriteBatch()) {
+              addChanges(changes, batch);
+              batch.put(APPLIED_INDEX_KEY, indexValue);
+              open.rocks.write(options.writeOptions, batch);
+            }
           }
           open.invalidateSnapshot();
           return logIndex;
         });
+    spillFile.deleteValues();
   }
 
   private static void addChanges(WriteSet changes, WriteBatch batch) throws RocksDBException {
     for (WriteSet.Change change : changes.getChanges()) {
       switch (change) {
         case WriteSet.Put put -> batch.put(put.key(), put.value());
+        case WriteSet.SpilledPut put -> batch.put(put.key(), put.value().get());
         case WriteSet.Delete delete -> batch.delete(delete.key());
         case WriteSet.DeleteRange range -> {
           if (Arrays.compareUnsigned(range.start(), range.end()) < 0) {

@@ -85,6 +85,66 @@ class RocksDbStoreTest {
   }
 
   @Test
+  void agreesWithTheInMemoryStoreOnSpilledValues() throws IOException {
+    Random random = new Random(1);
+    Supplier<byte[]> randomKey = () -> new byte[] {(byte) (1 + 8 * random.nextInt(32))};
+    InMemoryKeyValueStore model = new InMemoryKeyValueStore();
+    for (int index = 1; index <= 60; index++) {
+      WriteSet changes = new WriteSet();
+      for (int count = 0; count < 20; count++) {
+        byte[] value = {(byte) index, (byte) count};
+        switch (random.nextInt(8)) {
+          case 0 -> changes.delete(randomKey.get());
+          case 1 -> changes.deleteRange(randomKey.get(), randomKey.get());
+          default -> changes.put(randomKey.get(), value);
+        }
+        if (index % 2 == 0 && count % 10 == 0) {
+          changes.putSpilled(randomKey.get(), store.spillValue(value));
+        }
+      }
+      try (KeyValueStore.Snapshot before = store.openSnapshot()) {
+        var expectedRows = listAllRows(model);
+        model.write(changes, index);
+        store.write(changes, index);
+        assertThat(listAllRows(before)).isEqualTo(expectedRows);
+      }
+      assertThat(listAllRows(store)).isEqualTo(listAllRows(model));
+    }
+    try (var files = Files.list(directory)) {
+      assertThat(files).containsExactly(directory.resolve("state"));
+    }
+
+    Path checkpoint = Files.createDirectory(directory.resolve("checkpoint"));
+    store.installCheckpoint(checkpoint, store.createCheckpoint(checkpoint));
+    assertThat(store.getAppliedIndex()).isEqualTo(60);
+    assertThat(listAllRows(store)).isEqualTo(listAllRows(model));
+  }
+
+  @Test
+  void flushesEarlierWritesBeforeOneWithSpilledValues() {
+    WriteSet earlier = new WriteSet();
+    earlier.put(new byte[] {1}, new byte[] {1});
+    store.write(earlier, 1);
+    WriteSet spilled = new WriteSet();
+    spilled.putSpilled(new byte[] {2}, store.spillValue(new byte[] {2}));
+    store.write(spilled, 2);
+
+    // A crash would otherwise leave appliedIndex=2 without the row of index 1.
+    assertThat(store.listTableFiles()).hasSize(2);
+  }
+
+  @Test
+  void failsInsteadOfStoringADamagedSpilledValue() throws IOException {
+    WriteSet changes = new WriteSet();
+    changes.putSpilled(new byte[] {1}, store.spillValue(new byte[] {1}));
+    Files.write(directory.resolve("state.spill"), new byte[] {2});
+
+    assertThatThrownBy(() -> store.write(changes, 1)).isInstanceOf(RpcException.class);
+    assertThat(failures).hasSize(1).noneMatch(CorruptDataException.class::isInstance);
+    assertThat(store.get(new byte[] {1})).isNull();
+  }
+
+  @Test
   void flushesOnlyFromTheMinimumRowCount() {
     WriteSet changes = new WriteSet();
     changes.put(new byte[] {1}, new byte[] {1});

@@ -283,7 +283,9 @@ public final class HedgePolicy {
       awaitedNodes.remove(node);
       lastFailure = failure;
       NodeRef next =
-          result.isDone() || RpcException.hasCode(failure, RpcException.Code.OVERLOADED)
+          result.isDone()
+                  || RpcException.hasCode(failure, RpcException.Code.OVERLOADED)
+                  || RpcException.hasCode(failure, RpcException.Code.ABORTED)
               ? null
               : selectNode(candidate -> !isSuspected(candidate));
       if (next == null) {

@@ -209,7 +209,7 @@ final class EpochChannel {
         calls.getScheduler(), Reader::getQuery, readers -> sendRefills(readers, isRepeated));
   }
 
-  private CompletableFuture<?> sendRefills(List<Reader> readers, boolean isRepeated) {
+  private CompletableFuture<Empty> sendRefills(List<Reader> readers, boolean isRepeated) {
     readers.removeIf(Reader::dropIfObsolete);
     if (readers.isEmpty()) {
       return completedFuture(Empty.INSTANCE);
@@ -251,9 +251,32 @@ final class EpochChannel {
                   (reader, entry) -> reader.onRefilled(entry, response.fromLeader()));
           (isRepeated ? repeatedRefills : refills).requeue(unservedReaders);
         },
-        _ -> readers.forEach(Reader::onFailure));
+        failure -> {
+          if (!needsSplit(request, failure)) {
+            readers.forEach(Reader::onFailure);
+          }
+        });
     // The followers take turns, so that a retry does not return to one that lags.
     Collections.rotate(replicas.subList(1, replicas.size()), 1);
-    return call;
+    return call.thenApply(_ -> Empty.INSTANCE)
+        .exceptionallyCompose(failure ->
+            needsSplit(request, failure)
+                ? sendHalves(readers, isRepeated)
+                : completedFuture(Empty.INSTANCE));
+  }
+
+  /**
+   * Before wire version 3, a replica cannot end a response early, and refuses one that is too
+   * large.
+   */
+  private static boolean needsSplit(ReadRequest request, Throwable failure) {
+    return request.queries().size() > 1 && RpcException.hasCode(failure, RpcException.Code.ABORTED);
+  }
+
+  private CompletableFuture<Empty> sendHalves(List<Reader> readers, boolean isRepeated) {
+    int middleIndex = readers.size() / 2;
+    List<Reader> secondHalf = new ArrayList<>(readers.subList(middleIndex, readers.size()));
+    return sendRefills(new ArrayList<>(readers.subList(0, middleIndex)), isRepeated)
+        .thenCompose(_ -> sendRefills(secondHalf, isRepeated));
   }
 }

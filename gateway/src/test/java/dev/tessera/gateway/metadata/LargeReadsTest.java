@@ -15,6 +15,7 @@ import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +26,9 @@ class LargeReadsTest extends MockGroup {
 
   private final ValidatedReads reads = createReads(new SimpleMeterRegistry());
 
+  /** Whether the replica behaves as before wire version 3. */
+  private boolean refusesBatches;
+
   @Test
   void repeatsTheQueriesThatDidNotFitAResponse() {
     List<CompletableFuture<QueryResult>> listings = startListings(40);
@@ -34,6 +38,16 @@ class LargeReadsTest extends MockGroup {
     assertThat(listings)
         .map(listing -> ((QueryResult.UploadSegment) listing.resultNow()).end())
         .isEqualTo(IntStream.range(0, 40).mapToObj(LargeReadsTest::createEnd).toList());
+  }
+
+  @Test
+  void splitsABatchThatAReplicaRefusesAsTooLarge() {
+    refusesBatches = true;
+    List<CompletableFuture<QueryResult>> listings = startListings(40);
+
+    scheduler.advanceClock(4_500);
+
+    assertThat(listings).allMatch(listing -> listing.state() == Future.State.SUCCESS);
   }
 
   @Test
@@ -69,6 +83,14 @@ class LargeReadsTest extends MockGroup {
       long[] markers = new long[validation.hashes().length / ValidateRequest.HASHES_PER_READ];
       scheduler.schedule(
           1, () -> response.complete(new ValidateResponse(VERSION, markers, 0, VERSION)));
+      return;
+    }
+    if (refusesBatches && ((ReadRequest) request).queries().size() > 1) {
+      scheduler.schedule(
+          1,
+          () ->
+              response.completeExceptionally(
+                  new RpcException(RpcException.Code.ABORTED, "Too large")));
       return;
     }
     Query query = ((ReadRequest) request).queries().getFirst();

@@ -46,6 +46,7 @@ final class BatchTransaction {
 
   BatchTransaction(
       KeyValueView store,
+      ValueBuffer buffer,
       EpochRecord record,
       int minGeneration,
       GroupCommand.Batch batch,
@@ -55,9 +56,9 @@ final class BatchTransaction {
     this.view = new MeteredView(store);
     this.record = record;
     this.minGeneration = minGeneration;
-    this.objects = new ObjectChanges(view, batch.requests());
-    this.uploads = new UploadChanges(view);
-    this.versionRows = new VersionRows(view);
+    this.objects = new ObjectChanges(view, buffer, batch.requests());
+    this.uploads = new UploadChanges(view, buffer);
+    this.versionRows = new VersionRows(view, buffer);
     this.versions = new VersionChanges(objects, versionRows, garbage, batch);
     this.dateConflicts =
         batch.ordersTimes()

@@ -99,7 +99,8 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     GroupCommand command = GroupCommand.CODEC.decode(entry);
     KeyValueView view = cachedRows.wrapView(current, state.version(), /* fillsObjects= */ false);
     ApplyResult result =
-        new StateTransition(state, view, history, retries, changes)
+        new StateTransition(
+                state, view, new ValueBuffer(current::spillValue), history, retries, changes)
             .applyCommand(command, index, term);
     if (!invalidatesCache(command, result.state(), changes)) {
       cachedRows.addBatch(
@@ -149,6 +150,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
       case GroupCommand.Open _ ->
           after.record().ranges().stream()
               .anyMatch(owned -> owned.arrivalVersion() == after.version());
+      case GroupCommand.Batch _ -> changes.hasSpilledValues();
       case GroupCommand.MergeSettings _ -> true;
       case GroupCommand.ImportChunk _ ->
           changes.getChanges().stream()

@@ -22,6 +22,7 @@ final class ObjectChanges {
   private static final int MAX_PREFETCH_BYTES = 1 << 20;
 
   private final KeyValueView view;
+  private final ValueBuffer buffer;
   private final Map<ObjectKey, Slot> slots = new HashMap<>();
 
   /** In row order, consecutive lookups and insertions share their paths through the store. */
@@ -30,10 +31,14 @@ final class ObjectChanges {
   /** Of the objects that were not prefetched and are unchanged, only this one is in memory. */
   private @Nullable Slot lastReadSlot;
 
+  /** Of the changed objects, only this one is decoded. */
+  private @Nullable Slot decodedSlot;
+
   /** One key's object. */
   final class Slot {
     private final byte[] row;
     private @Nullable ObjectRecord object;
+    private ValueBuffer.@Nullable Value encodedObject;
     private @Nullable Mutation lastWriter;
     private boolean loaded;
     private boolean changed;
@@ -58,21 +63,49 @@ final class ObjectChanges {
         }
         lastReadSlot = this;
         readObject();
+      } else if (encodedObject != null && object == null) {
+        ValueBuffer.Value encoded = encodedObject;
+        markDecoded();
+        object = ObjectRecord.CODEC.decode(encoded.readBytes());
       }
       return object;
     }
 
     void setObject(@Nullable ObjectRecord newObject, Mutation writer) {
+      changeObject(newObject, writer);
+    }
+
+    /** Stores an object that differs from the one in its mutation, which must not be cached. */
+    void setAdjustedObject(ObjectRecord newObject) {
+      changeObject(newObject, null);
+    }
+
+    private void changeObject(@Nullable ObjectRecord newObject, @Nullable Mutation writer) {
+      markDecoded();
+      buffer.releaseValue(encodedObject);
+      encodedObject = null;
       object = newObject;
       lastWriter = writer;
       changed = true;
     }
 
-    /** Stores an object that differs from the one in its mutation, which must not be cached. */
-    void setAdjustedObject(ObjectRecord newObject) {
-      object = newObject;
-      lastWriter = null;
-      changed = true;
+    @SuppressWarnings("ReferenceEquality")
+    private void markDecoded() {
+      if (decodedSlot != null && decodedSlot != this) {
+        decodedSlot.encodeObject();
+      }
+      decodedSlot = this;
+    }
+
+    private void encodeObject() {
+      if (object != null && encodedObject == null) {
+        encodedObject = buffer.addValue(ObjectRecord.CODEC.encode(object));
+      }
+      object = null;
+    }
+
+    private boolean hasObject() {
+      return object != null || encodedObject != null;
     }
 
     /** Returns whether a mutation other than this very instance wrote the object last. */
@@ -82,7 +115,8 @@ final class ObjectChanges {
     }
   }
 
-  ObjectChanges(KeyValueView view, List<WriteRequest> requests) {
+  ObjectChanges(KeyValueView view, ValueBuffer buffer, List<WriteRequest> requests) {
+    this.buffer = buffer;
     this.view = view;
     requests.forEach(this::addSlots);
     sortedSlots = new ArrayList<>(slots.values());
@@ -107,13 +141,16 @@ final class ObjectChanges {
   /** Returns whether the batch has written an object in {@code range}, or has one in memory. */
   boolean hasObjectIn(KeyRange range) {
     return slots.entrySet().stream()
-        .anyMatch(entry -> entry.getValue().object != null && range.contains(entry.getKey()));
+        .anyMatch(entry -> entry.getValue().hasObject() && range.contains(entry.getKey()));
   }
 
   void saveTo(WriteSet changes) {
+    if (decodedSlot != null) {
+      decodedSlot.encodeObject();
+    }
     for (Slot slot : sortedSlots) {
-      if (slot.changed && slot.object != null) {
-        changes.put(slot.row, ObjectRecord.CODEC.encode(slot.object));
+      if (slot.encodedObject != null) {
+        slot.encodedObject.saveTo(changes, slot.row);
       } else if (slot.changed) {
         changes.delete(slot.row);
       }

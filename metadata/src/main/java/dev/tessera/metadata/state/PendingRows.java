@@ -2,6 +2,7 @@ package dev.tessera.metadata.state;
 
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
+import dev.tessera.metadata.state.ValueBuffer.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,32 +16,38 @@ import org.jspecify.annotations.Nullable;
 /** The rows of some tables, as the earlier mutations of the current batch have left them. */
 final class PendingRows {
   private final KeyValueView view;
+  private final ValueBuffer buffer;
 
   /** Unsaved rows. An empty value is a deletion. */
-  private final NavigableMap<byte[], Optional<byte[]>> changedRows =
+  private final NavigableMap<byte[], Optional<Value>> changedRows =
       new TreeMap<>(Arrays::compareUnsigned);
 
   /** The end of each deleted range, by its start. {@link #changedRows} take precedence. */
   private final NavigableMap<byte[], byte[]> deletedRanges = new TreeMap<>(Arrays::compareUnsigned);
 
-  PendingRows(KeyValueView view) {
+  PendingRows(KeyValueView view, ValueBuffer buffer) {
+    this.buffer = buffer;
     this.view = view;
   }
 
   byte @Nullable [] readRow(byte[] row) {
-    Optional<byte[]> changed = changedRows.get(row);
+    Optional<Value> changed = changedRows.get(row);
     if (changed != null) {
-      return changed.orElse(null);
+      return changed.map(Value::readBytes).orElse(null);
     }
     return isInDeletedRange(row) ? null : view.get(row);
   }
 
   void putRow(byte[] row, byte[] value) {
-    changedRows.put(row, Optional.of(value));
+    deleteRow(row);
+    changedRows.put(row, Optional.of(buffer.addValue(value)));
   }
 
   void deleteRow(byte[] row) {
-    changedRows.put(row, Optional.empty());
+    Optional<Value> replaced = changedRows.put(row, Optional.empty());
+    if (replaced != null) {
+      replaced.ifPresent(buffer::releaseValue);
+    }
   }
 
   /** Deletes the rows of {@code range}, which equals each earlier range or is disjoint from it. */
@@ -58,14 +65,14 @@ final class PendingRows {
 
   /** Passes the values of {@code range} to {@code visitor} in row order, until it returns false. */
   void visitValues(RowKeys.RowRange range, Predicate<byte[]> visitor) {
-    NavigableMap<byte[], Optional<byte[]>> changed =
+    NavigableMap<byte[], Optional<Value>> changed =
         changedRows.subMap(range.start(), true, range.end(), false);
-    Map.Entry<byte[], Optional<byte[]>> change = changed.firstEntry();
+    Map.Entry<byte[], Optional<Value>> change = changed.firstEntry();
     try (KeyValueView.Cursor cursor = range.openCursor(view)) {
       while (change != null || cursor.isValid()) {
         byte[] storedRow = cursor.isValid() ? cursor.getKey() : range.end();
         if (change != null && Arrays.compareUnsigned(change.getKey(), storedRow) <= 0) {
-          if (change.getValue().isPresent() && !visitor.test(change.getValue().get())) {
+          if (change.getValue().isPresent() && !visitor.test(change.getValue().get().readBytes())) {
             return;
           }
           change = changed.higherEntry(change.getKey());
@@ -93,6 +100,6 @@ final class PendingRows {
     RowDeleter deleter = new RowDeleter(view, changes);
     deletedRanges.forEach((start, end) -> deleter.deleteRows(new RowKeys.RowRange(start, end)));
     changedRows.forEach((row, value) ->
-        value.ifPresentOrElse(bytes -> changes.put(row, bytes), () -> changes.delete(row)));
+        value.ifPresentOrElse(stored -> stored.saveTo(changes, row), () -> changes.delete(row)));
   }
 }

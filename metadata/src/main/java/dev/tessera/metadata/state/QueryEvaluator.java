@@ -44,7 +44,7 @@ public final class QueryEvaluator {
     this.record = record;
   }
 
-  /** Returns the complete result of each query, or fails with {@code OVERLOADED} if too large. */
+  /** Returns the complete result of each query, or fails with {@code ABORTED} if too large. */
   public List<QueryResult> evaluateAll(List<Query> queries) {
     return evaluateQueries(queries, ReadLimits.NONE);
   }
@@ -71,7 +71,7 @@ public final class QueryEvaluator {
   private static void checkCompleteResponse(long byteCount) {
     if (byteCount > MAX_COMPLETE_RESPONSE_BYTES) {
       throw new RpcException(
-          RpcException.Code.OVERLOADED,
+          RpcException.Code.ABORTED,
           "The results exceed maxBytes=%d; splitting them needs `tessera upgrade finalize`"
               .formatted(MAX_COMPLETE_RESPONSE_BYTES));
     }
@@ -148,7 +148,7 @@ public final class QueryEvaluator {
 
   private @Nullable ObjectRecord findVersion(ObjectKey key, VersionId id) {
     byte[] current = view.get(RowKeys.getObjectRow(key));
-    return new VersionRows(view)
+    return new VersionRows(view, ValueBuffer.createWithoutSpilling())
         .findVersion(key, current == null ? null : ObjectRecord.CODEC.decode(current), id);
   }
 

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies one {@link GroupCommand} to a {@link GroupState}, and collects the changed rows. */
 final class StateTransition {
   private final KeyValueView view;
+  private final ValueBuffer buffer;
   private final RequestHistory history;
   private final RetryHistory retries;
   private final WriteSet changes;
@@ -41,11 +42,13 @@ final class StateTransition {
   StateTransition(
       GroupState state,
       KeyValueView view,
+      ValueBuffer buffer,
       RequestHistory history,
       RetryHistory retries,
       WriteSet changes) {
     this.retries = retries;
     this.view = view;
+    this.buffer = buffer;
     this.history = history;
     this.changes = changes;
     this.record = state.record();
@@ -114,7 +117,7 @@ final class StateTransition {
     }
     CallHistory calls = new CallHistory(view, clockMillis);
     BatchTransaction transaction =
-        new BatchTransaction(view, record, minGeneration, batch, calls, dateLimitMillis);
+        new BatchTransaction(view, buffer, record, minGeneration, batch, calls, dateLimitMillis);
     writeResults = new ArrayList<>(batch.requests().size());
     int mutationCount = 0;
     for (WriteRequest request : batch.requests()) {

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class UploadChanges {
   private final PendingRows rows;
 
-  UploadChanges(KeyValueView view) {
-    rows = new PendingRows(view);
+  UploadChanges(KeyValueView view, ValueBuffer buffer) {
+    rows = new PendingRows(view, buffer);
   }
 
   boolean hasUpload(ObjectKey key, String uploadId) {

@@ -21,8 +21,8 @@ final class VersionRows {
 
   private final PendingRows rows;
 
-  VersionRows(KeyValueView view) {
-    rows = new PendingRows(view);
+  VersionRows(KeyValueView view, ValueBuffer buffer) {
+    rows = new PendingRows(view, buffer);
   }
 
   /** Returns the latest version of {@code key}, whose object row holds {@code current}. */

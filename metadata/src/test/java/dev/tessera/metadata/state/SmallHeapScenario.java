@@ -80,6 +80,37 @@ enum SmallHeapScenario {
       rewriteLargeObjects(group, store, ReadLimits.NONE);
     }
   },
+  /** Each row moves to the table of versions in an entry without a read limit. */
+  VERSIONED_DELETION_BEFORE_WIRE_VERSION_3 {
+    @Override
+    void run(TestGroup group, KeyValueStore store) {
+      storeLargeObjects(group);
+      group.changeSettings(settings -> settings.withVersioning(BucketSettings.Versioning.ENABLED));
+      List<Attribute> tags = List.of(new Attribute("name", "value"));
+      // The second half reads the rows that the first half has changed.
+      List<MutationStatus> statuses =
+          write(
+              group,
+              2 * OBJECT_COUNT,
+              index -> {
+                ObjectKey key = createKey("key" + index % OBJECT_COUNT);
+                return index < OBJECT_COUNT
+                    ? new Mutation.SetTags(key, tags)
+                    : new Mutation.DeleteObject(key, Condition.NONE, 1);
+              });
+
+      assertThat(statuses).containsOnly(MutationStatus.OK);
+      assertThat(countRows(store, 'O')).isZero();
+      assertThat(group.getGarbageIds()).isEmpty();
+      for (int index = 0; index < OBJECT_COUNT; index++) {
+        assertThat(group.findEtag("key" + index)).isEmpty();
+        byte[] row = store.get(RowKeys.getNoncurrentRow(createKey("key" + index), 0));
+        ObjectRecord version = ObjectRecord.CODEC.decode(row);
+        assertThat(version.tags()).isEqualTo(tags);
+        assertThat(version.content().blobs()).hasSize(40_000);
+      }
+    }
+  },
   SCAN_OF_ONE_KEY {
     @Override
     void run(TestGroup group, KeyValueStore store) {

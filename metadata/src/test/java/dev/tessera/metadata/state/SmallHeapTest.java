@@ -2,7 +2,6 @@ package dev.tessera.metadata.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.rpc.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +13,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Runs each {@link SmallHeapScenario} in a JVM whose heap is smaller than the scenario's rows. */
 class SmallHeapTest {
   @Test
-  @ExpectedFailure("Before wire version 3, an entry cannot leave mutations to a later one")
   void rewritesLargeObjectsWithinTheHeapBeforeAnUpgradeIsFinalized(@TempDir Path directory)
       throws Exception {
     finishesWithinTheHeap(SmallHeapScenario.REWRITE_BEFORE_WIRE_VERSION_3, directory);
