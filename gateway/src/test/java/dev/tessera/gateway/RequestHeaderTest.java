@@ -172,6 +172,14 @@ class RequestHeaderTest extends GatewayFixture {
   }
 
   @Test
+  void forbidsCachingTheAttributesOfAnObject() throws Exception {
+    String target = "/photos/key?attributes";
+    assertThat(send(sign("GET", target, "", "x-amz-object-attributes", "ETag")).headers())
+        .containsKey("last-modified")
+        .containsEntry("cache-control", "no-store");
+  }
+
+  @Test
   void appliesTheZoneOfADate() throws Exception {
     ZonedDateTime earlier = Instant.now().minusSeconds(3600).atZone(ZoneOffset.ofHours(2));
     for (var entry : Map.of(earlier, "200", earlier.plusHours(2), "304").entrySet()) {

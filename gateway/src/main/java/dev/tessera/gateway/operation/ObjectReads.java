@@ -107,7 +107,9 @@ record ObjectReads(Store store) {
                   "ObjectSize",
                   names.contains("ObjectSize") ? Long.toString(summary.size()) : null);
           return createResponse(200, object).setXml(xml);
-        });
+        })
+        // The body depends on request headers, so a cache must not even revalidate it.
+        .thenApply(response -> response.setHeader(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE));
   }
 
   private CompletableFuture<S3Response> respondWithObject(
