@@ -29,10 +29,11 @@ class MigrationIT {
   void copiesEveryObjectOrFailsItsCheck() throws IOException {
     Programs.assumeWorking("rclone", "version");
     Programs.assumeWorking("aws", "--version");
+    Programs.assumeWorking("jq", "--version");
     cluster = LocalCluster.start(directory.resolve("cluster"));
     client = cluster.createClient(0);
     client.createBucket(request -> request.bucket("source"));
-    List<String> keys = List.of("a.jpg", "trip", "trip/1.jpg");
+    List<String> keys = List.of("a.jpg", "cafe\u0301.jpg", "caf\u00e9.jpg", "trip", "trip/1.jpg");
     keys.forEach(key -> putSource(key, "ana"));
     String manual = Files.readString(Path.of("../docs/operations.md"));
     List<String> steps =
@@ -58,6 +59,18 @@ class MigrationIT {
     Launcher.Result incomplete = runStep(lastSteps);
     assertThat(incomplete.exitStatus()).isNotZero();
     assertThat(incomplete.output() + incomplete.errors()).contains("/b.jpg");
+
+    // A copy by hand, of the same size as the source's "/b.jpg".
+    putCopy("/b.jpg", "oldest");
+    Launcher.Result outdated = runStep(lastSteps);
+    assertThat(outdated.exitStatus()).isNotZero();
+    assertThat(outdated.output()).contains("differs: /b.jpg");
+    putCopy("/b.jpg", "/b.jpg");
+    runStep(lastSteps).requireSuccess();
+  }
+
+  private void putCopy(String key, String content) {
+    client.putObject(request -> request.bucket("photos").key(key), RequestBody.fromString(content));
   }
 
   private void putSource(String key, String owner) {

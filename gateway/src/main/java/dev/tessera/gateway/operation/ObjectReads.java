@@ -109,7 +109,8 @@ record ObjectReads(Store store) {
           return createResponse(200, object).setXml(xml);
         })
         // The body depends on request headers, so a cache must not even revalidate it.
-        .thenApply(response -> response.setHeader(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE));
+        .thenApply(response ->
+            response.setHeader(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE));
   }
 
   private CompletableFuture<S3Response> respondWithObject(
