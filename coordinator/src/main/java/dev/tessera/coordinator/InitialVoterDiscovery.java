@@ -2,9 +2,11 @@ package dev.tessera.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.disk.CorruptDataException;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcMethod;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -49,7 +51,25 @@ final class InitialVoterDiscovery {
     this.context = context;
     this.file = new RecordFile<>(path, InitialVoters.class);
     this.addresses = context.addresses().stream().distinct().sorted().toList();
-    this.initialVoters = file.read().map(InitialVoters::nodes).orElse(List.of());
+    this.initialVoters = readInitialVoters();
+  }
+
+  /**
+   * A corrupt file still shows that the group was founded, and an opened replica has its voters. It
+   * is replaced by a list that names no node, so that it bootstraps no replica.
+   */
+  private List<NodeRef> readInitialVoters() {
+    try {
+      return file.read().map(InitialVoters::nodes).orElse(List.of());
+    } catch (UncheckedIOException failure) {
+      if (!(failure.getCause() instanceof CorruptDataException)) {
+        throw failure;
+      }
+      LOG.warn("Replacing the list of initial voters: {}", failure.getMessage());
+      List<NodeRef> unknownVoters = List.of(new NodeRef(0, context.getSelf().address()));
+      file.write(new InitialVoters(unknownVoters));
+      return unknownVoters;
+    }
   }
 
   /** Completes on the scheduler when the initial voters are known and saved. */

@@ -1,6 +1,7 @@
 package dev.tessera.coordinator;
 
 import dev.tessera.coordinator.client.RecordStore;
+import dev.tessera.disk.CheckedReads;
 import dev.tessera.disk.DurableFiles;
 import dev.tessera.disk.RecordFormat;
 import dev.tessera.rpc.Codec;
@@ -28,7 +29,7 @@ public final class RecordFile<T> implements RecordStore<T> {
     try {
       return Files.notExists(path)
           ? Optional.empty()
-          : Optional.of(format.decode(Files.readAllBytes(path), path));
+          : Optional.of(format.decode(CheckedReads.readFile(path), path));
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read file=" + path + ": " + e.getMessage(), e);
     }

@@ -142,9 +142,13 @@ final class SimulatedCluster {
     return detector.monitorClient(host);
   }
 
+  Path getDataDirectory(String address) {
+    return directory.resolve("node" + nodes.get(address).ref.id());
+  }
+
   /** Deletes both of a storage node's copies of the cluster state. */
   void deleteStateFiles(String address) throws IOException {
-    Path dataDirectory = directory.resolve("node" + nodes.get(address).ref.id());
+    Path dataDirectory = getDataDirectory(address);
     Files.delete(dataDirectory.resolve("state"));
     Files.delete(dataDirectory.resolve("state-recovery"));
   }
