@@ -4,6 +4,7 @@ import static dev.tessera.coordinator.SimulatedCluster.ADDRESSES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessera.protocol.blob.BlobReport.VolumeReport;
 import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
 import dev.tessera.protocol.cluster.Command;
 import dev.tessera.protocol.cluster.GroupPlacement;
@@ -62,6 +63,24 @@ class DecommissionTest {
 
     assertThat(getTargetStatus().health()).isEqualTo(NodeHealth.FAILED);
     assertThat(getTargetStatus().isDrained()).isFalse();
+  }
+
+  @Test
+  void nodeThatFailsDuringItsHandoverIsDrainedOnlyOnceItIsAbandoned() {
+    cluster.storage.handoverReports.put(target.id(), new VolumeReport(1, 0, 1, List.of(), 0, 0));
+    cluster.execute(new Command.SetDraining(target.id(), true));
+    network.runFor(60_000);
+    assertThat(getTargetStatus().groupCount()).isZero();
+    assertThat(getTargetStatus().volumeCount()).isOne();
+
+    cluster.killNode("storage4");
+    network.runFor(2 * SimulatedCluster.REPLACE_AFTER_MILLIS);
+    assertThat(getTargetStatus().isDrained()).isFalse();
+
+    cluster.execute(new Command.SetDraining(target.id(), true));
+    network.waitUntil(
+        10_000,
+        () -> cluster.getStatus().nodes().stream().noneMatch(node -> node.info().ref().equals(target)));
   }
 
   @Test

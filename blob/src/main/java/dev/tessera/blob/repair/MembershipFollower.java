@@ -15,6 +15,7 @@ final class MembershipFollower {
   private final SyncSchedule schedule;
   private final MissedWrites missedWrites;
   private long mapVersion = -1;
+  private volatile boolean hasAppliedVolumes;
 
   MembershipFollower(
       Peers peers,
@@ -29,11 +30,19 @@ final class MembershipFollower {
     this.missedWrites = missedWrites;
   }
 
+  /** Returns whether the schedule and the index reflect the volumes of some map. Thread-safe. */
+  boolean hasAppliedVolumes() {
+    return hasAppliedVolumes;
+  }
+
   void followMap() {
     ClusterMap map = peers.getMap();
     if (map.version() != mapVersion) {
       mapVersion = map.version();
       map.volumes().forEach(this::applyVolume);
+      if (!map.volumes().isEmpty()) {
+        hasAppliedVolumes = true;
+      }
       missedWrites.retainPeers(schedule.collectPeers().keySet());
     }
     for (VolumeState volume : index.listVolumes()) {

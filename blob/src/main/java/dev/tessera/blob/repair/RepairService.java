@@ -36,6 +36,7 @@ public final class RepairService {
   private final CorruptionRepairer repairer;
   private final SegmentChecker checker;
   private final VolumeHandover handover;
+  private final MembershipFollower follower;
 
   public RepairService(
       Peers peers,
@@ -55,6 +56,7 @@ public final class RepairService {
     repairer = new CorruptionRepairer(peers, store, leases, schedule, copier);
     checker = new SegmentChecker(store);
     handover = new VolumeHandover(peers, store, checker, copier, sweeper);
+    follower = new MembershipFollower(peers, store.getIndex(), leases, schedule, missedWrites);
     metrics.gauge("tessera.blob.pending.syncs", schedule, SyncSchedule::getPassCount);
     metrics.gauge("tessera.blob.corrupt.blobs", this, RepairService::countCorruptBlobs);
   }
@@ -85,8 +87,6 @@ public final class RepairService {
           return completedFuture(Empty.INSTANCE);
         });
 
-    MembershipFollower follower =
-        new MembershipFollower(peers, store.getIndex(), leases, schedule, missedWrites);
     workers.startPeriodic("membership", 0, POLL_MILLIS, follower::followMap);
     workers.startPeriodic("handover", 0, POLL_MILLIS, handover::handOverVolumes);
     workers.startPeriodic(
@@ -108,7 +108,14 @@ public final class RepairService {
     }
   }
 
+  /** Includes each volume with blobs, because a draining node that reports none is drained. */
   public List<VolumeReport> describeVolumes() {
+    if (!follower.hasAppliedVolumes()) {
+      return store.getIndex().listVolumes().stream()
+          .filter(state -> state.blobCount() > 0)
+          .map(state -> new VolumeReport(state.id(), -1, state.liveBytes(), List.of(), 0, 0))
+          .toList();
+    }
     List<VolumeReport> reports =
         new ArrayList<>(schedule.describeVolumes(store.getIndex(), checker.getUnverifiedCount()));
     reports.addAll(handover.describeVolumes());

@@ -62,6 +62,6 @@ record DrainProgress(boolean finished, String message) {
             target.ref().id(),
             hasSuccessor
                 ? "Another node ID has its name or address: keep that node and its data directory."
-                : "The cluster no longer uses the directory node-" + target.ref().id() + ".");
+                : "It may not have handed over its blobs. If its disk is intact, start it and repeat this command before you discard that disk.");
   }
 }

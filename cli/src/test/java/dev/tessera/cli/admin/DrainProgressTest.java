@@ -66,6 +66,12 @@ class DrainProgressTest {
   }
 
   @Test
+  void advisesToKeepTheDirectoryOfANodeThatIsDown() {
+    assertThat(getProgress(FORMED_MAP, LEADER_REPORTS, createNode(TARGET, NodeHealth.DOWN, 0)).message())
+        .contains("may not have handed over its blobs");
+  }
+
+  @Test
   void rejectsTheStatusOfAnotherCluster() {
     ClusterStatus status = createStatus(FORMED_MAP, LEADER_REPORTS);
 

@@ -1,6 +1,8 @@
 package dev.tessera.coordinator.placement;
 
+import dev.tessera.protocol.blob.BlobReport.VolumeReport;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.protocol.metadata.GroupStatus;
@@ -54,9 +56,19 @@ final class ReplicaCounts {
     for (Volume volume : view.getMap().volumes()) {
       volume.replicas().forEach(replica -> addVolume(replica.id(), volume.id()));
     }
-    for (ObservedNode node : view.getNodes(ObservedNode::isLive)) {
-      node.getVolumeReports().forEach(report -> addVolume(node.getId(), report.volumeId()));
+    for (ObservedNode node : view.getNodes()) {
+      node.getVolumeReports().stream()
+          .filter(report -> node.isLive() || hasFailedInHandover(node, report))
+          .forEach(report -> addVolume(node.getId(), report.volumeId()));
     }
+  }
+
+  /** Such a node may have blobs that no replica has, until an operator gives them up. */
+  private static boolean hasFailedInHandover(ObservedNode node, VolumeReport lastReport) {
+    return lastReport.membershipVersion() == 0
+        && node.info().draining()
+        && !node.info().abandoned()
+        && node.health() != NodeHealth.SUPERSEDED;
   }
 
   private static boolean canBeGroupMember(ObservedNode node) {

@@ -29,6 +29,7 @@ public final class StorageModel {
   public final Set<Integer> sealedGroupIds = new HashSet<>();
   public final Set<Integer> laggingNodeIds = new HashSet<>();
   public final Map<Integer, List<NodeRef>> fenceSets = new HashMap<>();
+  public final Map<Integer, VolumeReport> handoverReports = new HashMap<>();
   public boolean keepsVoters;
   final Map<Integer, Long> volumeBytes = new HashMap<>();
   final Map<Integer, Set<Integer>> holders = new HashMap<>();
@@ -47,7 +48,10 @@ public final class StorageModel {
   }
 
   public NodeReport getReport(int nodeId) {
-    List<VolumeReport> volumes = volumeReports.getOrDefault(nodeId, List.of());
+    List<VolumeReport> volumes = new ArrayList<>(volumeReports.getOrDefault(nodeId, List.of()));
+    if (handoverReports.containsKey(nodeId)) {
+      volumes.add(handoverReports.get(nodeId));
+    }
     long usedBytes = volumes.stream().mapToLong(VolumeReport::liveBytes).sum();
     long capacityBytes = capacities.getOrDefault(nodeId, CAPACITY_BYTES);
     return new NodeReport(

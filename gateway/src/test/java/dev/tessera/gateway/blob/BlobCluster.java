@@ -67,6 +67,7 @@ final class BlobCluster implements AutoCloseable {
   private List<GroupPlacement> groups = List.of();
   private int wireVersion = WireVersions.SUPPORTED.max();
   private volatile ClusterMap map = ClusterMap.EMPTY;
+  private volatile boolean isMapHidden;
 
   BlobCluster(Path directory, int nodeCount, BlobSettings settings) throws IOException {
     this.settings = settings;
@@ -94,7 +95,7 @@ final class BlobCluster implements AutoCloseable {
   }
 
   ClusterMap getMap() {
-    return map;
+    return isMapHidden ? ClusterMap.EMPTY : map;
   }
 
   /** Publishes the next membership of a volume. */
@@ -135,7 +136,13 @@ final class BlobCluster implements AutoCloseable {
     publishMap();
   }
 
+  /** Gives the nodes no map until the next change. */
+  void hideMap() {
+    isMapHidden = true;
+  }
+
   private void publishMap() {
+    isMapHidden = false;
     List<NodeInfo> infos =
         nodes.stream()
             .map(node ->

@@ -84,6 +84,16 @@ class VolumeHandoverTest extends BlobClusterFixture {
     assertHandedOver(contents);
   }
 
+  /** The coordinators call a draining node that reports no volume drained. */
+  @Test
+  void returningNodeReportsItsVolumesBeforeItHasAppliedAMap() throws IOException {
+    removeLastHolder();
+    cluster.hideMap();
+    cluster.getNode(1).start();
+
+    assertThat(cluster.getNode(1).getReport().volumes()).hasSize(1);
+  }
+
   @Test
   void keepsUnconfirmedBlobsUntilTheUpgradeIsFinalized() throws IOException {
     var contents = removeLastHolder();

@@ -20,7 +20,7 @@ public record BlobReport(
     List<VolumeReport> volumes) {
   /**
    * One volume of which the node is a replica, or with {@code membershipVersion} 0 a former replica
-   * whose blobs the current ones have not all confirmed.
+   * whose blobs the current ones have not all confirmed. It is -1 until the node has applied a map.
    *
    * @param unsyncedPeers the node IDs of the other replicas of {@code membershipVersion} that may
    *     hold acknowledged blobs which this node has not copied yet
