@@ -88,13 +88,58 @@ class DeferredRevocationTest {
     assertRightsAreRevoked();
   }
 
-  @Test
-  @ExpectedFailure("Without a storage quorum, only the coordinators know of a revocation")
-  void gatewayThatReachesNoCoordinatorStopsHonoringTheKey() {
+  @ParameterizedTest(name = "replacesLeader={0}")
+  @ValueSource(booleans = {false, true})
+  void gatewayThatReachesNoCoordinatorStopsHonoringTheKey(boolean replacesLeader) {
     network.partition = (first, second) -> first.equals("gateway1") && ADDRESSES.contains(second);
+    if (replacesLeader) {
+      replaceLeader();
+    }
     revokeRights();
     network.runFor(CoordinatorClient.REVOCATION_BOUND_MILLIS);
 
+    assertDeletedKeyIsRejected();
+    assertRightsAreRevoked();
+  }
+
+  @Test
+  void gatewayKeepsRevocationsThatTheStorageNodesHaveForgotten() {
+    gatewayThatReachesNoCoordinatorStopsHonoringTheKey(false);
+    ADDRESSES.forEach(cluster::killNode);
+    List.copyOf(cluster.nodes.keySet()).stream()
+        .filter(address -> address.startsWith("storage") && !stoppedAddresses.contains(address))
+        .forEach(this::restartNode);
+    network.runFor(2 * CoordinatorClient.REVOCATION_BOUND_MILLIS);
+
+    network.waitUntil(10_000, gateway::isKeySetCurrent);
+    assertRightsAreRevoked();
+  }
+
+  @Test
+  void gatewayThatReachesNoCoordinatorHonorsALaterGrant() {
+    gatewayThatReachesNoCoordinatorStopsHonoringTheKey(false);
+    stoppedAddresses.forEach(this::restartNode);
+    network.runFor(10_000);
+
+    cluster.execute(new Command.PutGrant(narrowed.id(), ALBUMS));
+
+    network.waitUntil(10_000, () -> gateway.getAccessKey(narrowed.id()).grants().contains(ALBUMS));
+  }
+
+  /** The gateway and the running storage nodes receive the same as in a coordinator outage. */
+  @Test
+  @ExpectedFailure("No node that the gateway reaches can learn of the revocation")
+  void gatewayThatIsCutOffWithItsStorageNodesStopsHonoringTheKey() {
+    network.partition =
+        (first, second) ->
+            (first.equals("gateway1") || first.startsWith("storage")) && ADDRESSES.contains(second);
+    revokeRights();
+    network.runFor(CoordinatorClient.REVOCATION_BOUND_MILLIS);
+
+    assertDeletedKeyIsRejected();
+  }
+
+  private void assertDeletedKeyIsRejected() {
     for (int step = 0; step < 300; step++) {
       network.runFor(100);
       assertThat(gateway.isKeySetCurrent() && gateway.getAccessKey(deleted.id()) != null).isFalse();

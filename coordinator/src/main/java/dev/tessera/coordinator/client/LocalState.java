@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
+import dev.tessera.protocol.cluster.PendingRevocations;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's copy of the {@link ClusterState}. With a store, a new state is published only after it
  * was written, so that a restart does not undo what the node did because of it. Confined to a
- * scheduler, except for {@link #getState} and {@link #addListener}.
+ * scheduler, except for {@link #getState}, {@link #getPendingRevocations} and {@link #addListener}.
  */
 final class LocalState {
   private static final Logger LOG = LoggerFactory.getLogger(LocalState.class);
@@ -35,6 +36,7 @@ final class LocalState {
   private ClusterState newest = ClusterState.EMPTY;
   private ClusterState saved = ClusterState.EMPTY;
   private volatile ClusterState published = ClusterState.EMPTY;
+  private volatile PendingRevocations pendingRevocations = PendingRevocations.NONE;
 
   LocalState(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -56,6 +58,14 @@ final class LocalState {
 
   ClusterState getState() {
     return published;
+  }
+
+  PendingRevocations getPendingRevocations() {
+    return pendingRevocations;
+  }
+
+  void setPendingRevocations(PendingRevocations revocations) {
+    pendingRevocations = revocations;
   }
 
   StateVersion getNewestVersion() {

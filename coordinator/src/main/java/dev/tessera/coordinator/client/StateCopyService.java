@@ -6,7 +6,9 @@ import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.CommitMark;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
+import dev.tessera.protocol.cluster.PendingRevocations;
 import dev.tessera.protocol.cluster.StateDelta;
+import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,10 @@ import java.util.concurrent.CompletableFuture;
  * before it publishes that version, and only a new leader reads it. Confined to a scheduler.
  */
 final class StateCopyService {
+  /** Returns the revocations that wait for a storage quorum. Needs wire version 3. */
+  static final RpcMethod<StateVersion, PendingRevocations> READ_REVOCATIONS =
+      RpcMethod.of(114, "storage.readRevocations", StateVersion.class, PendingRevocations.class);
+
   private final LocalState published;
   private final LocalState recovery;
   private final CommitMarkStore marks;
@@ -38,6 +44,17 @@ final class StateCopyService {
         caller -> readState(getNewestState(), caller));
     server.register(CoordinatorRpc.WRITE_RECOVERY_COPY, scheduler, this::writeRecoveryCopy);
     server.register(CoordinatorRpc.RAISE_COMMIT_MARK, scheduler, this::raiseMark);
+    server.register(READ_REVOCATIONS, scheduler, this::readRevocations);
+  }
+
+  /** A later state may have granted again what a node that is behind considers revoked. */
+  private CompletableFuture<PendingRevocations> readRevocations(StateVersion caller) {
+    ClusterState state = published.getState();
+    caller.checkSameCluster(state);
+    return completedFuture(
+        state.version() < caller.version()
+            ? PendingRevocations.NONE
+            : published.getPendingRevocations());
   }
 
   private CompletableFuture<CommitMark> raiseMark(CommitMark mark) {

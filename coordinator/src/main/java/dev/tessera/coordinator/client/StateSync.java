@@ -34,7 +34,6 @@ final class StateSync {
   private final SharedRound linearizableSync;
   private final SharedRound outageSync;
   private final SharedRound storageSync;
-  private volatile PendingRevocations pendingRevocations = PendingRevocations.NONE;
   private volatile long keyLeaseEndMillis = Long.MIN_VALUE;
   private long heartbeatRequestMillis = Long.MIN_VALUE;
 
@@ -58,8 +57,14 @@ final class StateSync {
     scheduler.scheduleRepeating(STORAGE_SYNC_PERIOD_MILLIS, this::syncFromStorageIfDue);
   }
 
+  /** Keeps the revocations current that this storage node passes on to gateways. */
+  void startRevocationPolling() {
+    SharedRound poll = new SharedRound(this::fetchRevocations);
+    scheduler.scheduleRepeating(STORAGE_SYNC_AGE_MILLIS, poll::joinNextRound);
+  }
+
   PendingRevocations getPendingRevocations() {
-    return pendingRevocations;
+    return local.getPendingRevocations();
   }
 
   boolean isKeySetCurrent() {
@@ -83,7 +88,7 @@ final class StateSync {
     // A revocation leaves the response when it is published, so the download comes first.
     Runnable confirmKeys =
         () -> {
-          pendingRevocations = response.revocations();
+          local.setPendingRevocations(response.revocations());
           heartbeatRequestMillis = Math.max(heartbeatRequestMillis, requestMillis);
           extendKeyLease(requestMillis);
         };
@@ -142,11 +147,11 @@ final class StateSync {
             CoordinatorRpc.READ_COMMITTED_KEYS, StateVersion.of(state), OUTAGE_READ_TIMEOUT_MILLIS)
         .handle((committed, failure) -> {
           if (failure == null && committed.version() > 0 && !hasRecentHeartbeat()) {
-            pendingRevocations =
+            local.setPendingRevocations(
                 PendingRevocations.between(
                     state,
                     committed.keys().stream().collect(Collectors.toMap(AccessKey::id, key -> key)),
-                    committed.version());
+                    committed.version()));
           }
           return Empty.INSTANCE;
         });

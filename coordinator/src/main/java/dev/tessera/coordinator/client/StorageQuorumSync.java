@@ -1,5 +1,6 @@
 package dev.tessera.coordinator.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.protocol.cluster.CoordinatorRpc;
@@ -8,6 +9,7 @@ import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.WireVersions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,7 +18,8 @@ import java.util.random.RandomGenerator;
 /**
  * Updates a gateway's state from a majority of one group's replicas, for when no coordinator
  * responds. A revocation counts as propagated once a majority of every group has saved it, so a
- * successful round has seen every propagated revocation. See journal/key-revocation.md.
+ * successful round has seen every propagated revocation. It also collects the pending ones that
+ * those replicas have from the coordinators. See journal/key-revocation.md.
  */
 final class StorageQuorumSync {
   private static final long TIMEOUT_MILLIS = 1_000;
@@ -54,6 +57,7 @@ final class StorageQuorumSync {
           // A node with an empty disk does not count toward the majority.
           .thenCompose(
               delta -> delta.version() == 0 ? failedFuture(noMajority) : local.applyDelta(delta))
+          .thenCompose(_ -> fetchRevocations(replica))
           .whenComplete((_, failure) -> {
             if (failure == null && missingCount.decrementAndGet() == 0) {
               result.complete(Empty.INSTANCE);
@@ -64,5 +68,21 @@ final class StorageQuorumSync {
           });
     }
     return result;
+  }
+
+  /** Only a coordinator's response removes a revocation, because a restarted node has none. */
+  private CompletableFuture<?> fetchRevocations(NodeRef replica) {
+    if (!local.getState().map().allowsWireVersion(WireVersions.VERSION_3)) {
+      return completedFuture(Empty.INSTANCE);
+    }
+    return client
+        .call(
+            replica.address(),
+            StateCopyService.READ_REVOCATIONS,
+            local.getNewestVersion(),
+            TIMEOUT_MILLIS)
+        .thenAccept(revocations ->
+            local.setPendingRevocations(
+                local.getPendingRevocations().mergeRevocations(revocations, local.getState())));
   }
 }

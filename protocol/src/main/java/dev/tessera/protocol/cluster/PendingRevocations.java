@@ -2,6 +2,7 @@ package dev.tessera.protocol.cluster;
 
 import dev.tessera.protocol.cluster.AccessKey.Grant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,6 +53,22 @@ public record PendingRevocations(
             .findAny()
             .map(narrowed -> narrowKey(key, narrowed))
             .orElse(key);
+  }
+
+  /** Returns what either these or {@code other} take away from {@code state}. */
+  public PendingRevocations mergeRevocations(PendingRevocations other, ClusterState state) {
+    if (state.version() >= other.version || equals(other)) {
+      return this;
+    }
+    Map<String, AccessKey> remainingKeys = new HashMap<>();
+    for (String id : state.accessKeys().keySet()) {
+      AccessKey key = findKey(state, id);
+      AccessKey otherKey = other.findKey(state, id);
+      if (key != null && otherKey != null) {
+        remainingKeys.put(id, narrowKey(key, otherKey));
+      }
+    }
+    return between(state, remainingKeys, Math.max(version, other.version));
   }
 
   private static AccessKey narrowKey(AccessKey key, AccessKey changed) {
