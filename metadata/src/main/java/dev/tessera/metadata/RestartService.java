@@ -33,7 +33,9 @@ public final class RestartService {
 
   public void start(RpcServer server) {
     server.register(
-        RestartRpc.DESCRIBE_REPLICAS, node.scheduler(), _ -> completedFuture(describeReplicas()));
+        RestartRpc.DESCRIBE_REPLICAS, node.scheduler(), _ -> completedFuture(describeReplicas(/* includesHistory= */ false)));
+    server.register(
+        RestartRpc.DESCRIBE_MOVE_HISTORIES, node.scheduler(), _ -> completedFuture(describeReplicas(/* includesHistory= */ true)));
     server.register(RestartRpc.READ_SETTINGS, node.scheduler(), this::readSettings);
     node.scheduler().scheduleRepeating(CHECK_PERIOD_MILLIS, this::resetVoters);
   }
@@ -61,7 +63,7 @@ public final class RestartService {
     }
   }
 
-  private RestartRpc.ReplicaStates describeReplicas() {
+  private RestartRpc.ReplicaStates describeReplicas(boolean includesHistory) {
     List<ReplicaState> states = new ArrayList<>();
     service
         .getReplicas()
@@ -72,7 +74,7 @@ public final class RestartService {
             GroupState state = replica.getState();
             // A sequence shows that the cluster uses version 3, also if this node's map is older.
             boolean includesMoves =
-                state.moves().sequence() > 0
+                includesHistory || state.moves().sequence() > 0
                     || node.clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);
             states.add(
                 new ReplicaState(
@@ -82,9 +84,18 @@ public final class RestartService {
                     state.record(),
                     state.moves().outgoing(),
                     log,
-                    includesMoves ? state.moves() : null));
+                    includesMoves ? state.moves() : null,
+ includesHistory ? findRestartIndex(groupId) : 0));
           }
         });
     return new RestartRpc.ReplicaStates(states);
+  }
+
+  private long findRestartIndex(int groupId) {
+    GroupPlacement placement = node.findPlacement(groupId);
+    GroupRestart restart = placement == null ? null : placement.restart();
+    return restart == null
+        ? 0
+        : logs.findFirstIndexAfterTerm(GroupHost.NAME_PREFIX + groupId, restart.lastTerm());
   }
 }

@@ -30,6 +30,12 @@ public interface LogRecovery {
   @Nullable LogSummary summarizeLog(String groupName);
 
   /**
+   * Returns the first index with a term above {@code term}, or a later index if the log has been
+   * compacted. Returns 0 if there is none, or if the replica of {@code groupName} is not running.
+   */
+  long findFirstIndexAfterTerm(String groupName, long term);
+
+  /**
    * Makes {@code voters} the configuration without a commit, which loses every entry that none of
    * them has. It takes effect only while the log is intact and has no term above {@code lastTerm},
    * so it can be repeated at any time. The former voters must never run again.

@@ -87,7 +87,12 @@ public final class GroupRestartCommand extends AdminCommand {
             .filter(replica -> liveNodes.contains(replica.node()))
             .distinct()
             .toList();
-    return RestartPlan.of(status.map().groups(), liveNodes, replicas);
+    RestartPlan plan = RestartPlan.of(status.map().groups(), liveNodes, replicas);
+    plan.checkWireVersions(
+        status.map().groups(),
+        status.nodes().stream().map(NodeStatus::info).filter(node -> liveNodes.contains(node.ref())).toList(),
+        replicas);
+    return plan;
   }
 
   private static CompletableFuture<RestartRpc.ReplicaStates> describeReplicas(

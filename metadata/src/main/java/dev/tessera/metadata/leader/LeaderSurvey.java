@@ -1,15 +1,19 @@
 package dev.tessera.metadata.leader;
 
 import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
+import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.WireVersions;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Collects the states of all groups' leaders, for a group that has restarted. */
@@ -19,15 +23,21 @@ final class LeaderSurvey {
   private LeaderSurvey() {}
 
   static CompletableFuture<List<ReplicaState>> surveyLeaders(LeaderTerm term) {
+    ClusterMap map = term.getNode().clusterMap().get();
+    Set<String> upgradedAddresses =
+        map.nodes().stream()
+            .filter(node -> node.live() && node.maxWireVersion() >= WireVersions.VERSION_3)
+            .map(node -> node.ref().address())
+            .collect(Collectors.toSet());
     return Futures.collectSuccesses(
-            term.getNode().clusterMap().get().groups().stream()
+            map.groups().stream()
                 .flatMap(LeaderSurvey::listReplicas)
                 .map(NodeRef::address)
                 .distinct()
                 .map(address ->
                     term.call(
                         address,
-                        RestartRpc.DESCRIBE_REPLICAS,
+upgradedAddresses.contains(address) ? RestartRpc.DESCRIBE_MOVE_HISTORIES : RestartRpc.DESCRIBE_REPLICAS,
                         Empty.INSTANCE,
                         SURVEY_TIMEOUT_MILLIS))
                 .toList())

@@ -8,6 +8,7 @@ import dev.tessera.metadata.state.MoveState.Outgoing;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.rpc.RpcException;
@@ -21,24 +22,30 @@ import java.util.stream.Stream;
 
 /**
  * Gives every key exactly one owner again, after a restarted group has lost range moves. Of several
- * claims on a range the latest wins, which every restarting group computes alike. The restarting
- * group with the lowest ID takes what nobody claims, unless another has imported rows of it.
+ * claims on a range the latest wins, which every restarting group computes alike. If their order is
+ * unknown, the groups wait and erase nothing. The restarting group with the lowest ID takes what nobody claims, unless another has imported rows of it.
  */
 final class RestartRanges {
   /** The ownership of a group that has lost nothing, or has finished its restart. */
   private static final long CURRENT_SEQUENCE = Long.MAX_VALUE;
 
-  /** Sequences tie only for moves from before wire version 3. */
+  /** The order of two claims of which at least one has a sequence. */
   private static final Comparator<Claim> CLAIM_ORDER =
       Comparator.comparingLong(Claim::sequence)
           .thenComparing(Claim::isHandOff)
           .thenComparing(Claim::groupId, Comparator.reverseOrder());
 
-  /** {@code groupId} owns {@code range}, or is the destination of its unfinished handoff. */
-  private record Claim(int groupId, KeyRange range, long sequence, boolean isHandOff) {}
+  /**
+   * {@code groupId} owns {@code range}, or is the destination of its unfinished handoff.
+   *
+   * @param origin the owner, or the source of the handoff
+   * @param sequence 0 if the range has moved only before wire version 3
+   */
+  private record Claim(int groupId, KeyRange range, long sequence, boolean isHandOff, Report origin) {}
 
   /** One group, as its leader has reported it. */
-  private record Report(int groupId, boolean restarting, EpochRecord record, MoveState moves) {}
+  private record Report(
+      int groupId, boolean restarting, EpochRecord record, MoveState moves, long restartIndex) {}
 
   private RestartRanges() {}
 
@@ -54,7 +61,13 @@ final class RestartRanges {
       List<GroupPlacement> groups,
       List<ReplicaState> earlierLeaders,
       List<ReplicaState> leaders) {
-    Report own = new Report(groupId, true, state.record(), state.moves());
+    long restartIndex =
+        leaders.stream()
+            .filter(leader -> leader.groupId() == groupId)
+            .mapToLong(ReplicaState::restartIndex)
+            .max()
+            .orElse(0);
+    Report own = new Report(groupId, true, state.record(), state.moves(), restartIndex);
     List<Report> reports = new ArrayList<>();
     List<Claim> claims = new ArrayList<>();
     for (List<ReplicaState> survey : List.of(earlierLeaders, leaders)) {
@@ -95,7 +108,7 @@ final class RestartRanges {
       Report report, Map<Integer, Report> reportsById, List<Claim> claims) {
     long sequence = report.restarting ? report.moves.sequence() : CURRENT_SEQUENCE;
     listRanges(report)
-        .forEach(range -> claims.add(new Claim(report.groupId, range, sequence, false)));
+        .forEach(range -> claims.add(new Claim(report.groupId, range, sequence, false, report)));
     Outgoing move = report.moves.outgoing();
     if (move != null && move.phase() == MoveState.Phase.HANDED_OFF) {
       MoveState.MoveId id = new MoveState.MoveId(report.groupId, move.number());
@@ -103,19 +116,65 @@ final class RestartRanges {
       if (destination == null
           || destination.moves.isImporting(id)
           || !destination.moves.hasSeen(id)) {
-        claims.add(new Claim(move.destinationGroupId(), move.range(), move.sequence(), true));
+        claims.add(new Claim(move.destinationGroupId(), move.range(), move.sequence(), true, report));
       }
     }
   }
 
+  /** Throws if a claim that may be either earlier or later overlaps the result. */
   private static List<KeyRange> subtractLaterClaims(Claim claim, List<Claim> claims) {
-    return KeyRange.subtractAll(
-        List.of(claim.range),
-        claims.stream()
-            .filter(
-                other -> other.groupId != claim.groupId && CLAIM_ORDER.compare(other, claim) > 0)
-            .map(Claim::range)
-            .toList());
+    List<Claim> others = claims.stream().filter(other -> other.groupId != claim.groupId).toList();
+    List<KeyRange> remaining =
+        KeyRange.subtractAll(
+            List.of(claim.range),
+            others.stream().filter(other -> isLater(other, claim)).map(Claim::range).toList());
+    for (Claim other : others) {
+      if (!isLater(claim, other) && remaining.stream().anyMatch(other.range::overlaps)) {
+        throw new RpcException(
+            RpcException.Code.UNAVAILABLE,
+            "The restart erases nothing and waits, because it is unknown whether range=%s of groupId=%d or range=%s of groupId=%d has the newer objects"
+                .formatted(claim.range, claim.groupId, other.range, other.groupId));
+      }
+    }
+    return remaining;
+  }
+
+  private static boolean isLater(Claim claim, Claim other) {
+    return claim.sequence > 0 || other.sequence > 0
+        ? CLAIM_ORDER.compare(claim, other) > 0
+        : hasLaterHistory(claim, other) && !hasLaterHistory(other, claim);
+  }
+
+  /** Returns whether the records of moves prove that {@code claim} arose after {@code other}. */
+  private static boolean hasLaterHistory(Claim claim, Claim other) {
+    Report earlier = other.origin;
+    if (claim.origin.groupId == earlier.groupId) {
+      return other.isHandOff; // The range has returned to the source of the handoff.
+    }
+    // An earlier restart has repeated move numbers, and may have taken a range without an import.
+    if (!earlier.restarting
+        || earlier.restartIndex == 0
+        || earlier.record.epoch() >= GroupRestart.SKIPPED_EPOCH_COUNT) {
+      return false;
+    }
+    boolean isInitialOwnership = !other.isHandOff && earlier.moves.lastImports().isEmpty();
+    return isInitialOwnership || (!claim.isHandOff && hasSeenLostEntry(claim.origin, earlier));
+  }
+
+  /**
+   * Returns whether {@code destination} has seen the start or the end of a move that {@code source}
+   * has lost, so that its whole state is the later one. That holds for an aborted move too.
+   */
+  private static boolean hasSeenLostEntry(Report destination, Report source) {
+    if (destination.moves.hasSeen(new MoveState.MoveId(source.groupId, source.restartIndex))) {
+      return true;
+    }
+    Outgoing move = source.moves.outgoing();
+    if (move == null || move.phase() != MoveState.Phase.COPYING) {
+      return false;
+    }
+    MoveState.MoveId id = new MoveState.MoveId(source.groupId, move.number());
+    return destination.moves.hasSeen(id) && !destination.moves.isImporting(id);
   }
 
   /**
@@ -173,7 +232,7 @@ final class RestartRanges {
           RpcException.Code.UNAVAILABLE,
           "The restart waits for an epoch of groupId=" + group.id() + " to compare ranges");
     }
-    return new Report(group.id(), restarting, leader.record(), getMoves(leader));
+    return new Report(group.id(), restarting, leader.record(), getMoves(leader), leader.restartIndex());
   }
 
   private static MoveState getMoves(ReplicaState leader) {

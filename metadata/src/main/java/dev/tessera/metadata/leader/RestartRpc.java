@@ -17,6 +17,13 @@ public final class RestartRpc {
   public static final RpcMethod<Empty, ReplicaStates> DESCRIBE_REPLICAS =
       RpcMethod.of(68, "describeReplicas", Empty.class, ReplicaStates.class);
 
+  /**
+   * Like {@link #DESCRIBE_REPLICAS}, with every component also before the cluster uses wire version
+   * 3. Sent only to a node that supports that version.
+   */
+  public static final RpcMethod<Empty, ReplicaStates> DESCRIBE_MOVE_HISTORIES =
+      RpcMethod.of(79, "describeMoveHistories", Empty.class, ReplicaStates.class);
+
   /** To a replica: the first page of its bucket settings in a range. */
   public static final RpcMethod<SettingsRequest, SettingsRows.Page> READ_SETTINGS =
       RpcMethod.of(55, "readSettings", SettingsRequest.class, SettingsRows.Page.class).onBulkLane();
@@ -33,6 +40,8 @@ public final class RestartRpc {
    * One replica. Without a leader, {@code record} and {@code move} may lag behind {@code log}.
    *
    * @param moves null before wire version 3
+   * @param restartIndex the group's last restart has kept no entry at this index or above; 0 if
+   *     unknown
    */
   public record ReplicaState(
       NodeRef node,
@@ -41,7 +50,8 @@ public final class RestartRpc {
       EpochRecord record,
       MoveState.@Nullable Outgoing move,
       LogSummary log,
-      @Nullable MoveState moves) {
+      @Nullable MoveState moves,
+      long restartIndex) {
     public ReplicaState(
         NodeRef node,
         int groupId,
@@ -49,7 +59,7 @@ public final class RestartRpc {
         EpochRecord record,
         MoveState.@Nullable Outgoing move,
         LogSummary log) {
-      this(node, groupId, leading, record, move, log, null);
+      this(node, groupId, leading, record, move, log, null, 0);
     }
   }
 }

@@ -43,17 +43,36 @@ class RestartHistoryTest {
   private Random random;
   private List<Group> groups;
   private int stepCount;
+  private boolean hasSequences = true;
 
   @Test
   void givesEachRangeToItsLatestSurvivingOwner() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      runHistory(seed);
+      assertThat(runHistory(seed, GROUP_COUNT)).as("seed=%d", seed).isTrue();
     }
   }
 
-  private void runHistory(int seed) {
+  @Test
+  void ordersAllClaimsOfTwoGroupsBeforeWireVersion3() {
+    hasSequences = false;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      assertThat(runHistory(seed, 2)).as("seed=%d", seed).isTrue();
+    }
+  }
+
+  @Test
+  void neverErasesTheLatestOwnerBeforeWireVersion3() {
+    hasSequences = false;
+    long finishedCount =
+        IntStream.range(0, SEED_COUNT).filter(seed -> runHistory(seed, GROUP_COUNT)).count();
+    System.out.println("FINISHED " + finishedCount);
+    assertThat(finishedCount).isGreaterThan(SEED_COUNT / 2);
+  }
+
+  /** Returns false if the restart waits because the order of two claims is unknown. */
+  private boolean runHistory(int seed, int groupCount) {
     random = new Random(seed);
-    groups = IntStream.rangeClosed(1, GROUP_COUNT).mapToObj(Group::new).toList();
+    groups = IntStream.rangeClosed(1, groupCount).mapToObj(Group::new).toList();
     int firstOwnerId = drawGroup().id;
     groups.forEach(group ->
         group.changeEpoch(
@@ -64,7 +83,15 @@ class RestartHistoryTest {
     groups.stream().filter(_ -> random.nextInt(3) > 0).forEach(Group::loseEndOfLog);
     List<Integer> expectedOwnerIds = RANGES.stream().map(this::findLatestOwnerId).toList();
 
-    restartGroups();
+    if (!restartGroups()) {
+      for (int index = 0; index < RANGES.size(); index++) {
+        int ownerId = expectedOwnerIds.get(index);
+        assertThat(ownerId == 0 || groups.get(ownerId - 1).ownsRange(RANGES.get(index)))
+            .as("seed=%d index=%d", seed, index)
+            .isTrue();
+      }
+      return false;
+    }
     for (int count = 0; count < 2; count++) {
       groups.stream()
           .filter(group -> group.getMoves().outgoing() != null)
@@ -83,10 +110,11 @@ class RestartHistoryTest {
       }
     }
     for (Group group : groups) {
-      if (group.restarts) {
+      if (group.restarts && hasSequences) {
         assertNewMoveNumberIsUnused(group);
       }
     }
+    return true;
   }
 
   private void assertNewMoveNumberIsUnused(Group source) {
@@ -141,18 +169,22 @@ class RestartHistoryTest {
       source.apply(new GroupCommand.FinishMove(move.number()));
     } else if (move.phase() == MoveState.Phase.HANDED_OFF) {
       destination.changeEpoch(
-          new RangeChange.Adopt(id, 0, List.of(), source.getMoves().sequence() + 1));
+          new RangeChange.Adopt(id, 0, List.of(), hasSequences ? source.getMoves().sequence() + 1 : 0));
     } else {
       destination.apply(new GroupCommand.AbortImport(id));
     }
   }
 
   /** Each group decides on its own survey, and opens its epoch at any later time. */
-  private void restartGroups() {
+  private boolean restartGroups() {
     List<GroupPlacement> placements = groups.stream().map(Group::toPlacement).toList();
     List<Group> pending = new ArrayList<>(groups.stream().filter(group -> group.restarts).toList());
+    boolean isOrderUnknown = false;
     for (int attemptCount = 0; !pending.isEmpty(); attemptCount++) {
-      assertThat(attemptCount).isLessThan(1_000);
+      if (attemptCount == 1_000) {
+        assertThat(isOrderUnknown).isTrue();
+        return false;
+      }
       Group group = pending.get(random.nextInt(pending.size()));
       if (group.decision != null) {
         group.openEpoch(FIRST_RESTART_EPOCH, group.decision);
@@ -168,15 +200,20 @@ class RestartHistoryTest {
             new RangeChange.Replace(
                 change.ranges(),
                 change.dropsIncoming(),
-                RestartRanges.computeNextSequence(state, survey));
+                hasSequences ? RestartRanges.computeNextSequence(state, survey) : 0);
       } catch (RpcException wait) {
-        assertThat(wait).hasMessageContaining("unclaimed range");
+        if (!hasSequences && wait.getMessage().contains("erases nothing")) {
+          isOrderUnknown = true;
+        } else {
+          assertThat(wait).hasMessageContaining("unclaimed range");
+        }
       }
     }
+    return true;
   }
 
   private Group drawGroup() {
-    return groups.get(random.nextInt(GROUP_COUNT));
+    return groups.get(random.nextInt(groups.size()));
   }
 
   private record Entry(int step, GroupCommand command) {}
@@ -253,7 +290,8 @@ class RestartHistoryTest {
           machine.getState().record(),
           getMoves().outgoing(),
           new LogSummary(1, entries.size(), List.of(), false, 0),
-          getMoves());
+          getMoves(),
+          entries.size() + 1);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tessera.metadata.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
@@ -30,6 +31,11 @@ class RestartRangesTest {
   private static final MoveState NO_MOVES = GroupState.INITIAL.moves();
   private static final MoveState IMPORTING =
       new MoveState(null, new MoveState.Incoming(new MoveState.MoveId(1, 9), MIDDLE, 0), List.of());
+  private static final MoveState HAS_IMPORTED =
+      new MoveState(null, null, List.of(new MoveState.MoveId(4, 7)));
+  private static final GroupState ADOPTED =
+      createState(new MoveState(null, null, List.of(new MoveState.MoveId(1, 9))), LOW, MIDDLE);
+  private static final LogSummary LOG = new LogSummary(1, 1, List.of(), false, 0);
 
   @Test
   void dropsARangeThatAnotherGroupOwns() {
@@ -78,23 +84,65 @@ class RestartRangesTest {
   }
 
   @Test
-  @ExpectedFailure("A move from before wire version 3 has no sequence, so the lower group ID wins")
   void keepsARangeThatItHasAdoptedBeforeWireVersion3() {
     MoveState moves = new MoveState(null, null, List.of(new MoveState.MoveId(1, 9)));
 
     assertThat(
-            decideRanges(createState(moves, LOW, MIDDLE), true, createLeader(1, null, MIDDLE, HIGH))
+            decideRanges(createState(moves, LOW, MIDDLE), true, createSurvivor(1, 9, HAS_IMPORTED))
                 .ranges())
         .containsExactly(LOW, MIDDLE);
   }
 
   @Test
-  void prefersTheLowerIdAmongRestartingGroups() {
-    GroupState overlapping = createState(NO_MOVES, LOW, MIDDLE);
-    assertThat(decideRanges(overlapping, true, createLeader(1, null, MIDDLE, HIGH)).ranges())
-        .containsExactly(LOW);
-    assertThat(decideRanges(overlapping, true, createLeader(3, null, MIDDLE, HIGH)).ranges())
+  void keepsARangeWhoseSourceHasLostOnlyTheHandOff() {
+    MoveState.Outgoing copying =
+        new MoveState.Outgoing(9, GROUP_ID, MIDDLE, MoveState.Phase.COPYING);
+    MoveState sourceMoves = new MoveState(copying, null, HAS_IMPORTED.lastImports());
+
+    assertThat(decideRanges(ADOPTED, true, createSurvivor(1, 20, sourceMoves)).ranges())
         .containsExactly(LOW, MIDDLE);
+  }
+
+  @Test
+  void keepsARangeThatTheOtherGroupHasOwnedFromItsStart() {
+    assertThat(decideRanges(createState(HAS_IMPORTED, LOW, MIDDLE), true, createSurvivor(1, 20, NO_MOVES)).ranges())
+        .containsExactly(LOW, MIDDLE);
+  }
+
+  /** Group 1 has the whole of move 9, so that move may be the earlier one. */
+  @Test
+  void erasesNothingIfTheOrderOfTwoClaimsIsUnknown() {
+    for (ReplicaState other :
+        List.of(
+            createSurvivor(1, 10, HAS_IMPORTED),
+            createSurvivor(3, 10, HAS_IMPORTED),
+            createLeader(1, null, MIDDLE, HIGH))) {
+      assertThatThrownBy(() -> decideRanges(ADOPTED, true, other))
+          .hasMessageContaining("erases nothing");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("Before wire version 3, nothing orders two owners with a third one between them")
+  void finishesIfARangeHasPassedThroughAThirdGroup() {
+    assertThatNoException()
+        .isThrownBy(() ->
+            decideRanges(
+                createState(HAS_IMPORTED, LOW, MIDDLE), true, createSurvivor(1, 20, HAS_IMPORTED)));
+  }
+
+  /** Move 9 can be from the history that the earlier restart of group 1 has lost. */
+  @Test
+  void ignoresMoveNumbersThatAnEarlierRestartMayHaveRepeated() {
+    EpochRecord record = createRecord(GroupRestart.SKIPPED_EPOCH_COUNT + 1, MIDDLE, HIGH);
+    ReplicaState other = new ReplicaState(NODE, 1, true, record, null, LOG, HAS_IMPORTED, 5);
+
+    assertThatThrownBy(() -> decideRanges(ADOPTED, true, other))
+        .hasMessageContaining("erases nothing");
+  }
+
+  @Test
+  void givesAnUnclaimedRangeToTheLowestRestartingGroup() {
     GroupState incomplete = createState(NO_MOVES, LOW);
     assertThat(decideRanges(incomplete, true, createLeader(1, null, HIGH)).ranges())
         .containsExactly(LOW);
@@ -129,7 +177,7 @@ class RestartRangesTest {
   private static Replace decideRanges(GroupState state, boolean otherRestarts, ReplicaState other) {
     GroupPlacement placement = createPlacement(other.groupId());
     if (otherRestarts) {
-      placement = placement.withRestart(new GroupRestart(100, 1, List.of(NODE), List.of()));
+      placement = placement.withRestart(new GroupRestart(3 * GroupRestart.SKIPPED_EPOCH_COUNT, 1, List.of(NODE), List.of()));
     }
     return RestartRanges.decideRanges(
         GROUP_ID,
@@ -150,14 +198,19 @@ class RestartRangesTest {
   private static ReplicaState createLeader(
       int groupId, MoveState.Outgoing move, KeyRange... ranges) {
     return new ReplicaState(
-        NODE, groupId, true, createRecord(ranges), move, new LogSummary(1, 1, List.of(), false, 0));
+        NODE, groupId, true, createRecord(1, ranges), move, LOG);
+  }
+
+  private static ReplicaState createSurvivor(int groupId, long restartIndex, MoveState moves) {
+    return new ReplicaState(
+        NODE, groupId, true, createRecord(1, MIDDLE, HIGH), moves.outgoing(), LOG, moves, restartIndex);
   }
 
   private static GroupState createState(MoveState moves, KeyRange... ranges) {
     GroupState initial = GroupState.INITIAL;
     return new GroupState(
         initial.formatVersion(),
-        createRecord(ranges),
+        createRecord(1, ranges),
         0,
         0,
         0,
@@ -167,9 +220,9 @@ class RestartRangesTest {
         0);
   }
 
-  private static EpochRecord createRecord(KeyRange... ranges) {
+  private static EpochRecord createRecord(int epoch, KeyRange... ranges) {
     return new EpochRecord(
-        1,
+        epoch,
         false,
         1,
         NODE,

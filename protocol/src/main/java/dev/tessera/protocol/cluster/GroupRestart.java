@@ -13,4 +13,7 @@ import java.util.List;
  * @param lostNodes the nodes whose IDs are revoked, by this restart or an earlier one
  */
 public record GroupRestart(
-    int firstEpoch, long lastTerm, List<NodeRef> survivors, List<NodeRef> lostNodes) {}
+    int firstEpoch, long lastTerm, List<NodeRef> survivors, List<NodeRef> lostNodes) {
+  /** More epoch changes than a group makes in hours of continuous failures. */
+  public static final int SKIPPED_EPOCH_COUNT = 1 << 20;
+}

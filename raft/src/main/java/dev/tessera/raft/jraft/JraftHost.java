@@ -184,6 +184,12 @@ public final class JraftHost implements RaftHost, LogRecovery {
   }
 
   @Override
+  public long findFirstIndexAfterTerm(String groupName, long term) {
+    VoterReset reset = findVoterReset(groupName);
+    return reset == null ? 0 : reset.findFirstIndexAfterTerm(term);
+  }
+
+  @Override
   public void resetVoters(String groupName, List<NodeRef> voters, long lastTerm) {
     VoterReset reset = findVoterReset(groupName);
     if (reset != null) {

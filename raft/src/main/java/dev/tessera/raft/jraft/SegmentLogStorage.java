@@ -26,6 +26,7 @@ final class SegmentLogStorage implements LogStorage {
   private final SegmentLog log;
   private final RecentEntries recentEntries = new RecentEntries();
   private final RecentConfigurations configurations = new RecentConfigurations();
+  private final TermBoundaries termBoundaries = new TermBoundaries();
   private final List<ConfigurationEntry> storedConfigurations = new ArrayList<>();
   private volatile long lastAppendNanos;
 
@@ -48,6 +49,7 @@ final class SegmentLogStorage implements LogStorage {
     LogEntry entry =
         V2Decoder.INSTANCE.decode(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(payload)));
     configurations.addEntry(entry);
+    termBoundaries.addEntry(entry.getId());
     if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
       Configuration previous =
           entry.getOldPeers() == null
@@ -72,6 +74,10 @@ final class SegmentLogStorage implements LogStorage {
 
   RecentConfigurations getConfigurations() {
     return configurations;
+  }
+
+  TermBoundaries getTermBoundaries() {
+    return termBoundaries;
   }
 
   SegmentLog getLog() {
@@ -141,6 +147,7 @@ final class SegmentLogStorage implements LogStorage {
       payloads.add(V2Encoder.INSTANCE.encode(entry));
     }
     entries.forEach(configurations::addEntry);
+    entries.forEach(entry -> termBoundaries.addEntry(entry.getId()));
     long startNanos = diskHealth.recordWriteStart();
     try {
       log.append(payloads);
@@ -163,12 +170,14 @@ final class SegmentLogStorage implements LogStorage {
   @Override
   public boolean truncateSuffix(long lastIndexKept) {
     configurations.removeEntriesAfter(lastIndexKept);
+    termBoundaries.removeEntriesAfter(lastIndexKept);
     return removeNewestEntries(() -> log.truncateSuffix(lastIndexKept));
   }
 
   @Override
   public boolean reset(long nextLogIndex) {
     configurations.removeEntriesAfter(0);
+    termBoundaries.removeEntriesAfter(0);
     return removeNewestEntries(() -> log.reset(nextLogIndex));
   }
 

@@ -41,6 +41,10 @@ final class VoterReset {
         logStorage.getLastAppendAgeMillis());
   }
 
+  long findFirstIndexAfterTerm(long term) {
+    return logStorage.getTermBoundaries().findFirstIndexAfterTerm(term);
+  }
+
   void requestReset(List<NodeRef> voters, long lastTerm) {
     pendingRequest.set(new Request(voters, lastTerm));
   }

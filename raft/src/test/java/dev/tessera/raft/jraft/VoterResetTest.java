@@ -52,6 +52,22 @@ class VoterResetTest {
   }
 
   @Test
+  void findsTheFirstIndexOfAResetAlsoAfterARestart() throws IOException {
+    long lastIndex = survivor.host.summarizeLog(TestNode.GROUP).lastIndex();
+    assertThat(survivor.host.findFirstIndexAfterTerm(TestNode.GROUP, lastTerm)).isZero();
+    requestReset();
+    group.writeKeys(10, 16);
+    assertThat(survivor.host.findFirstIndexAfterTerm(TestNode.GROUP, lastTerm))
+        .isEqualTo(lastIndex + 1);
+
+    group.restartNode(survivor);
+    group.writeKeys(10, 16);
+
+    assertThat(survivor.host.findFirstIndexAfterTerm(TestNode.GROUP, lastTerm))
+        .isEqualTo(lastIndex + 1);
+  }
+
+  @Test
   void doesNotResetAnUnverifiedDisk() throws IOException {
     coordinator.stop();
     group.restartNode(survivor);
