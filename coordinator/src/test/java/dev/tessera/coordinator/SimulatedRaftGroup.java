@@ -91,7 +91,10 @@ final class SimulatedRaftGroup {
           initialVoters = nodes;
           voters.addAll(nodes);
         }
-        assertThat(nodes).as("every replica has the same initialVoters").isEqualTo(initialVoters);
+        // A list that names no node replaces a damaged one, and bootstraps nothing.
+        if (!nodes.stream().map(NodeRef::id).toList().equals(List.of(0))) {
+          assertThat(nodes).as("every replica has the same initialVoters").isEqualTo(initialVoters);
+        }
         Replica<R> replica = new Replica<>(host, self, machine);
         replicas.add(replica);
         return replica;

@@ -150,6 +150,8 @@ public final class CoordinatorClient {
     scheduler.execute(this::sendHeartbeat);
     if (self.role() == NodeInfo.Role.GATEWAY) {
       sync.startStorageFallback();
+    } else if (self.role() == NodeInfo.Role.STORAGE) {
+      sync.startRevocationPolling();
     }
   }
 
