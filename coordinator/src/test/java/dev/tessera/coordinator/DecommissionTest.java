@@ -80,7 +80,9 @@ class DecommissionTest {
     cluster.execute(new Command.SetDraining(target.id(), true));
     network.waitUntil(
         10_000,
-        () -> cluster.getStatus().nodes().stream().noneMatch(node -> node.info().ref().equals(target)));
+        () ->
+            cluster.getStatus().nodes().stream()
+                .noneMatch(node -> node.info().ref().equals(target)));
   }
 
   @Test

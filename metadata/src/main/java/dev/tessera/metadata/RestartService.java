@@ -33,9 +33,13 @@ public final class RestartService {
 
   public void start(RpcServer server) {
     server.register(
-        RestartRpc.DESCRIBE_REPLICAS, node.scheduler(), _ -> completedFuture(describeReplicas(/* includesHistory= */ false)));
+        RestartRpc.DESCRIBE_REPLICAS,
+        node.scheduler(),
+        _ -> completedFuture(describeReplicas(/* includesHistory= */ false)));
     server.register(
-        RestartRpc.DESCRIBE_MOVE_HISTORIES, node.scheduler(), _ -> completedFuture(describeReplicas(/* includesHistory= */ true)));
+        RestartRpc.DESCRIBE_MOVE_HISTORIES,
+        node.scheduler(),
+        _ -> completedFuture(describeReplicas(/* includesHistory= */ true)));
     server.register(RestartRpc.READ_SETTINGS, node.scheduler(), this::readSettings);
     node.scheduler().scheduleRepeating(CHECK_PERIOD_MILLIS, this::resetVoters);
   }
@@ -74,7 +78,8 @@ public final class RestartService {
             GroupState state = replica.getState();
             // A sequence shows that the cluster uses version 3, also if this node's map is older.
             boolean includesMoves =
-                includesHistory || state.moves().sequence() > 0
+                includesHistory
+                    || state.moves().sequence() > 0
                     || node.clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);
             states.add(
                 new ReplicaState(
@@ -85,7 +90,7 @@ public final class RestartService {
                     state.moves().outgoing(),
                     log,
                     includesMoves ? state.moves() : null,
- includesHistory ? findRestartIndex(groupId) : 0));
+                    includesHistory ? findRestartIndex(groupId) : 0));
           }
         });
     return new RestartRpc.ReplicaStates(states);

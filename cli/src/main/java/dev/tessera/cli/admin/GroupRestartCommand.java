@@ -90,7 +90,10 @@ public final class GroupRestartCommand extends AdminCommand {
     RestartPlan plan = RestartPlan.of(status.map().groups(), liveNodes, replicas);
     plan.checkWireVersions(
         status.map().groups(),
-        status.nodes().stream().map(NodeStatus::info).filter(node -> liveNodes.contains(node.ref())).toList(),
+        status.nodes().stream()
+            .map(NodeStatus::info)
+            .filter(node -> liveNodes.contains(node.ref()))
+            .toList(),
         replicas);
     return plan;
   }

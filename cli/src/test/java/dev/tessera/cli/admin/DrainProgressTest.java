@@ -67,7 +67,9 @@ class DrainProgressTest {
 
   @Test
   void advisesToKeepTheDirectoryOfANodeThatIsDown() {
-    assertThat(getProgress(FORMED_MAP, LEADER_REPORTS, createNode(TARGET, NodeHealth.DOWN, 0)).message())
+    assertThat(
+            getProgress(FORMED_MAP, LEADER_REPORTS, createNode(TARGET, NodeHealth.DOWN, 0))
+                .message())
         .contains("may not have handed over its blobs");
   }
 

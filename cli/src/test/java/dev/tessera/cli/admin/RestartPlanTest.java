@@ -101,7 +101,15 @@ class RestartPlanTest {
   private static List<NodeInfo> createNodes(int maxWireVersion) {
     return List.of(
         new NodeInfo(
-            FIRST, "storage-1", NodeInfo.Role.STORAGE, "a", "", true, false, false, maxWireVersion));
+            FIRST,
+            "storage-1",
+            NodeInfo.Role.STORAGE,
+            "a",
+            "",
+            true,
+            false,
+            false,
+            maxWireVersion));
   }
 
   private static RestartPlan createPlan(Set<NodeRef> liveNodes, ReplicaState... replicas) {

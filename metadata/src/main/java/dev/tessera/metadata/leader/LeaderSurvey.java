@@ -37,7 +37,9 @@ final class LeaderSurvey {
                 .map(address ->
                     term.call(
                         address,
-upgradedAddresses.contains(address) ? RestartRpc.DESCRIBE_MOVE_HISTORIES : RestartRpc.DESCRIBE_REPLICAS,
+                        upgradedAddresses.contains(address)
+                            ? RestartRpc.DESCRIBE_MOVE_HISTORIES
+                            : RestartRpc.DESCRIBE_REPLICAS,
                         Empty.INSTANCE,
                         SURVEY_TIMEOUT_MILLIS))
                 .toList())

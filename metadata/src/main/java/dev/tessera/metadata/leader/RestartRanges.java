@@ -23,7 +23,8 @@ import java.util.stream.Stream;
 /**
  * Gives every key exactly one owner again, after a restarted group has lost range moves. Of several
  * claims on a range the latest wins, which every restarting group computes alike. If their order is
- * unknown, the groups wait and erase nothing. The restarting group with the lowest ID takes what nobody claims, unless another has imported rows of it.
+ * unknown, the groups wait and erase nothing. The restarting group with the lowest ID takes what
+ * nobody claims, unless another has imported rows of it.
  */
 final class RestartRanges {
   /** The ownership of a group that has lost nothing, or has finished its restart. */
@@ -41,7 +42,8 @@ final class RestartRanges {
    * @param origin the owner, or the source of the handoff
    * @param sequence 0 if the range has moved only before wire version 3
    */
-  private record Claim(int groupId, KeyRange range, long sequence, boolean isHandOff, Report origin) {}
+  private record Claim(
+      int groupId, KeyRange range, long sequence, boolean isHandOff, Report origin) {}
 
   /** One group, as its leader has reported it. */
   private record Report(
@@ -116,7 +118,11 @@ final class RestartRanges {
       if (destination == null
           || destination.moves.isImporting(id)
           || !destination.moves.hasSeen(id)) {
-        claims.add(new Claim(move.destinationGroupId(), move.range(), move.sequence(), true, report));
+        // An intact destination has not adopted the range yet, so no later owner exists.
+        boolean isCurrent =
+            destination == null || (!destination.restarting && destination.moves.isImporting(id));
+        long moveSequence = move.sequence() == 0 && isCurrent ? CURRENT_SEQUENCE : move.sequence();
+        claims.add(new Claim(move.destinationGroupId(), move.range(), moveSequence, true, report));
       }
     }
   }
@@ -232,7 +238,8 @@ final class RestartRanges {
           RpcException.Code.UNAVAILABLE,
           "The restart waits for an epoch of groupId=" + group.id() + " to compare ranges");
     }
-    return new Report(group.id(), restarting, leader.record(), getMoves(leader), leader.restartIndex());
+    return new Report(
+        group.id(), restarting, leader.record(), getMoves(leader), leader.restartIndex());
   }
 
   private static MoveState getMoves(ReplicaState leader) {

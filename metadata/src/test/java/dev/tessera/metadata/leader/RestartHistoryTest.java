@@ -65,7 +65,6 @@ class RestartHistoryTest {
     hasSequences = false;
     long finishedCount =
         IntStream.range(0, SEED_COUNT).filter(seed -> runHistory(seed, GROUP_COUNT)).count();
-    System.out.println("FINISHED " + finishedCount);
     assertThat(finishedCount).isGreaterThan(SEED_COUNT / 2);
   }
 
@@ -169,7 +168,8 @@ class RestartHistoryTest {
       source.apply(new GroupCommand.FinishMove(move.number()));
     } else if (move.phase() == MoveState.Phase.HANDED_OFF) {
       destination.changeEpoch(
-          new RangeChange.Adopt(id, 0, List.of(), hasSequences ? source.getMoves().sequence() + 1 : 0));
+          new RangeChange.Adopt(
+              id, 0, List.of(), hasSequences ? source.getMoves().sequence() + 1 : 0));
     } else {
       destination.apply(new GroupCommand.AbortImport(id));
     }

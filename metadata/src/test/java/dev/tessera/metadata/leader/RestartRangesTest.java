@@ -105,7 +105,10 @@ class RestartRangesTest {
 
   @Test
   void keepsARangeThatTheOtherGroupHasOwnedFromItsStart() {
-    assertThat(decideRanges(createState(HAS_IMPORTED, LOW, MIDDLE), true, createSurvivor(1, 20, NO_MOVES)).ranges())
+    assertThat(
+            decideRanges(
+                    createState(HAS_IMPORTED, LOW, MIDDLE), true, createSurvivor(1, 20, NO_MOVES))
+                .ranges())
         .containsExactly(LOW, MIDDLE);
   }
 
@@ -177,7 +180,9 @@ class RestartRangesTest {
   private static Replace decideRanges(GroupState state, boolean otherRestarts, ReplicaState other) {
     GroupPlacement placement = createPlacement(other.groupId());
     if (otherRestarts) {
-      placement = placement.withRestart(new GroupRestart(3 * GroupRestart.SKIPPED_EPOCH_COUNT, 1, List.of(NODE), List.of()));
+      placement =
+          placement.withRestart(
+              new GroupRestart(3 * GroupRestart.SKIPPED_EPOCH_COUNT, 1, List.of(NODE), List.of()));
     }
     return RestartRanges.decideRanges(
         GROUP_ID,
@@ -197,13 +202,19 @@ class RestartRangesTest {
 
   private static ReplicaState createLeader(
       int groupId, MoveState.Outgoing move, KeyRange... ranges) {
-    return new ReplicaState(
-        NODE, groupId, true, createRecord(1, ranges), move, LOG);
+    return new ReplicaState(NODE, groupId, true, createRecord(1, ranges), move, LOG);
   }
 
   private static ReplicaState createSurvivor(int groupId, long restartIndex, MoveState moves) {
     return new ReplicaState(
-        NODE, groupId, true, createRecord(1, MIDDLE, HIGH), moves.outgoing(), LOG, moves, restartIndex);
+        NODE,
+        groupId,
+        true,
+        createRecord(1, MIDDLE, HIGH),
+        moves.outgoing(),
+        LOG,
+        moves,
+        restartIndex);
   }
 
   private static GroupState createState(MoveState moves, KeyRange... ranges) {

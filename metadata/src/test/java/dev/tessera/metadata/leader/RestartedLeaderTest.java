@@ -188,7 +188,8 @@ class RestartedLeaderTest {
                         machine.getState().record(),
                         null,
                         log,
-                        machine.getState().moves(), 0),
+                        machine.getState().moves(),
+                        0),
                     new ReplicaState(NODE, 2, true, record, null, log, otherMoves, 0)));
       } else if (request instanceof RestartRpc.SettingsRequest read) {
         response = SettingsRows.readPage(otherGroup.store, read.range());
