@@ -28,7 +28,6 @@ public final class RepairService {
 
   private final Peers peers;
   private final BlobStore store;
-  private final Leases leases;
   private final MissedWrites missedWrites;
   private final SyncSchedule schedule;
   private final BlobCopier copier;
@@ -48,7 +47,6 @@ public final class RepairService {
       MeterRegistry metrics) {
     this.peers = peers;
     this.store = store;
-    this.leases = leases;
     this.missedWrites = missedWrites;
     schedule = new SyncSchedule(peers);
     copier = new BlobCopier(peers, store, bytesPerSecond, metrics);

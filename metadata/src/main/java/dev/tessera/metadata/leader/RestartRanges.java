@@ -146,7 +146,7 @@ final class RestartRanges {
   }
 
   private static boolean isLater(Claim claim, Claim other) {
-    return claim.sequence > 0 || other.sequence > 0
+    return (claim.sequence > 0 || other.sequence > 0)
         ? CLAIM_ORDER.compare(claim, other) > 0
         : hasLaterHistory(claim, other) && !hasLaterHistory(other, claim);
   }
