@@ -1,9 +1,10 @@
 package dev.tessera.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
-import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.s3.server.ServerSettings;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class ConnectionLimitTest extends GatewayFixture {
@@ -20,7 +21,6 @@ class ConnectionLimitTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedFailure("A client that trickles a body keeps its connection at the limit")
   void admitsANewClientWhileAnotherTricklesAnUnsignedForm() throws Exception {
     try (RawConnection trickling = new RawConnection(address)) {
       trickling
@@ -34,6 +34,31 @@ class ConnectionLimitTest extends GatewayFixture {
         outcome = getOutcome(sign("GET", "/photos", ""));
       }
       assertThat(outcome).isEqualTo("200");
+    }
+  }
+
+  @Test
+  void evictsASignedUploadOnlyOnceItHasStalled() throws Exception {
+    String request = sign("PUT", "/photos/key", "x".repeat(1 << 20), "Expect", "100-continue");
+    try (RawConnection uploading = new RawConnection(address)) {
+      uploading.send(request.substring(0, request.indexOf("\r\n\r\n") + 4)).receiveHead();
+      // 12 s exceed the stall timeout, and send less than the gateway reads at once.
+      for (int count = 0; count < 24; count++) {
+        uploading.send("x".repeat(2 << 10));
+        Thread.sleep(RETRY_DELAY_MILLIS);
+        assertThat(getOutcome(sign("GET", "/photos", ""))).isEqualTo("503 SlowDown");
+      }
+
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .pollInterval(Duration.ofMillis(RETRY_DELAY_MILLIS))
+          .until(() -> {
+            uploading.send("x");
+            return getOutcome(sign("GET", "/photos", "")).equals("200");
+          });
+
+      assertThat(uploading.countRemainingBytes()).isZero();
+      assertThat(metadata.objects).isEmpty();
     }
   }
 }

@@ -62,7 +62,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Supplier<LoopState> loopSelector;
   private final ListenerState listener;
   private final long idleTimeoutMillis;
-  private final boolean admitted;
+  private final @Nullable ConnectionSlot slot;
   private final RequestDecoder decoder = new RequestDecoder(this::isReadyForInput);
   private LoopState loop;
   private @Nullable Exchange exchange;
@@ -76,21 +76,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean malformed;
   private int idleCheckCount;
 
-  /** A connection that is not {@code admitted} responds to its first request with 503. */
+  /** A connection without a {@code slot} responds to its first request with 503. */
   Connection(
       Channel channel,
       LoopState loop,
       Supplier<LoopState> loopSelector,
       ListenerState listener,
       long idleTimeoutMillis,
-      boolean admitted) {
+      @Nullable ConnectionSlot slot) {
     this.channel = channel;
     this.probe = new ClientProbe(channel);
     this.loop = loop;
     this.loopSelector = loopSelector;
     this.listener = listener;
     this.idleTimeoutMillis = idleTimeoutMillis;
-    this.admitted = admitted;
+    this.slot = slot;
   }
 
   @Override
@@ -99,7 +99,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void startTimeoutChecks() {
-    long periodMillis = (admitted ? idleTimeoutMillis : LINGER_MILLIS) / TIMEOUT_CHECKS_PER_PERIOD;
+    long periodMillis =
+        (slot != null ? idleTimeoutMillis : LINGER_MILLIS) / TIMEOUT_CHECKS_PER_PERIOD;
     timeoutCheck =
         channel
             .eventLoop()
@@ -158,7 +159,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   boolean isConnected() {
-    return channel.isActive() && !listener.revoked;
+    return channel.isActive() && !listener.revoked && (slot == null || !slot.isEvicted());
+  }
+
+  void recordAuthentication() {
+    if (slot != null) {
+      slot.recordAuthentication();
+    }
+  }
+
+  /** The first context skips the TLS handler, which would keep the socket for up to 3 s. */
+  void closeImmediately() {
+    if (channel.isOpen()) {
+      channel.pipeline().firstContext().close();
+    }
   }
 
   ClientProbe getProbe() {
@@ -183,6 +197,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void updateReading() {
     if (decoder.isSuspended() && isReadyForInput()) {
       decoder.resumeDecoding(channel);
+    }
+    if (slot != null && exchange != null) {
+      slot.setReceiving(exchange.getBody().isWaitingForClient());
     }
     boolean shouldRead =
         !decoder.isSuspended() && (exchange == null || !exchange.getBody().isQueueFull());
@@ -214,7 +231,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     probe.cancelProbe();
     current.keepAlive =
         bodyCanBeDiscarded
-            && admitted
+            && slot != null
             && !malformed
             && !probe.hasSentInterimResponse()
             && !listener.draining
@@ -306,6 +323,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void finishResponse(Exchange current, boolean success) {
     writing = false;
     current.responseWritten = true;
+    if (slot != null) {
+      slot.finishResponse();
+    }
     if (success) {
       probe.finishResponse();
     }
@@ -414,7 +434,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private @Nullable S3Exception findRejection(HttpRequest request) {
     S3Exception framingError = RequestDecoder.findFramingError(request);
-    return admitted || framingError != null
+    return slot != null || framingError != null
         ? framingError
         : S3Error.SLOW_DOWN.withMessage("The server has reached its connection limit.");
   }
@@ -428,7 +448,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
       body.abortReads(S3Error.INCOMPLETE_BODY.withMessage("The HTTP chunk framing is malformed."));
       return;
     }
-    body.addContent(content.content(), content instanceof LastHttpContent);
+    boolean isLast = content instanceof LastHttpContent;
+    if (slot != null && body.isWaitingForClient()) {
+      slot.addReceivedBytes(content.content().readableBytes());
+      // A write may commit as soon as its body is complete.
+      slot.setReceiving(!isLast);
+    }
+    body.addContent(content.content(), isLast);
     if (body.isReceived() && current.responseWritten) {
       finishExchange(current);
     }

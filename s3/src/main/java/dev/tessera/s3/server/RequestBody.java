@@ -55,8 +55,12 @@ public final class RequestBody implements ByteSource {
     this.continueExpected = HttpUtil.is100ContinueExpected(request);
   }
 
-  /** Selects the framing. Call it before the first read. */
+  /**
+   * Records that the request's signature is valid, and selects the framing. For a signed body, call
+   * it before the first read.
+   */
   public void setSigning(PayloadSigning signing) {
+    connection.recordAuthentication();
     String decodedLength = request.headers().get(AmzHeaders.DECODED_CONTENT_LENGTH, "");
     if (signing.chunked()) {
       length = Decimals.parse(decodedLength);

@@ -20,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -56,6 +57,8 @@ public final class S3Server implements AutoCloseable {
   private final LoopBalancer balancer;
   private final Future<?> balancing;
   private final ChannelGroup connections;
+  private final ConnectionLimiter limiter;
+  private final Semaphore rejectionPermits = new Semaphore(MAX_REJECTED_CONNECTIONS);
   private final @Nullable CertificateLoader certificates;
   private final InetSocketAddress address;
   private volatile ListenerState listenerState = new ListenerState();
@@ -81,6 +84,9 @@ public final class S3Server implements AutoCloseable {
     this.channelType = channelType;
     this.acceptorLoop = loops.next();
     this.connections = new DefaultChannelGroup(acceptorLoop);
+    this.limiter =
+        new ConnectionLimiter(
+            settings.maxConnections(), () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     this.certificates = settings.tls() == null ? null : new CertificateLoader(settings.tls());
     for (EventExecutor loop : loops) {
       EventLoop eventLoop = (EventLoop) loop;
@@ -223,8 +229,12 @@ public final class S3Server implements AutoCloseable {
   }
 
   private void initializeConnection(Channel channel, ListenerState state) {
-    int excess = connections.size() + 1 - settings.maxConnections();
-    if (excess > MAX_REJECTED_CONNECTIONS) {
+    ConnectionSlot slot = limiter.tryAcquireSlot(() -> evictConnection(channel));
+    if (slot != null) {
+      channel.closeFuture().addListener(_ -> slot.release());
+    } else if (rejectionPermits.tryAcquire()) {
+      channel.closeFuture().addListener(_ -> rejectionPermits.release());
+    } else {
       channel.close();
       return;
     }
@@ -245,12 +255,24 @@ public final class S3Server implements AutoCloseable {
             () -> loopStates.get(balancer.selectLoop(loop.index, hash)),
             state,
             settings.idleTimeoutMillis(),
-            excess <= 0);
+            slot);
     channel.pipeline().addLast(connection.getDecoder(), connection);
     connections.add(channel);
     if (state.revoked) {
       channel.close();
     }
+  }
+
+  /** The task runs after the channel's initialization, which may still be in progress. */
+  private static void evictConnection(Channel channel) {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          Connection connection = channel.pipeline().get(Connection.class);
+          if (connection != null) {
+            connection.runOnLoop(connection::closeImmediately);
+          }
+        });
   }
 
   private static CompletableFuture<Boolean> toFuture(Future<?> future) {

@@ -67,7 +67,7 @@ class ConnectionMoveTest {
                             () -> states.get(ThreadLocalRandom.current().nextInt(states.size())),
                             new ListenerState(),
                             60_000,
-                            true);
+                            new ConnectionLimiter(1, () -> 0).tryAcquireSlot(channel::close));
                     channel.pipeline().addLast(connection.getDecoder(), connection);
                     accepted.complete(channel);
                   }

@@ -1,0 +1,121 @@
+package dev.tessera.s3.server;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's share of the connection limit, and the progress that protects it from eviction.
+ * Only requests with a valid signature make progress. Thread-safe.
+ */
+final class ConnectionSlot {
+  /** An authenticated connection can be evicted after its client has made no progress this long. */
+  static final long STALL_TIMEOUT_MILLIS = 10_000;
+
+  /** Fewer body bytes are no progress. */
+  static final int MIN_PROGRESS_BYTES = 8 << 10;
+
+  /** A connection that can be evicted. */
+  record Stall(ConnectionSlot slot, boolean hasRequest, long startMillis) {}
+
+  private enum State {
+    UNAUTHENTICATED,
+    /** The server processes an authenticated request, or sends its response. */
+    SERVING,
+    /** The server waits for the body of an authenticated request. */
+    RECEIVING,
+    /** The last authenticated request has ended. */
+    IDLE,
+    EVICTED
+  }
+
+  private final ConnectionLimiter limiter;
+  private final Runnable evictionListener;
+  private volatile State state = State.UNAUTHENTICATED;
+  private long progressMillis;
+  private long bytesSinceProgress;
+
+  ConnectionSlot(ConnectionLimiter limiter, Runnable evictionListener) {
+    this.limiter = limiter;
+    this.evictionListener = evictionListener;
+    progressMillis = limiter.getMillis();
+  }
+
+  void recordAuthentication() {
+    State previous;
+    synchronized (this) {
+      previous = state;
+      if (previous != State.EVICTED) {
+        state = State.SERVING;
+      }
+    }
+    // The limiter locks itself before a slot.
+    if (previous == State.UNAUTHENTICATED) {
+      limiter.recordAuthentication(this);
+    }
+  }
+
+  /** Sets whether the server waits for body bytes. Only that time counts against the client. */
+  synchronized void setReceiving(boolean isReceiving) {
+    if (isReceiving && state == State.SERVING) {
+      state = State.RECEIVING;
+      recordProgress();
+    } else if (!isReceiving && state == State.RECEIVING) {
+      state = State.SERVING;
+    }
+  }
+
+  synchronized void addReceivedBytes(int byteCount) {
+    bytesSinceProgress += byteCount;
+    if (state == State.RECEIVING && bytesSinceProgress >= MIN_PROGRESS_BYTES) {
+      recordProgress();
+    }
+  }
+
+  synchronized void finishResponse() {
+    if (state == State.SERVING || state == State.RECEIVING) {
+      state = State.IDLE;
+      recordProgress();
+    }
+  }
+
+  private void recordProgress() {
+    progressMillis = limiter.getMillis();
+    bytesSinceProgress = 0;
+  }
+
+  boolean isEvicted() {
+    return state == State.EVICTED;
+  }
+
+  synchronized @Nullable Stall findStall() {
+    return (state == State.IDLE || state == State.RECEIVING) && hasWaited(STALL_TIMEOUT_MILLIS)
+        ? new Stall(this, state == State.RECEIVING, progressMillis)
+        : null;
+  }
+
+  synchronized boolean evictIfStalled() {
+    return evictIf(findStall() != null);
+  }
+
+  synchronized boolean evictIfUnauthenticated(long timeoutMillis) {
+    return evictIf(state == State.UNAUTHENTICATED && hasWaited(timeoutMillis));
+  }
+
+  private boolean hasWaited(long durationMillis) {
+    return limiter.getMillis() - progressMillis >= durationMillis;
+  }
+
+  private boolean evictIf(boolean condition) {
+    if (condition) {
+      state = State.EVICTED;
+    }
+    return condition;
+  }
+
+  void notifyEviction() {
+    evictionListener.run();
+  }
+
+  void release() {
+    limiter.releaseSlot(this);
+  }
+}
