@@ -2,6 +2,7 @@ package dev.tessera.blob;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.function.LongSupplier;
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.node.Workers;
@@ -98,6 +99,11 @@ public final class BlobService implements AutoCloseable {
     service.startCollection(server);
     service.startMaintenance();
     return service;
+  }
+
+  /** See {@link DiskSpace#setMetadataCompactionBytes}. */
+  public void setMetadataCompactionBytes(LongSupplier supplier) {
+    store.getSpace().setMetadataCompactionBytes(supplier);
   }
 
   private BlobService(Peers peers, BlobStore store, BlobSettings settings, MeterRegistry metrics) {

@@ -167,6 +167,7 @@ public final class StorageNode extends NodeCommand {
             coordinator::getMap,
             blobOptions.createSettings(cacheBytes),
             node.getMeters());
+    blobs.setMetadataCompactionBytes(disk.raftHost()::getCompactionBytes);
     coordinator.reportBlobs(blobs::getReport);
     if (onlyService == Service.BLOBS) {
       // No metadata log measures this disk.

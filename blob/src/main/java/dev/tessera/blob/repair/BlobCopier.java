@@ -29,6 +29,10 @@ final class BlobCopier {
     final Set<BlobRef> missingBlobs = new HashSet<>();
 
     final List<BlobRef> deletedBlobs = new ArrayList<>();
+
+    /** The peer has intact copies of these, for which this node has no room. */
+    final List<BlobRef> unstoredBlobs = new ArrayList<>();
+
     boolean diskFull;
 
     /** Returns whether each blob is now durable here or deleted at the peer. */
@@ -110,8 +114,10 @@ final class BlobCopier {
         outcome.missingBlobs.add(range.blob());
       }
     }
-    if (!entries.isEmpty() && !store.getCopyLog().appendEntries(entries).join()) {
+    if (!entries.isEmpty()
+        && !(store.getSpace().hasRoomForRepair() && store.getCopyLog().appendEntries(entries).join())) {
       outcome.diskFull = true;
+      entries.forEach(entry -> outcome.unstoredBlobs.add(entry.blob()));
     } else {
       byteCounter.increment((double) byteCount);
     }

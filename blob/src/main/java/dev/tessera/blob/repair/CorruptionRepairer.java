@@ -1,5 +1,7 @@
 package dev.tessera.blob.repair;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.store.BatchKey;
@@ -86,7 +88,9 @@ final class CorruptionRepairer {
     // This node is a source too: its read error may have passed, or its file been restored.
     List<NodeRef> sources = new ArrayList<>(peers.listPeers(volume));
     sources.add(peers.self());
-    sources.sort(Comparator.comparing(node -> !liveNodes.contains(node)));
+    sources.sort(
+        Comparator.comparing((NodeRef node) -> !liveNodes.contains(node))
+            .thenComparing(node -> !volume.listTarget().contains(node)));
     for (NodeRef source : sources) {
       if (locations.isEmpty() || unavailableNodes.contains(source)) {
         continue;
@@ -95,6 +99,14 @@ final class CorruptionRepairer {
         BlobCopier.Result result =
             copier.copyBlobs(source, List.copyOf(locations.keySet()), locations);
         store.getIndex().deleteBlobs(result.deletedBlobs, leases::isRetained);
+        // A full node that is leaving needs no copy, and its corrupt records would block the move.
+        if (volume.listOutgoing().contains(peers.self()) && volume.listTarget().contains(source)) {
+          records.discardRecords(
+              result.unstoredBlobs.stream()
+                  .map(blob -> new LocatedBlob(blob, requireNonNull(locations.get(blob))))
+                  .toList(),
+              volume.membershipVersion());
+        }
         locations.keySet().retainAll(result.missingBlobs);
       } catch (RpcException failure) {
         LOG.debug("Cannot repair blobs from node={}: {}", source, failure.getMessage());

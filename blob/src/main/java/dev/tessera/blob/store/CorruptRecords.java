@@ -122,6 +122,25 @@ public final class CorruptRecords {
     countCorruptions(marked);
   }
 
+  /**
+   * Removes those of {@code records} to which the index still points, without a tombstone, unless
+   * their volume's membership has changed from {@code membershipVersion}.
+   */
+  public void discardRecords(List<LocatedBlob> records, int membershipVersion) {
+    for (LocatedBlob record : records) {
+      index.updateRows(
+          List.of(BatchKey.of(record.blob())),
+          (update, key) -> {
+            BatchRow row = update.editRow(key);
+            int slot = record.blob().getSlot();
+            if (index.getVolume(key.volumeId()).membershipVersion() == membershipVersion
+                && record.location().equals(row.getLocation(slot))) {
+              update.setLocation(key, row, slot, null);
+            }
+          });
+    }
+  }
+
   private static boolean isAbsent(BatchRow row, BlobRef blob) {
     return row.getLocation(blob.getSlot()) == null && !row.isDeleted(blob.getSlot());
   }

@@ -1,5 +1,6 @@
 package dev.tessera.blob.store;
 
+import java.util.function.LongSupplier;
 import java.io.IOException;
 
 /**
@@ -19,6 +20,7 @@ public final class DiskSpace {
   private final long maxDiskBytes;
   private final long capacityBytes;
   private final long reserveBytes;
+  private volatile LongSupplier metadataCompactionBytes = () -> 0;
   private volatile long usableBytes;
   private volatile boolean full;
 
@@ -31,6 +33,11 @@ public final class DiskSpace {
     reserveBytes =
         Math.clamp(totalBytes / 100 * RESERVE_PERCENT, MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
     refreshUsableBytes();
+  }
+
+  /** Sets the room that the metadata on this disk needs for its compactions, and no blob takes. */
+  public void setMetadataCompactionBytes(LongSupplier supplier) {
+    metadataCompactionBytes = supplier;
   }
 
   /** Asks the file system, which other programs may fill or empty at any time. */
@@ -62,7 +69,17 @@ public final class DiskSpace {
     return usableBytes > reserveBytes / 4;
   }
 
+  /**
+   * Returns whether a corrupt or absent record may be replaced. Unlike a compaction, that may free
+   * nothing.
+   */
+  public boolean hasRoomForRepair() {
+    return hasRoomForCompaction()
+        && usableBytes - metadataCompactionBytes.getAsLong() > MIN_RESERVE_BYTES / 4;
+  }
+
   private long computeFreeBytes() {
-    return Math.min(usableBytes - reserveBytes, maxDiskBytes - index.getDiskBytes());
+    long keptBytes = Math.max(reserveBytes, MIN_RESERVE_BYTES + metadataCompactionBytes.getAsLong());
+    return Math.min(usableBytes - keptBytes, maxDiskBytes - index.getDiskBytes());
   }
 }

@@ -115,8 +115,15 @@ final class GroupPlanner {
               ? hasChangeCapacity(others)
               : status.voters().containsAll(NodePool.toRefs(others))
                   && !status.voters().contains(outgoing.info().ref());
+      if (!allowed) {
+        continue;
+      }
       ObservedNode incoming =
-          allowed ? pool.findLeastLoaded(node -> canJoin(node, outgoing, others)) : null;
+          pool.findLeastLoaded(node -> canJoin(node, outgoing, others) && hasRoom(node, group));
+      if (incoming == null) {
+        // A node that takes no more blobs may have room for metadata. If not, its copy waits.
+        incoming = pool.findLeastLoaded(node -> canJoin(node, outgoing, others));
+      }
       if (incoming != null) {
         replaceReplica(group, outgoing, incoming);
         return;
@@ -133,6 +140,7 @@ final class GroupPlanner {
     for (ObservedNode outgoing : replicas) {
       for (ObservedNode incoming : view.getNodes(cell)) {
         if (!cell.contains(outgoing.info().ref())
+            && hasRoom(incoming, group)
             && canJoin(incoming, outgoing, NodePool.copyWithout(replicas, outgoing))) {
           replaceReplica(group, outgoing, incoming);
           return;
@@ -150,7 +158,7 @@ final class GroupPlanner {
       if (replicas.stream().allMatch(ObservedNode::isAvailable) && hasChangeCapacity(replicas)) {
         List<ObservedNode> others = NodePool.copyWithout(replicas, source);
         ObservedNode incoming =
-            pool.findMoveTarget(source, 1, node -> canJoin(node, source, others));
+            pool.findMoveTarget(source, 1, node -> canJoin(node, source, others) && hasRoom(node, group));
         if (incoming != null) {
           replaceReplica(group, source, incoming);
           return;
@@ -180,6 +188,13 @@ final class GroupPlanner {
     return node.getId() != outgoing.getId()
         && NodePool.isInOtherZone(node, others)
         && hasChangeCapacity(List.of(node));
+  }
+
+  /** Returns whether all copies that {@code node} may make at a time would leave its reserve. */
+  private boolean hasRoom(ObservedNode node, GroupPlacement group) {
+    GroupStatus status = view.findLeaderReport(group.id());
+    return node.report().blobs() == null
+        || node.getFreeBytes() > MAX_CHANGES_PER_NODE * (status == null ? 0 : status.sizeBytes());
   }
 
   private void replaceReplica(GroupPlacement group, ObservedNode outgoing, ObservedNode incoming) {

@@ -130,6 +130,18 @@ class PlacementPlannerTest extends PlannerFixture {
   }
 
   @Test
+  void balancesNoGroupOntoAFullNode() {
+    formCluster(3, 3);
+    int fullId = cluster.addNode(Role.STORAGE, "zone0");
+    cluster.storage.capacities.put(fullId, 0L);
+    cluster.runUntilSteady();
+
+    assertThat(cluster.getMap().groups())
+        .flatExtracting(GroupPlacement::replicas)
+        .noneMatch(replica -> replica.id() == fullId);
+  }
+
+  @Test
   void balancesInProportionToCapacity() {
     formCluster(3, 3);
     cluster.storage.capacities.put(

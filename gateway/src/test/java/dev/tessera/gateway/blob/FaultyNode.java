@@ -34,6 +34,7 @@ final class FaultyNode {
   volatile MeterRegistry metrics;
   volatile long syncDelayMillis;
   volatile boolean diskFull;
+  volatile long metadataCompactionBytes;
 
   /** Opening a segment for reads blocks until this completes. */
   volatile CompletableFuture<?> readPermit = completedFuture(null);
@@ -69,6 +70,7 @@ final class FaultyNode {
             new PausableServer(),
             cluster.settings,
             metrics);
+    service.setMetadataCompactionBytes(() -> metadataCompactionBytes);
   }
 
   void stop() {

@@ -1,5 +1,6 @@
 package dev.tessera.raft.jraft;
 
+import java.util.function.Predicate;
 import dev.tessera.disk.WriteStalls;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -41,6 +42,7 @@ final class DiskHealth {
   private final long reserveBytes;
   private final Map<String, Long> tableBytesByGroup = new ConcurrentHashMap<>();
   private volatile long suspectedUntilNanos = System.nanoTime();
+  private volatile long sampledFreeBytes;
   private volatile boolean full;
 
   DiskHealth(Path directory, long minFreeBytes, MeterRegistry meters) throws IOException {
@@ -49,6 +51,7 @@ final class DiskHealth {
     this.minFreeBytes = minFreeBytes;
     reserveBytes =
         Math.min(fileSystem.getTotalSpace() / 1000 * RESERVE_PER_MILLE, MAX_RESERVE_BYTES);
+    sampledFreeBytes = fileSystem.getUsableSpace();
   }
 
   /** Returns the argument for {@link #recordWriteEnd}. */
@@ -82,13 +85,38 @@ final class DiskHealth {
   }
 
   void sampleFreeSpace() throws IOException {
-    full = isFull(fileSystem.getUsableSpace());
+    sampledFreeBytes = fileSystem.getUsableSpace();
+    full = isFull(sampledFreeBytes);
   }
 
   boolean isFull(long freeBytes) {
-    long tableBytes = tableBytesByGroup.values().stream().mapToLong(Long::longValue).sum();
-    long compactionBytes = Math.min(COMPACTION_COPY_COUNT * tableBytes, MAX_COMPACTION_BYTES);
-    return freeBytes < reserveBytes || freeBytes - compactionBytes < minFreeBytes;
+    return freeBytes < reserveBytes || freeBytes - getCompactionBytes() < minFreeBytes;
+  }
+
+  /** Returns the room that the compactions of all stores need. */
+  long getCompactionBytes() {
+    return computeCompactionBytes(_ -> true);
+  }
+
+  /**
+   * Returns whether a replica may continue to download a snapshot. It may use its own room for
+   * compactions and half of {@code minFreeBytes}, so it can catch up on a disk that is just full.
+   */
+  boolean hasRoomForSnapshot(String groupName) {
+    return hasRoomForSnapshot(groupName, sampledFreeBytes);
+  }
+
+  boolean hasRoomForSnapshot(String groupName, long freeBytes) {
+    return freeBytes - computeCompactionBytes(name -> !name.equals(groupName)) >= minFreeBytes / 2;
+  }
+
+  private long computeCompactionBytes(Predicate<String> includesGroup) {
+    long tableBytes =
+        tableBytesByGroup.entrySet().stream()
+            .filter(entry -> includesGroup.test(entry.getKey()))
+            .mapToLong(Map.Entry::getValue)
+            .sum();
+    return Math.min(COMPACTION_COPY_COUNT * tableBytes, MAX_COMPACTION_BYTES);
   }
 
   Condition getCondition() {

@@ -202,6 +202,11 @@ public final class JraftHost implements RaftHost, LogRecovery {
     return replica == null ? null : replica.findVoterReset();
   }
 
+  /** Returns the free space that the stores' compactions need. Callable from any thread. */
+  public long getCompactionBytes() {
+    return resources.diskHealth().getCompactionBytes();
+  }
+
   /** Returns whether the disk is persistently slow. Callable from any thread. */
   public boolean isDiskSlow() {
     return resources.diskHealth().isPersistentlySlow();

@@ -71,7 +71,14 @@ final class OutboundTransport {
         minTimeoutMillis + host.client().getFailureDetector().getStarvationMarginMillis();
     // Encode now: JRaft recycles the request's buffer.
     Supplier<CompletableFuture<Message>> call;
-    if (request instanceof GetFileRequest) {
+    if (request instanceof GetFileRequest && !host.diskHealth().hasRoomForSnapshot(node.getGroupId())) {
+      call =
+          () ->
+              CompletableFuture.failedFuture(
+                  new RpcException(
+                      RpcException.Code.UNAVAILABLE,
+                      "The disk has no room for a snapshot of group=" + node.getGroupId()));
+    } else if (request instanceof GetFileRequest) {
       Envelope.Payload payload = Envelope.Payload.of(request);
       call =
           () ->

@@ -27,4 +27,14 @@ class DiskHealthTest {
     health.recordTableBytes("first", 500 * GIB);
     assertThat(health.isFull(MIN_FREE_BYTES + 8 * GIB)).isFalse();
   }
+
+  @Test
+  void snapshotLeavesRoomForTheCompactionOfOtherStores(@TempDir Path directory) throws IOException {
+    DiskHealth health = new DiskHealth(directory, MIN_FREE_BYTES, new SimpleMeterRegistry());
+    health.recordTableBytes("first", GIB);
+
+    assertThat(health.hasRoomForSnapshot("new", MIN_FREE_BYTES / 2 + 2 * GIB - 1)).isFalse();
+    assertThat(health.hasRoomForSnapshot("new", MIN_FREE_BYTES / 2 + 2 * GIB)).isTrue();
+    assertThat(health.hasRoomForSnapshot("first", MIN_FREE_BYTES / 2)).isTrue();
+  }
 }

@@ -2,6 +2,7 @@ package dev.tessera.raft.jraft;
 
 import static dev.tessera.raft.jraft.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tessera.disk.CorruptDataException;
@@ -106,6 +107,23 @@ class SnapshotInstallationTest {
     startSender(node -> node.address = "[::1]:0");
     assertThat(sender.self.address()).startsWith("[::1]:");
 
+    group.restartNode(receiver);
+
+    group.assertComplete(receiver);
+  }
+
+  @Test
+  void downloadsASnapshotOnlyOnceTheDiskHasRoom() throws IOException {
+    startSender(_ -> {});
+    receiver.minFreeBytes = Long.MAX_VALUE;
+    group.restartNode(receiver);
+    await()
+        .during(Duration.ofSeconds(4))
+        .atMost(Duration.ofSeconds(60))
+        .failFast(() -> receiver.state.listKeys().size() > 10 || receiver.failure.isDone())
+        .until(() -> true);
+
+    receiver.minFreeBytes = 0;
     group.restartNode(receiver);
 
     group.assertComplete(receiver);
