@@ -2,7 +2,6 @@ package dev.tessera.blob;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.function.LongSupplier;
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.node.Workers;
@@ -36,6 +35,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The blob service of a storage node: its store, its RPC handlers and its background work. */

@@ -116,6 +116,23 @@ class VersioningTest extends GatewayFixture {
     assertThat(s3.listObjectVersions(request -> request.bucket(BUCKET)).versions()).isEmpty();
   }
 
+  /** The caller may have meant another version, so the current object must stay. */
+  @Test
+  void deletesNothingForAnEntryWithAnEmptyVersionId() {
+    put("key", "1");
+
+    var result =
+        s3.deleteObjects(request ->
+            request
+                .bucket(BUCKET)
+                .delete(delete -> delete.objects(object -> object.key("key").versionId(""))));
+
+    assertThat(result.errors())
+        .extracting(error -> error.code())
+        .containsExactly("InvalidArgument");
+    assertThat(s3.listObjectsV2(request -> request.bucket(BUCKET)).contents()).hasSize(1);
+  }
+
   private void enableVersioning() {
     s3.putBucketVersioning(request ->
         request

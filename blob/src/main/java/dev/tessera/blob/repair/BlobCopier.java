@@ -115,7 +115,8 @@ final class BlobCopier {
       }
     }
     if (!entries.isEmpty()
-        && !(store.getSpace().hasRoomForRepair() && store.getCopyLog().appendEntries(entries).join())) {
+        && !(store.getSpace().hasRoomForRepair()
+            && store.getCopyLog().appendEntries(entries).join())) {
       outcome.diskFull = true;
       entries.forEach(entry -> outcome.unstoredBlobs.add(entry.blob()));
     } else {

@@ -1,7 +1,7 @@
 package dev.tessera.blob.store;
 
-import java.util.function.LongSupplier;
 import java.io.IOException;
+import java.util.function.LongSupplier;
 
 /**
  * Decides whether the disk has room. New blobs leave a reserve for metadata, tombstones and
@@ -79,7 +79,8 @@ public final class DiskSpace {
   }
 
   private long computeFreeBytes() {
-    long keptBytes = Math.max(reserveBytes, MIN_RESERVE_BYTES + metadataCompactionBytes.getAsLong());
+    long keptBytes =
+        Math.max(reserveBytes, MIN_RESERVE_BYTES + metadataCompactionBytes.getAsLong());
     return Math.min(usableBytes - keptBytes, maxDiskBytes - index.getDiskBytes());
   }
 }

@@ -158,7 +158,8 @@ final class GroupPlanner {
       if (replicas.stream().allMatch(ObservedNode::isAvailable) && hasChangeCapacity(replicas)) {
         List<ObservedNode> others = NodePool.copyWithout(replicas, source);
         ObservedNode incoming =
-            pool.findMoveTarget(source, 1, node -> canJoin(node, source, others) && hasRoom(node, group));
+            pool.findMoveTarget(
+                source, 1, node -> canJoin(node, source, others) && hasRoom(node, group));
         if (incoming != null) {
           replaceReplica(group, source, incoming);
           return;

@@ -25,12 +25,26 @@ class StorageClocksTest {
     "50000, 50000 52000, 50000"
   })
   void oneWrongClockHasNoEffect(long localMillis, String storageClocks, long expectedMillis) {
-    int nodeCount = 0;
-    for (String clock : storageClocks.split(" ", -1)) {
-      String name = "node" + nodeCount++;
-      clocks.addSample(name, name, Long.parseLong(clock), 0, scheduler.getMillis());
-    }
+    addSamples(storageClocks);
     assertThat(clocks.correctTime(localMillis)).hasValue(expectedMillis);
+  }
+
+  @Test
+  void oneWrongClockOfTwoHasNoEffectAfterAnAgreement() {
+    addSamples("50000 50000 99000");
+    scheduler.advanceClock(60_000);
+    addSamples("110000 159000");
+
+    assertThat(clocks.correctTime(110_000)).hasValue(110_000);
+    assertThat(clocks.correctTime(159_000)).hasValue(110_000);
+  }
+
+  /** The local clock may share the error of either node, so it cannot decide between them. */
+  @ParameterizedTest
+  @CsvSource({"50000, 50000 99000", "99000, 50000 99000", "50000, 99000", "99000, 99000"})
+  void oneWrongClockGivesNoTimeWithoutAnAgreement(long localMillis, String storageClocks) {
+    addSamples(storageClocks);
+    assertThat(clocks.correctTime(localMillis)).isEmpty();
   }
 
   @Test
@@ -91,6 +105,15 @@ class StorageClocksTest {
 
     assertThat(correctOffset(CORRECT)).hasValue(CORRECT);
     assertThat(correctOffset(SLOW)).hasValue(CORRECT - 2_000);
+  }
+
+  /** Adds a sample of each clock in {@code storageClocks}, each from a zone of its own. */
+  private void addSamples(String storageClocks) {
+    int nodeCount = 0;
+    for (String clock : storageClocks.split(" ", -1)) {
+      String name = "node" + nodeCount++;
+      clocks.addSample(name, name, Long.parseLong(clock), 0, scheduler.getMillis());
+    }
   }
 
   private void addSample(String address, long offsetMillis) {

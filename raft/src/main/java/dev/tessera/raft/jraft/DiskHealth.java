@@ -1,6 +1,5 @@
 package dev.tessera.raft.jraft;
 
-import java.util.function.Predicate;
 import dev.tessera.disk.WriteStalls;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Whether the disk of a process is slow or nearly full. Thread-safe. */
 final class DiskHealth {

@@ -71,7 +71,8 @@ final class OutboundTransport {
         minTimeoutMillis + host.client().getFailureDetector().getStarvationMarginMillis();
     // Encode now: JRaft recycles the request's buffer.
     Supplier<CompletableFuture<Message>> call;
-    if (request instanceof GetFileRequest && !host.diskHealth().hasRoomForSnapshot(node.getGroupId())) {
+    if (request instanceof GetFileRequest
+        && !host.diskHealth().hasRoomForSnapshot(node.getGroupId())) {
       call =
           () ->
               CompletableFuture.failedFuture(
