@@ -20,8 +20,8 @@ public sealed interface GroupCommand {
    * @param minWallClockMillis a time that a majority of the replicas' clocks has reached, or 0
    * @param maxReadBytes once the mutations have read this much of the stored rows, the others get
    *     {@code BATCH_FULL}; 0 for no limit, which is the only value before wire version 3
-   * @param ordersTimes whether a key's versions get distinct times, and {@link DateConflicts}
-   *     applies; needs wire version 3
+   * @param ordersTimes whether a key's versions get distinct times, and IDs that depend on the
+   *     group, and {@link DateConflicts} applies; needs wire version 3
    * @param deletesWhenFull whether {@code diskFull} permits a delete marker that hides an object or
    *     replaces a version; needs wire version 3
    */

@@ -287,8 +287,13 @@ final class VersionChanges {
     }
   }
 
-  /** A sequence is reused only after a client has seen its version, and so in a later batch. */
+  /**
+   * A sequence is reused only after a client has seen its version, and so in a later batch. That
+   * may be one of another group, which counts through the same versions.
+   */
   private long createNonce(ObjectKey key) {
-    return (batch.version() * 0x9e3779b97f4a7c15L + KeyHashes.hashKey(key)) << 1 | 1;
+    int groupId = batch.ordersTimes() ? batch.requests().getFirst().groupId() : 0;
+    long batchHash = batch.version() * 0x9e3779b97f4a7c15L + groupId * 0xc2b2ae3d27d4eb4fL;
+    return (batchHash + KeyHashes.hashKey(key)) << 1 | 1;
   }
 }

@@ -40,6 +40,7 @@ public final class TestGroup implements GroupStateMachine.Listener {
 
   public final KeyValueStore store;
   public long minWallClockMillis;
+  int groupId = 1;
   int maxReadBytes;
   boolean ordersTimes;
   boolean diskFull;
@@ -165,7 +166,7 @@ public final class TestGroup implements GroupStateMachine.Listener {
 
   WriteRequest createRequest(Mutation... mutations) {
     return new WriteRequest(
-        1,
+        groupId,
         new WriteRequest.Id(1, ++requestSequence),
         getState().clockMillis() + WriteRequest.LIFETIME_MILLIS,
         List.of(mutations));

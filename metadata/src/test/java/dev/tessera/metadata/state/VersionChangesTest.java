@@ -6,8 +6,10 @@ import static dev.tessera.metadata.state.TestGroup.createObject;
 import static dev.tessera.metadata.state.TestGroup.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.protocol.KeyHashes;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.protocol.metadata.BucketSettings.Versioning;
@@ -94,6 +96,30 @@ class VersionChangesTest {
     assertThat(group.countRows((byte) 'V')).isZero();
     assertThat(group.getGarbageIds()).containsExactly(3L, 2L, 1L);
     assertThat(group.write(close)).containsExactly(MutationStatus.OK);
+  }
+
+  /** A range move can give a key's next write the batch version that its last one had elsewhere. */
+  @Test
+  void twoGroupsIssueDifferentVersionIdsAtOneBatchVersion() {
+    assertThat(issueVersionId(2, /* ordersTimes= */ true))
+        .isNotIn(issueVersionId(1, true), issueVersionId(1, false));
+  }
+
+  @Test
+  void replaysTheVersionIdOfAnEarlierWireVersion() {
+    long batchVersion = Versions.getOpenVersion(1) + 2;
+    long hash = batchVersion * 0x9e3779b97f4a7c15L + KeyHashes.hashKey(createKey("key"));
+
+    assertThat(issueVersionId(2, /* ordersTimes= */ false))
+        .isEqualTo(new VersionId(1, hash << 1 | 1));
+  }
+
+  private static VersionId issueVersionId(int groupId, boolean ordersTimes) {
+    TestGroup owner = new TestGroup();
+    owner.groupId = groupId;
+    owner.ordersTimes = ordersTimes;
+    owner.changeSettings(settings -> settings.withVersioning(Versioning.ENABLED));
+    return owner.writeVersion(createPut("key", "etag"));
   }
 
   @Test
