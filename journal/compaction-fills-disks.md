@@ -17,4 +17,4 @@ Refusing compactions that do not fit (RocksDB's `SstFileManager`) was considered
 
 ## Cost
 Metadata can take at most a third of a disk of up to 12 GiB. Other disks of up to 560 GiB lose up to 8 GiB, and larger ones nothing, because their proportional reserve is larger.
-Other files, or volumes that repair copies to the node, can still take that room. Then a replica stops until space is free.
+Repairs and replica copies [leave that room too](repair-takes-reserve.md).

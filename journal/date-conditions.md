@@ -18,8 +18,7 @@ The first version kept sending the object's own date, which no condition matched
 
 **Tests.** `DateConditionTest` and `DateConflictsTest`. Both scripts that showed the bug now get the new object or 412.
 
-**What remains.** A move does not carry the times of deleted objects, so a PUT, a DELETE, a move and another PUT within one second still share a date. `DateConflictsTest` has that as an expected failure.
-Marking every new object in the second after a move would close it, at the price of 412 for objects that never changed; that was not built.
+**Later.** A move did not carry the times of deleted objects, and a pending write could get a date that had been sent. [A date limit in the log](pending-write-date.md) replaced the rows `D` and the gateway's clock.
 
 **Cost.** `ObjectRecord.replacedMillis`, `Batch.ordersTimes` and the rows `D`, in wire version 3; earlier writes have no protection. A PUT of a new key reads one more row, and a gateway does not cache a write with a conflict.
 Neither was measured. An object with a conflict, which includes one whose delete marker was removed, has a later `Last-Modified` than its listing shows. For up to 2 s after the conflict, the date that it sends matches no condition.

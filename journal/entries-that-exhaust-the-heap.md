@@ -29,4 +29,4 @@ returned all 400 objects intact, and was then finalized.
 - `Batch.maxReadBytes` and `BATCH_FULL` need wire version 3. Which rows a mutation reads is now part of the log format.
 - A request that reads over 4 MiB takes several round trips, and the writes behind it in a batch take one more.
 - Blobs beyond 640,000 in one batch, about 2.4 TiB, are freed after two orphan rounds instead of 10 s. For such an entry alone, the garbage row differs from that of f76dcc0; both name only unreferenced blobs.
-- Until the upgrade is finalized, nothing limits the rows that one entry rewrites: replicas of both releases must apply all of it, in one atomic write. `SmallHeapTest` has an expected failure for that.
+- Until the upgrade is finalized, nothing limits the rows that one entry rewrites: replicas of both releases must apply all of it, in one atomic write. Such an entry [spills to disk](spilled-entries.md).
