@@ -1,21 +1,23 @@
 package dev.tessera.raft.identity;
 
+import dev.tessera.rpc.NodeRef;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether enough nodes have accepted the generation that this run found on disk.
  *
  * <p>A majority of a group is not enough: it can consist of an old disk and the replica that missed
- * the same writes. A replica needs all other voters, or a quorum of observers, which exchange
- * generations with this node every second. For a storage node that is a majority of the
- * coordinators, and for a coordinator two storage nodes. The quorum counts only after each {@link
- * DisklessObserver} has had the opportunity to reject the disk.
+ * the same writes. A replica needs all other voters, each with its ID and an intact disk, or a
+ * quorum of observers, which exchange generations with this node every second. For a storage node
+ * that is a majority of the coordinators, and for a coordinator two storage nodes. The quorum
+ * counts only after each {@link DisklessObserver} has had the opportunity to reject the disk.
  *
  * <p>A node that lost contact before a copy was taken accepts that copy, as does a new node. So the
  * quorum also needs evidence from <em>last contacts</em>, which were in contact when the disk
@@ -28,8 +30,11 @@ public final class DiskVerification {
   private final String ownAddress;
   private final Set<String> coordinatorAddresses;
   private final Set<String> acceptingAddresses = ConcurrentHashMap.newKeySet();
-  private final Set<String> voterAddresses = ConcurrentHashMap.newKeySet();
-  private final Set<Set<String>> voterSets = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> acceptingIntactIds = ConcurrentHashMap.newKeySet();
+
+  /** The voters that each replica has found on disk, at any of its starts in this run. */
+  private final Map<String, Set<Set<NodeRef>>> voterSetsByGroup = new ConcurrentHashMap<>();
+
   private final Set<Integer> lastContactIds;
   private final Set<String> acceptingLastContacts = new HashSet<>();
 
@@ -50,12 +55,27 @@ public final class DiskVerification {
   }
 
   /** Adds the voters that a replica found on disk and returns the newly awaited ones. */
-  List<String> addVoters(Collection<String> addresses) {
-    Set<String> added = new HashSet<>(addresses);
-    added.removeAll(voterAddresses);
-    voterAddresses.addAll(added);
-    voterSets.add(Set.copyOf(addresses));
-    return filterAwaited(added);
+  synchronized List<String> addVoters(String groupName, Collection<NodeRef> voters) {
+    Set<NodeRef> added = new HashSet<>(voters);
+    listVoters().forEach(added::remove);
+    voterSetsByGroup
+        .computeIfAbsent(groupName, _ -> ConcurrentHashMap.newKeySet())
+        .add(Set.copyOf(voters));
+    return listAwaitedAddresses(added);
+  }
+
+  /** Notes that the replica of {@code groupName} is destroyed, so that its voters do not matter. */
+  public synchronized void removeGroup(String groupName) {
+    voterSetsByGroup.remove(groupName);
+    recordOpenedGroup(groupName);
+  }
+
+  private List<NodeRef> listVoters() {
+    return streamVoterSets().flatMap(Set::stream).toList();
+  }
+
+  private Stream<Set<NodeRef>> streamVoterSets() {
+    return voterSetsByGroup.values().stream().flatMap(Set::stream);
   }
 
   /** Notes the groups that have a replica on disk at the start of this run. */
@@ -80,14 +100,40 @@ public final class DiskVerification {
     checkObservers();
   }
 
-  /** Returns whether a replica whose voters have {@code addresses} may take part in its group. */
+  /** Returns whether only the evidence from last contacts is missing. */
+  synchronized boolean awaitsOperator() {
+    return !isComplete() && isAcceptedByObservers();
+  }
+
+  /**
+   * Returns whether a replica with {@code voters} may take part in its group. A node with an empty
+   * or old disk accepts anything, so it does not count for the voter whose address it has.
+   */
+  public boolean isVerifiedForVoters(Collection<NodeRef> voters) {
+    return verifiedForAllGroups || voters.stream().allMatch(this::hasAccepted);
+  }
+
+  private boolean hasAccepted(NodeRef voter) {
+    return voter.address().equals(ownAddress) || acceptingIntactIds.contains(voter.id());
+  }
+
+  /** Returns whether the disk is verified, or some node at each of {@code addresses} accepts it. */
   public boolean isVerifiedFor(Collection<String> addresses) {
     return verifiedForAllGroups || acceptingAddresses.containsAll(addresses);
   }
 
   /** Returns the sorted addresses of the voters for which a replica waits. */
   public List<String> getAwaitedAddresses() {
-    return filterAwaited(voterAddresses);
+    return verifiedForAllGroups ? List.of() : listAwaitedAddresses(listVoters());
+  }
+
+  private List<String> listAwaitedAddresses(Collection<NodeRef> voters) {
+    return voters.stream()
+        .filter(voter -> !isVerifiedForVoters(List.of(voter)))
+        .map(NodeRef::address)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Returns those of {@code addresses} whose response could still complete the verification. */
@@ -97,12 +143,12 @@ public final class DiskVerification {
 
   /** Returns whether each replica on disk, open or not, may take part in its group. */
   synchronized boolean isComplete() {
-    return verifiedForAllGroups || (!voterAddresses.isEmpty() && isAcceptedByAllVoters());
+    return verifiedForAllGroups || (!listVoters().isEmpty() && isAcceptedByAllVoters());
   }
 
   /** Returns whether some replica may take part in its group, and so can acknowledge writes. */
   boolean isVerifiedForAnyGroup() {
-    return voterSets.stream().anyMatch(voters -> !voters.isEmpty() && isVerifiedFor(voters));
+    return streamVoterSets().anyMatch(voters -> !voters.isEmpty() && isVerifiedForVoters(voters));
   }
 
   /** Notes that this run created the node ID, which therefore has no earlier state to lose. */
@@ -124,6 +170,9 @@ public final class DiskVerification {
       return false;
     }
     acceptingAddresses.add(address);
+    if (isIntact) {
+      acceptingIntactIds.add(nodeId);
+    }
     boolean isLastContact = isIntact && lastContactIds.contains(nodeId);
     if (isLastContact) {
       acceptingLastContacts.add(address);
@@ -139,24 +188,25 @@ public final class DiskVerification {
   }
 
   private void checkObservers() {
-    if (disklessObserversAsked
-        && !rolledBack
-        && hasObserverQuorum(acceptingAddresses)
-        && hasEvidence()) {
+    if (isAcceptedByObservers() && hasEvidence()) {
       verifiedForAllGroups = true;
     }
+  }
+
+  private boolean isAcceptedByObservers() {
+    return disklessObserversAsked && !rolledBack && hasObserverQuorum(acceptingAddresses);
   }
 
   private boolean isAcceptedByAllVoters() {
     return unopenedGroupNames != null
         && unopenedGroupNames.isEmpty()
-        && acceptingAddresses.containsAll(voterAddresses);
+        && isVerifiedForVoters(listVoters());
   }
 
   private boolean hasEvidence() {
     return acceptedByOperator
         || isAcceptedByAllVoters()
-        || !Collections.disjoint(acceptingLastContacts, voterAddresses)
+        || listVoters().stream().map(NodeRef::address).anyMatch(acceptingLastContacts::contains)
         || hasObserverQuorum(acceptingLastContacts);
   }
 

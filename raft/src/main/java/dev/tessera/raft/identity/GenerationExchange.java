@@ -2,6 +2,7 @@ package dev.tessera.raft.identity;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.raft.identity.HistoryExchange.History;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcMethod;
@@ -49,6 +50,7 @@ final class GenerationExchange {
   private final DiskVerification verification;
   private final Scheduler scheduler;
   private final RpcClient client;
+  private final HistoryExchange histories;
 
   GenerationExchange(
       Supplier<Report> ownReport,
@@ -62,12 +64,15 @@ final class GenerationExchange {
     this.verification = verification;
     this.scheduler = scheduler;
     this.client = client;
+    histories = new HistoryExchange(client);
     registerHandler(server, ledger, ownReport);
   }
 
   /** Records each report that {@code server} receives in {@code ledger}, and responds to it. */
   static void registerHandler(
       RpcServer server, PeerLedger ledger, Supplier<? extends @Nullable Report> ownReport) {
+    // Registered first, because an unknown method counts as an empty history.
+    HistoryExchange.registerHandler(server, ledger);
     server.register(
         EXCHANGE,
         report -> {
@@ -80,7 +85,7 @@ final class GenerationExchange {
   }
 
   /**
-   * Sends the first reports of this run, and blocks for at most 1 s. It waits for {@code observers}
+   * Sends the first reports of this run, and blocks for at most 2 s. It waits for {@code observers}
    * only if a current Raft peer has not accepted the disk.
    *
    * @param lateResultListener receives the result of {@code observers}, unless this method returns
@@ -108,6 +113,10 @@ final class GenerationExchange {
     }
     observerResult.thenAccept(lateResultListener);
     return result;
+  }
+
+  HistoryExchange getHistories() {
+    return histories;
   }
 
   /** Completes when each of {@code addresses} has responded, failed or timed out. */
@@ -164,11 +173,30 @@ final class GenerationExchange {
     return completedFuture(address)
         .thenComposeAsync(target -> client.call(target, EXCHANGE, report, timeoutMillis), scheduler)
         .whenComplete(onOutcome)
-        .thenApply(response -> evaluateResponse(address, report, response))
+        .thenComposeAsync(
+            response ->
+                readHistory(address, report, response)
+                    .thenApply(history -> evaluateResponse(address, report, response, history)),
+            scheduler)
         .exceptionally(_ -> ExchangeResult.NO_RESPONSE);
   }
 
-  private ExchangeResult evaluateResponse(String address, Report report, Response response) {
+  private CompletableFuture<History> readHistory(String address, Report report, Response response) {
+    return (response.responder() == null || report.progress().isRolledBackFrom(response.ofCaller()))
+        ? completedFuture(History.NONE)
+        : histories.readHistory(address, report.sender(), TIMEOUT_MILLIS);
+  }
+
+  private boolean detectFork(Report responder, History history) {
+    boolean isForked = ledger.detectFork(responder.sender().id(), responder.progress().current());
+    for (PeerLedger.Entry accepted : history.acceptedNodes()) {
+      isForked |= ledger.detectFork(accepted.node().id(), accepted.observation().position());
+    }
+    return isForked;
+  }
+
+  private ExchangeResult evaluateResponse(
+      String address, Report report, Response response, History history) {
     Report responder = response.responder();
     boolean isResponderIntact = false;
     if (responder != null) {
@@ -178,13 +206,18 @@ final class GenerationExchange {
       isResponderIntact =
           ledger.recordProgress(responder.sender(), PeerLedger.NODE_SCOPE, responder.progress());
     }
-    if (report.progress().isRolledBackFrom(response.ofCaller())) {
+    boolean isForked = responder != null && detectFork(responder, history);
+    if (isForked || report.progress().isRolledBackFrom(response.ofCaller())) {
       verification.recordRollback();
       return ExchangeResult.ROLLED_BACK;
     }
     if (responder == null) {
       return ExchangeResult.NO_RESPONSE; // A restarted diskless observer accepts any generation.
     }
+    if (AcceptedGenerations.isAbandoned(response.ofCaller(), report.progress().current())) {
+      return ExchangeResult.NO_RESPONSE; // The responder retires at its own next report.
+    }
+    histories.recordHistory(address, responder.sender().id(), history);
     if (verification.recordAcceptance(address, responder.sender().id(), isResponderIntact)) {
       ledger.recordLastContact(
           responder.sender(), report.sender().id(), report.progress().current());

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -55,7 +57,7 @@ public final class NodeIdentity implements AutoCloseable {
   private static final int MAX_EARLY_RETRY_COUNT = 30;
   private static final int MAX_REMEMBERED_CONTACTS = 32;
   private static final String LATER_GENERATION_SEEN =
-      "another node has seen a later generation, or knows that the ID was declared lost";
+      "another node has seen a later generation, or knows that the ID was declared lost or that an operator has accepted an old disk in its absence";
   private static final Position FIRST_GENERATION = new Position(0, 0);
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -176,17 +178,18 @@ public final class NodeIdentity implements AutoCloseable {
     Set<Integer> lastContactIds =
         ledger.findLastContactIds(state.nodeId(), state.progress().start());
     verification = new DiskVerification(ownAddress, coordinatorAddresses, lastContactIds);
-    checkAcceptanceFile();
     GenerationExchange exchange =
         new GenerationExchange(
             this::createExchangeReport, ledger, getVerification(), server, scheduler, client);
     generationExchange = exchange;
     Set<String> contacts = new HashSet<>(coordinatorAddresses);
-    ledger.trimEntries().stream()
-        .map(entry -> entry.node().address())
-        .distinct()
-        .limit(MAX_REMEMBERED_CONTACTS)
-        .forEach(contacts::add);
+    Map<String, NodeRef> rememberedNodes = new HashMap<>();
+    for (PeerLedger.Entry entry : ledger.trimEntries()) {
+      if (rememberedNodes.size() < MAX_REMEMBERED_CONTACTS) {
+        rememberedNodes.putIfAbsent(entry.node().address(), entry.node());
+      }
+    }
+    contacts.addAll(rememberedNodes.keySet());
     ExchangeResult result =
         exchange.sendFirstReports(
             contacts,
@@ -207,7 +210,9 @@ public final class NodeIdentity implements AutoCloseable {
     reportGeneration(
         exchange,
         contacts,
-        result != ExchangeResult.NO_RESPONSE && getVerification().isVerifiedFor(contacts));
+        result != ExchangeResult.NO_RESPONSE
+            && getVerification().isVerifiedFor(contacts)
+            && getVerification().isVerifiedForVoters(rememberedNodes.values()));
     executor.scheduleWithFixedDelay(
         () -> {
           checkAcceptanceFile();
@@ -229,15 +234,30 @@ public final class NodeIdentity implements AutoCloseable {
     if (!Files.exists(file)) {
       return;
     }
-    getVerification().recordOperatorAcceptance();
-    if (getVerification().isComplete()) {
-      LOG.warn("An operator has accepted the disk with file={}", file);
-      try {
-        Files.delete(file);
-      } catch (IOException failure) {
-        LOG.warn("Cannot delete file={}: {}", file, failure.toString());
+    try {
+      if (getVerification().awaitsOperator()) {
+        acceptDisk();
       }
+      if (getVerification().isComplete()) {
+        LOG.warn("An operator has accepted the disk with file={}", file);
+        Files.delete(file);
+      }
+    } catch (IOException failure) {
+      LOG.warn("Cannot apply or delete file={}: {}", file, failure.toString());
     }
+  }
+
+  /** Abandons any later run of this disk, before a replica can acknowledge a write. */
+  private synchronized void acceptDisk() throws IOException {
+    if (retiring.get()) {
+      return;
+    }
+    State previous = state;
+    Position next = AcceptedGenerations.computeNextGeneration(previous.progress().current());
+    storeIdentity(previous.nodeId(), next);
+    state =
+        new State(previous.nodeId(), new Progress(previous.progress().incarnation(), next, next));
+    getVerification().recordOperatorAcceptance();
   }
 
   /** After a power loss, the other nodes start to listen well within one generation period. */
@@ -273,10 +293,30 @@ public final class NodeIdentity implements AutoCloseable {
     return state.progress().current().sequence();
   }
 
-  /** Asks the voters at {@code addresses} about this disk, if needed. Blocks for at most 1 s. */
-  public void verifyWithVoters(List<String> addresses) {
-    Set<String> awaited = Set.copyOf(getVerification().addVoters(addresses));
+  /** Asks the {@code voters} of a group about this disk, if needed. Blocks for at most 2 s. */
+  public void verifyWithVoters(String groupName, List<NodeRef> voters) {
+    Set<String> awaited = Set.copyOf(getVerification().addVoters(groupName, voters));
     retireIfRolledBack(requireNonNull(generationExchange).sendReports(awaited).join());
+  }
+
+  /**
+   * Passes on what each node that has accepted this disk had seen of the replica of {@code
+   * groupName}, with the ID of that node.
+   */
+  public void visitPeerObservations(String groupName, ObjIntConsumer<Observation> visitor) {
+    requireNonNull(generationExchange)
+        .getHistories()
+        .getEntries(groupName)
+        .forEach((observerId, entry) -> {
+          if (entry.node().id() == state.nodeId()) {
+            visitor.accept(entry.observation(), observerId);
+          }
+        });
+  }
+
+  /** Returns whether the sender of {@code report} last saw a run that an operator has abandoned. */
+  public boolean isFromAbandonedHistory(DiskReport report) {
+    return AcceptedGenerations.isAbandoned(report.ofReceiver(), state.progress().current());
   }
 
   /** Valid after {@link #verifyDisk}. */
@@ -427,6 +467,7 @@ public final class NodeIdentity implements AutoCloseable {
 
   private synchronized int storeNewId(String reason) throws IOException {
     int nodeId = drawNodeId();
+    ledger.removeForkedNodes();
     storeIdentity(nodeId, FIRST_GENERATION);
     LOG.error(
         "The disk of nodeId={} has lost data: {}. The node rejoins empty as nodeId={}. Its old"

@@ -37,6 +37,7 @@ public final class PeerLedger {
 
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
   private final Map<Key, Long> storedSeenAtGenerations = new HashMap<>();
+  private final Set<Integer> forkedNodeIds = ConcurrentHashMap.newKeySet();
   private final LongSupplier ownGeneration;
 
   PeerLedger(List<Entry> stored, LongSupplier ownGeneration) {
@@ -101,8 +102,14 @@ public final class PeerLedger {
     return entry == null ? null : entry.observation();
   }
 
-  /** Records {@code progress}. Returns false, and records nothing, if it shows a rollback. */
+  /**
+   * Records {@code progress}. Returns false, and records nothing, if it shows a rollback or a
+   * {@link #detectFork fork}.
+   */
   public boolean recordProgress(NodeRef node, String scope, Progress progress) {
+    if (scope.equals(NODE_SCOPE) && detectFork(node.id(), progress.current())) {
+      return false;
+    }
     Entry result =
         entries.compute(
             new Key(node.id(), scope),
@@ -118,11 +125,48 @@ public final class PeerLedger {
     return !progress.isRolledBackFrom(result.observation());
   }
 
+  /**
+   * Returns whether this node has shared a group with a run that {@code nodeId}, which is now at
+   * {@code generation}, has abandoned. Its log may then conflict with acknowledged writes.
+   */
+  boolean detectFork(int nodeId, Position generation) {
+    boolean isForked =
+        AcceptedGenerations.followsAcceptance(generation)
+            && AcceptedGenerations.isAbandoned(getObservation(nodeId, NODE_SCOPE), generation)
+            && !listReplicaEntries(nodeId).isEmpty();
+    if (isForked) {
+      forkedNodeIds.add(nodeId);
+    }
+    return isForked;
+  }
+
+  /** Removes the abandoned runs, which do not concern a new ID of this node. */
+  void removeForkedNodes() {
+    entries.keySet().removeIf(key -> forkedNodeIds.contains(key.nodeId()));
+    forkedNodeIds.clear();
+  }
+
+  List<Entry> listReplicaEntries(int nodeId) {
+    return entries.values().stream()
+        .filter(entry -> entry.node().id() == nodeId && isReplicaEntry(entry))
+        .toList();
+  }
+
+  List<Entry> listAcceptedNodes() {
+    return entries.values().stream()
+        .filter(entry -> entry.scope().equals(NODE_SCOPE) && !entry.observation().equals(REVOKED))
+        .filter(entry -> AcceptedGenerations.followsAcceptance(entry.observation().position()))
+        .toList();
+  }
+
+  private static boolean isReplicaEntry(Entry entry) {
+    return !entry.scope().equals(NODE_SCOPE) && !entry.scope().equals(LAST_CONTACT_SCOPE);
+  }
+
   /** Returns the addresses of the replicas whose nodes have reported since {@code generation}. */
   List<String> findRaftPeersSeenSince(long generation) {
     return entries.values().stream()
-        .filter(entry -> !entry.scope().equals(NODE_SCOPE))
-        .filter(entry -> !entry.scope().equals(LAST_CONTACT_SCOPE))
+        .filter(PeerLedger::isReplicaEntry)
         .map(entry -> entries.get(new Key(entry.node().id(), NODE_SCOPE)))
         .filter(entry -> entry != null && entry.seenAtGeneration() >= generation)
         .map(entry -> entry.node().address())

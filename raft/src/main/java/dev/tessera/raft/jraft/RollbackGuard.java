@@ -28,7 +28,7 @@ final class RollbackGuard {
   private final ReplicaDisk disk;
   private final DiskHealth diskHealth;
   private final ReplicaFailure failure;
-  private volatile @Nullable List<String> storedVoterAddresses;
+  private volatile @Nullable List<NodeRef> storedVoters;
 
   RollbackGuard(ReplicaNode node, HostResources host, ReplicaDisk disk, ReplicaFailure failure) {
     this.node = node;
@@ -51,11 +51,10 @@ final class RollbackGuard {
 
   /** Starts to verify the disk with the {@code voters} of the configuration that it holds. */
   void startVerification(List<NodeRef> voters) {
-    List<String> addresses = voters.stream().map(NodeRef::address).toList();
-    identity.verifyWithVoters(addresses);
+    identity.verifyWithVoters(groupName, voters);
     identity.getVerification().recordOpenedGroup(groupName);
-    storedVoterAddresses = addresses;
-    if (!isDiskVerified()) {
+    storedVoters = voters;
+    if (!isDiskVerified() && !failure.hasFailed()) {
       LOG.warn(
           "The replica of group={} waits until addresses={} confirm that its disk is current",
           groupName,
@@ -64,8 +63,11 @@ final class RollbackGuard {
   }
 
   boolean isDiskVerified() {
-    List<String> addresses = storedVoterAddresses;
-    return addresses != null && identity.getVerification().isVerifiedFor(addresses);
+    List<NodeRef> voters = storedVoters;
+    boolean isAccepted = voters != null && identity.getVerification().isVerifiedForVoters(voters);
+    // Read second, because a node's observations are recorded before its acceptance.
+    identity.visitPeerObservations(groupName, this::failIfRolledBack);
+    return isAccepted && !failure.hasFailed();
   }
 
   Envelope wrapMessage(Message message, int receiverId) {
@@ -87,6 +89,11 @@ final class RollbackGuard {
    * not block.
    */
   boolean admitMessage(Envelope envelope) {
+    if (identity.isFromAbandonedHistory(envelope.generation())) {
+      // A node of an earlier release does not retire by itself.
+      identity.revokeNode(envelope.sender());
+      return false;
+    }
     failIfRolledBack(envelope.replica().ofReceiver(), envelope.sender().id());
     return identity.admitReport(envelope.sender(), envelope.generation())
         && !failure.hasFailed()

@@ -2,6 +2,7 @@ package dev.tessera.raft.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.rpc.NodeRef;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -12,14 +13,14 @@ class DiskVerificationTest {
   void isIncompleteUntilTheVotersOfEveryStoredGroupHaveAccepted() {
     DiskVerification verification = new DiskVerification("self", List.of("coordinator"), Set.of());
     verification.recordStoredGroups(List.of("first", "second"));
-    verification.addVoters(List.of("self", "a"));
+    verification.addVoters("first", List.of(new NodeRef(9, "self"), new NodeRef(1, "a")));
     verification.recordOpenedGroup("first");
     verification.recordAcceptance("a", 1, true);
 
     assertThat(verification.isVerifiedForAnyGroup()).isTrue();
     assertThat(verification.isComplete()).isFalse();
 
-    verification.addVoters(List.of("self", "b"));
+    verification.addVoters("second", List.of(new NodeRef(9, "self"), new NodeRef(2, "b")));
     verification.recordOpenedGroup("second");
     assertThat(verification.isComplete()).isFalse();
 

@@ -18,13 +18,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Restarts two of three replicas beside a coordinator that has seen none of their generations. */
+/** Restarts replicas beside a coordinator that accepts their disks as a last contact. */
 class DisklessObserverTest {
   @TempDir Path directory;
   @TempDir File backup;
+  @TempDir File coordinatorBackup;
 
   private final CompletableFuture<Boolean> observerResumption = new CompletableFuture<>();
   private TestGroup group;
+  private TestNode coordinator;
   private TestNode observer;
   private TestNode restored;
   private TestNode lagging;
@@ -41,6 +43,7 @@ class DisklessObserverTest {
     group = new TestGroup(directory);
     group.writeKeys(10, 16);
     group.nodes.forEach(group::assertComplete);
+    coordinator = group.addCoordinator();
     TestNode leader = group.awaitLeader();
     restored = group.getOthers(leader).getFirst();
     lagging = group.getOthers(leader).getLast();
@@ -57,14 +60,17 @@ class DisklessObserverTest {
 
   @Test
   void oldDiskWaitsForASlowObserverAndIsRejected() throws IOException {
-    TestNode lostCoordinator = group.addNode();
-    restored.coordinatorAddresses = List.of(lostCoordinator.address);
     lagging.stop();
     restored.stop();
+    coordinator.stop();
     FileUtils.copyDirectory(restored.directory.toFile(), backup);
+    FileUtils.copyDirectory(coordinator.directory.toFile(), coordinatorBackup);
+    coordinator.startHost();
     group.restartNode(restored);
     writeAndRestoreDisk();
-    group.addCoordinator();
+    FileUtils.deleteDirectory(coordinator.directory.toFile());
+    FileUtils.copyDirectory(coordinatorBackup, coordinator.directory.toFile());
+    coordinator.startHost();
     group.restartNode(lagging);
     observer.pauseNetwork(observerResumption);
     restored.startHost();
@@ -78,10 +84,11 @@ class DisklessObserverTest {
   @Test
   void writesOfAPartlyVerifiedNodeMakeItsCopyOld() throws IOException {
     restored.stop();
+    coordinator.stop();
     FileUtils.copyDirectory(restored.directory.toFile(), backup);
     restored.coordinatorAddresses = List.of(absentAddress);
     restored.startHost();
-    restored.identity.verifyWithVoters(List.of(absentAddress));
+    restored.identity.verifyWithVoters("other", List.of(new NodeRef(1, absentAddress)));
     restored.openReplica(group.initialVoters);
     long generation = restored.identity.getGeneration();
     writeAndRestoreDisk();
@@ -105,7 +112,7 @@ class DisklessObserverTest {
     } else {
       observer.stopNetwork();
     }
-    group.addCoordinator();
+    coordinator.startHost();
 
     group.restartNode(lagging);
     group.restartNode(restored);
@@ -124,7 +131,7 @@ class DisklessObserverTest {
   void waitsWhileNoObserverResponds() throws Exception {
     group.close();
     observer.pauseNetwork(observerResumption);
-    group.addCoordinator();
+    coordinator.startHost();
     restored.startHost();
 
     assertUnverifiedAfterOneRound();
@@ -139,7 +146,7 @@ class DisklessObserverTest {
     group.close();
     TestNode restarted = restartAbsentObserver();
     observer.pauseNetwork(observerResumption);
-    group.addCoordinator();
+    coordinator.startHost();
     restored.startHost();
 
     assertUnverifiedAfterOneRound();
@@ -157,7 +164,7 @@ class DisklessObserverTest {
     awaitGenerationReport();
     group.close();
     TestNode restarted = restartAbsentObserver();
-    group.addCoordinator();
+    coordinator.startHost();
     observer.stopNetwork();
     unreachable.stopNetwork();
     restored.startHost();

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tessera.raft.identity.DiskVerification;
 import dev.tessera.raft.identity.NodeIdentity;
 import dev.tessera.rpc.ExpectedFailure;
+import dev.tessera.rpc.NodeRef;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stops all nodes, and restarts the coordinator and two of the three replicas. */
 class LastContactTest {
@@ -51,15 +54,7 @@ class LastContactTest {
 
   @Test
   void copyTakenWhileTheOthersWereDownWaitsAcrossRestarts() throws IOException {
-    stopObservers();
-    copyDisk(restored);
-    long copiedGeneration = restored.identity.getGeneration();
-    group.writeKeys(10, 16);
-    waitUntil(() ->
-        absent.identity.getLedger().getObservation(restored.self.id(), "").position().sequence()
-            > copiedGeneration);
-    stopNodes();
-    restoreDisk(restored);
+    restoreOldCopy();
 
     restartWithoutAbsentNode();
     group.assertNoLeaderIsElected();
@@ -68,7 +63,77 @@ class LastContactTest {
 
     group.restartNode(absent);
     waitUntil(() -> restored.identity.getRetirement().isDone());
+    // The disk of this node has outlived its observers too, and no intact peer has seen its end.
+    Files.createFile(absent.directory.resolve(NodeIdentity.ACCEPTANCE_FILE_NAME));
     group.assertComplete(lagging);
+  }
+
+  @Test
+  void oldCopyWaitsBesideAnEmptiedPeerAcrossRestarts() throws IOException {
+    restoreOldCopy();
+    FileUtils.deleteDirectory(absent.directory.toFile());
+    group.restartNode(absent);
+
+    assertRestoredNodeWaits();
+    group.restartNode(restored);
+    group.assertNoLeaderIsElected();
+  }
+
+  /** The informed node runs, but sends no Raft message before it has opened its replica. */
+  @Test
+  void copyFromTheLastGenerationIsRejectedByAPeerWithoutAnOpenReplica() throws IOException {
+    lagging.stop();
+    NodeIdentity identity = restored.identity;
+    synchronized (identity) {
+      copyDisk(restored);
+      group.writeKeys(10, 16);
+      absent.stop();
+      coordinator.stop();
+    }
+    stopNodes();
+    restoreDisk(restored);
+
+    absent.startHost();
+    group.restartNode(lagging);
+    group.restartNode(restored);
+    group.assertNoLeaderIsElected();
+
+    waitUntil(restored.failure::isDone);
+    assertThat(restored.failure.join()).hasMessageContaining("nodeId=" + absent.self.id());
+  }
+
+  @ParameterizedTest(name = "stopsAcceptedNode={0}")
+  @ValueSource(booleans = {false, true})
+  void peerThatReturnsAfterAnOldCopyWasAcceptedRejoinsEmpty(boolean stopsAcceptedNode)
+      throws IOException {
+    restoreOldCopy();
+    group.clearAcknowledgedKeys();
+    lagging.acceptsDisk = true;
+    restored.acceptsDisk = true;
+    restartWithoutAbsentNode();
+    group.writeKeys(10, 16);
+    waitUntil(() ->
+        coordinator
+                .identity
+                .getLedger()
+                .getObservation(restored.self.id(), "")
+                .position()
+                .sequence()
+            == restored.identity.getGeneration());
+    if (stopsAcceptedNode) {
+      restored.stop();
+    }
+
+    group.restartNode(absent);
+    waitUntil(() ->
+        !group.initialVoters.contains(absent.self) || absent.identity.getRetirement().isDone());
+    group.restartNode(absent);
+    NodeRef newSelf = absent.self;
+    group.restartNode(restored);
+
+    assertThat(group.initialVoters).contains(restored.self).doesNotContain(newSelf);
+    group.changeMembership(replica -> replica.addVoter(newSelf));
+    group.nodes.forEach(group::assertComplete);
   }
 
   @Test
@@ -84,6 +149,9 @@ class LastContactTest {
 
     group.assertComplete(lagging);
     waitUntil(() -> Files.notExists(file));
+    group.restartNode(absent);
+    group.assertComplete(absent);
+    assertThat(group.initialVoters).contains(absent.self);
   }
 
   @Test
@@ -178,6 +246,19 @@ class LastContactTest {
                 .until(() -> verification.getAwaitedAddresses().isEmpty()));
   }
 
+  /** Stops all nodes, and restores a copy of which only the absent node has seen a later state. */
+  private void restoreOldCopy() throws IOException {
+    stopObservers();
+    copyDisk(restored);
+    long copiedGeneration = restored.identity.getGeneration();
+    group.writeKeys(10, 16);
+    waitUntil(() ->
+        absent.identity.getLedger().getObservation(restored.self.id(), "").position().sequence()
+            > copiedGeneration);
+    stopNodes();
+    restoreDisk(restored);
+  }
+
   private void assertRestoredNodeWaits() throws IOException {
     lagging.acceptsDisk = true;
     restartWithoutAbsentNode();
@@ -200,9 +281,9 @@ class LastContactTest {
   private void restartWithSecondGroup() throws IOException {
     group.restartNode(lagging);
     group.restartNode(restored);
-    List<String> voterAddresses = List.of(lagging.address, restored.address);
-    lagging.identity.verifyWithVoters(voterAddresses);
-    restored.identity.verifyWithVoters(voterAddresses);
+    List<NodeRef> voters = List.of(lagging.self, restored.self);
+    lagging.identity.verifyWithVoters("second", voters);
+    restored.identity.verifyWithVoters("second", voters);
     waitForMinorGenerations(lagging);
     waitForMinorGenerations(restored);
   }

@@ -50,6 +50,7 @@ class LostDiskTest {
 
   @Test
   void emptyDiskJoinsAsANewNode() throws IOException {
+    group.addCoordinator();
     commitWithoutLaggingReplica();
     FileUtils.deleteDirectory(damaged.directory.toFile());
     NodeRef oldSelf = damaged.self;
@@ -63,13 +64,21 @@ class LostDiskTest {
 
   @Test
   void oldDiskThatAPeerRecognizesGetsANewIdAndKeepsItsFiles() throws IOException {
+    TestNode coordinator = group.addCoordinator();
     copyDamagedNode();
     awaitGenerationKnownTo(lagging);
     commitWithoutLaggingReplica();
+    coordinator.stop();
     restoreDamagedNode();
     NodeRef oldSelf = damaged.self;
     Path oldReplica = damaged.getReplicaDirectory();
-    assertNoElectionWithoutLeader();
+    group.restartNode(lagging);
+    group.restartNode(damaged);
+    group.assertNoLeaderIsElected();
+    waitUntil(() -> !damaged.self.equals(oldSelf) || damaged.identity.getRetirement().isDone());
+    coordinator.startHost();
+    group.restartNode(leader);
+    group.assertComplete(lagging);
 
     // If the old disk did not know the peer's address, it learns the result only after its start.
     group.restartNode(damaged);
@@ -79,8 +88,7 @@ class LostDiskTest {
 
   @Test
   void oldDiskThatOnlyTheCoordinatorRecognizesGetsANewId() throws IOException {
-    TestNode coordinator = group.addNode();
-    damaged.coordinatorAddresses = List.of(coordinator.address);
+    TestNode coordinator = group.addCoordinator();
     lagging.stop();
     copyDamagedNode();
     awaitGenerationKnownTo(coordinator);
@@ -110,6 +118,7 @@ class LostDiskTest {
 
     group.restartNode(leader);
     waitUntil(() -> damaged.identity.getRetirement().isDone());
+    coordinator.startHost();
     group.assertComplete(lagging);
   }
 
@@ -196,8 +205,9 @@ class LostDiskTest {
   /** An empty replica rejects pre-votes anyway, but not once it has copied part of the log. */
   @Test
   void replicaThatDiscardedItsLogRejectsVotesAcrossRestarts() throws IOException {
+    TestNode coordinator = group.addCoordinator();
     group.close();
-    group.addCoordinator();
+    coordinator.startHost();
     FileUtils.deleteDirectory(damaged.getReplicaDirectory().toFile());
     group.restartNode(damaged);
     assertThat(damaged.grantsVote(100)).isFalse();

@@ -1,5 +1,6 @@
 package dev.tessera.raft.jraft;
 
+import static dev.tessera.raft.identity.StoredIdentities.hasLastContact;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,16 +63,25 @@ final class TestGroup implements AutoCloseable {
   }
 
   /**
-   * Starts a node that verifies the disks of the others from their next start. It has not observed
-   * their current runs, so an operator accepts their disks too.
+   * Starts a node that observes the running nodes, and verifies their disks from their next start.
    */
   TestNode addCoordinator() throws IOException {
     TestNode coordinator = new TestNode(directory.resolve("coordinator"));
     coordinators.add(coordinator);
     coordinator.startHost();
     nodes.forEach(node -> node.coordinatorAddresses = List.of(coordinator.address));
-    nodes.forEach(node -> node.acceptsDisk = true);
+    Set<String> addresses = new HashSet<>(Set.of(coordinator.address));
+    nodes.forEach(node -> addresses.add(node.address));
+    nodes.forEach(node -> node.identity.setPeerAddresses(() -> addresses));
+    for (TestNode node : nodes) {
+      await().atMost(TIMEOUT).until(() -> hasLastContact(node.directory, coordinator.self.id()));
+    }
     return coordinator;
+  }
+
+  /** Removes the keys that an operator gives up. */
+  void clearAcknowledgedKeys() {
+    acknowledgedKeys.clear();
   }
 
   void restartNode(TestNode node) throws IOException {

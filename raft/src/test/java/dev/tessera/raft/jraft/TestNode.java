@@ -218,8 +218,9 @@ final class TestNode {
     }
     if (host != null) {
       stopNetwork();
-      host.close();
+      // A generation that is stored long after the network has stopped has no last contacts.
       identity.close();
+      host.close();
       host = null;
     }
   }

@@ -1,0 +1,43 @@
+package dev.tessera.raft.identity;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records in a node's generation that an operator has accepted its disk, so that each node which
+ * stores that generation knows it. The low 32 bits keep counting. The high bits hold the first
+ * count that the accepted disk had not reached; a run that reached it before belongs to a history
+ * that the operator has abandoned. See journal/peer-returns-after-acceptance.md.
+ */
+final class AcceptedGenerations {
+  private static final int COUNT_BITS = 32;
+
+  private AcceptedGenerations() {}
+
+  /** Returns the generation that follows the acceptance of a disk at {@code current}. */
+  static Position computeNextGeneration(Position current) {
+    long nextCount = getCount(current) + 1;
+    return new Position((nextCount << COUNT_BITS) | nextCount, 0);
+  }
+
+  static boolean followsAcceptance(Position generation) {
+    return getFirstAbandonedCount(generation) > 0;
+  }
+
+  /**
+   * Returns whether a node that is now at {@code generation} has abandoned the {@code seen} run.
+   */
+  static boolean isAbandoned(@Nullable Observation seen, Position generation) {
+    long firstCount = getFirstAbandonedCount(generation);
+    return seen != null
+        && getFirstAbandonedCount(seen.position()) < firstCount
+        && getCount(seen.position()) >= firstCount;
+  }
+
+  private static long getCount(Position generation) {
+    return Integer.toUnsignedLong((int) generation.sequence());
+  }
+
+  private static long getFirstAbandonedCount(Position generation) {
+    return generation.sequence() >>> COUNT_BITS;
+  }
+}
