@@ -62,3 +62,10 @@ Flight Recorder misled us twice. It samples with SIGUSR2, for which JRaft instal
   Random names were accepted at 77% there, with 8 loops per gateway. The gateways' profile is flat apart from `sendto`, at 28%.
 
 The leader's apply thread ran for 23% to 45% of the time, so we did not build a fair queue there. Rejecting the flood earlier would protect the other prefixes only if its clients back off.
+
+## The overload test had been retimed
+
+A model that reviewed the tests noted that 9520ae7 gave `ClusterOverloadTest` 2 s instead of 1 s to drain a queue after a loop's saturation had ended.
+The smoothed utilization took 700 ms to fall from 100% below 80% at a load of 70%, and nothing was shed meanwhile. Three unsaturated windows in a row now end the
+suspension, and the test has its 1 s again. A new case checks that shorter drops still shed nothing. Capping the smoothed value was not built: one idle window would then resume shedding.
+The saturated gateway's 82% was not measured again.

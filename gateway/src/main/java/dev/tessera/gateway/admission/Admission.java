@@ -67,6 +67,9 @@ public class Admission {
   /** Without smoothing, the clients' backoff after one window of shedding would cause the next. */
   private static final double UTILIZATION_SMOOTHING_MILLIS = 500;
 
+  /** After this many unsaturated windows in a row, earlier windows no longer suspend shedding. */
+  private static final int RECOVERY_WINDOW_COUNT = 3;
+
   /** Each prefix has its own limits, so that its latencies get no other prefix shed. */
   private static final class PrefixLoad {
     private final InFlightLimit writeLimit =
@@ -110,6 +113,7 @@ public class Admission {
   private long windowStartMillis;
   private long windowStartBusyNanos;
   private double utilization;
+  private long unsaturatedWindowCount;
   private int totalWaitCount;
   private int readCount;
 
@@ -191,8 +195,14 @@ public class Admission {
       utilization =
           (utilization * UTILIZATION_SMOOTHING_MILLIS + busyNanos / 1e6)
               / (UTILIZATION_SMOOTHING_MILLIS + (double) (nowMillis - windowStartMillis));
-      if (busyNanos / 1e6 > FULL_WINDOW_UTILIZATION * (nowMillis - windowStartMillis)) {
+      double windowUtilization = busyNanos / 1e6 / (nowMillis - windowStartMillis);
+      unsaturatedWindowCount =
+          windowUtilization < SATURATED_UTILIZATION ? unsaturatedWindowCount + 1 : 0;
+      if (windowUtilization > FULL_WINDOW_UTILIZATION) {
         utilization = Math.max(utilization, SATURATED_UTILIZATION);
+      } else if (unsaturatedWindowCount >= RECOVERY_WINDOW_COUNT
+          && utilization >= SATURATED_UTILIZATION) {
+        utilization = windowUtilization;
       }
       windowStartBusyNanos += busyNanos;
       windowStartMillis = nowMillis;

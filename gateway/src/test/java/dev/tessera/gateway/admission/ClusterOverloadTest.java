@@ -68,8 +68,24 @@ class ClusterOverloadTest {
     assertThat(shedCount).isZero();
 
     busyNanosPerMilli = 700_000;
-    runLoad(type, 2_000, () -> 12_000 - backlog.size(), CAPACITY_PER_MILLI);
+    runLoad(type, 1_000, () -> 12_000 - backlog.size(), CAPACITY_PER_MILLI);
     assertThat(backlog).hasSizeLessThanOrEqualTo(Admission.MIN_GATEWAY_LIMIT);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shedsNothingDuringShortDropsOfASaturatedLoopsUtilization(RequestType type) {
+    busyNanosPerMilli = 1_000_000;
+    runLoad(type, 3_000, () -> 12_000 - backlog.size(), CAPACITY_PER_MILLI);
+
+    for (int count = 0; count < 5; count++) {
+      busyNanosPerMilli = 600_000;
+      runLoad(type, 200, () -> 12_000 - backlog.size(), CAPACITY_PER_MILLI);
+      assertThat(shedCount).isZero();
+      busyNanosPerMilli = 1_000_000;
+      runLoad(type, 500, () -> 12_000 - backlog.size(), CAPACITY_PER_MILLI);
+      assertThat(shedCount).isZero();
+    }
   }
 
   @ParameterizedTest
