@@ -166,6 +166,30 @@ class ChaosIT {
   }
 
   @Test
+  void benchExplainsThatItLacksFileDescriptors() throws IOException {
+    try (LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), "--groups=1")) {
+      ProcessBuilder bench =
+          Launcher.createProcess(
+              List.of(
+                  "bench",
+                  "--data-dir=" + cluster.getDirectory(),
+                  "--objects=30",
+                  "--threads=1",
+                  "--connections=600",
+                  "--mix=head=1",
+                  "--warm-up=0",
+                  "--duration=2s"));
+      bench.command().addAll(0, List.of("prlimit", "--nofile=400"));
+
+      Launcher.Result result = Launcher.runProcess(bench);
+
+      assertThat(result.exitStatus()).isEqualTo(3);
+      assertThat(result.output()).contains("during load", "ulimit -n");
+      assertThat(result.errors()).doesNotContain("\tat ");
+    }
+  }
+
+  @Test
   void rejectsToDestroyDataOfExistingCluster() {
     Launcher.Result result =
         Launcher.runTessera("chaos", "--data-dir=" + directory, "--faults=wipe-disk");

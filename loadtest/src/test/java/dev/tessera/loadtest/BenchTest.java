@@ -12,6 +12,8 @@ import dev.tessera.loadtest.bench.Scenarios;
 import dev.tessera.loadtest.bench.Session;
 import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.check.Findings;
+import dev.tessera.loadtest.client.HttpRequest;
+import dev.tessera.loadtest.client.HttpResponse;
 import dev.tessera.loadtest.client.RetryPolicy;
 import dev.tessera.loadtest.data.KeyShape;
 import dev.tessera.loadtest.data.SizeDistribution;
@@ -22,25 +24,32 @@ import dev.tessera.loadtest.driver.TrafficSpec;
 import dev.tessera.loadtest.workload.DataSet;
 import dev.tessera.loadtest.workload.DataSetSpec;
 import dev.tessera.loadtest.workload.DataSetSpec.NameOrder;
+import dev.tessera.loadtest.workload.FiniteSource;
 import dev.tessera.loadtest.workload.Mix;
 import dev.tessera.loadtest.workload.MixSource;
+import dev.tessera.loadtest.workload.Operation;
+import dev.tessera.loadtest.workload.Request;
 import dev.tessera.loadtest.workload.SharedKey;
 import dev.tessera.loadtest.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the whole generator over sockets against {@link FakeS3}. */
 class BenchTest {
@@ -188,6 +197,60 @@ class BenchTest {
     assertThat(getLoad(report).countFailed()).isZero();
     assertThat(getLoad(report).traffic().getFirst().failedAttempts())
         .containsOnlyKeys("connection failed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void isIncompleteIfTheCheckOfOneResponseThrows(boolean throwsForBody) {
+    AtomicInteger checkCount = new AtomicInteger();
+    Runnable check =
+        () -> {
+          if (checkCount.incrementAndGet() == 1) {
+            throw new NullPointerException("planted defect");
+          }
+        };
+    Request request =
+        new Request() {
+          @Override
+          public HttpRequest createRequest() {
+            return HttpRequest.of("GET", "", "list-type=2");
+          }
+
+          @Override
+          public Consumer<ByteBuffer> openBody(HttpResponse response) {
+            return throwsForBody ? _ -> check.run() : null;
+          }
+
+          @Override
+          public boolean onResponse(HttpResponse response) {
+            check.run();
+            return true;
+          }
+
+          @Override
+          public Operation getOperation() {
+            return Operation.OTHER;
+          }
+
+          @Override
+          public String getName() {
+            return "";
+          }
+        };
+    TrafficSpec traffic =
+        new TrafficSpec(
+            "main",
+            new Pace(1, 1, 0),
+            new RetryPolicy(3, Duration.ofSeconds(30)),
+            _ -> FiniteSource.of(request));
+    Session session = createSession();
+
+    BenchReport report =
+        session.runSteps(
+            () -> session.runLoad(List.of(traffic), Duration.ZERO, CompletableFuture::new));
+
+    assertThat(report.error()).contains("could not check a response", "planted defect at ");
   }
 
   @Test

@@ -250,6 +250,9 @@ public final class Session {
     if (runner.isInterrupted()) {
       throw new IncompleteRunException("interrupted during " + name);
     }
+    if (runner.getGeneratorFailure() != null) {
+      throw new IncompleteRunException("during " + name + ", " + runner.getGeneratorFailure());
+    }
     if (!isSuccess) {
       throw new IncompleteRunException(
           name + " failed; failed attempts: " + report.traffic().getFirst().failedAttempts());

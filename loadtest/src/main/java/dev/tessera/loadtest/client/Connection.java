@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -160,6 +161,13 @@ final class Connection extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    abort(cause instanceof IOException ? "connection closed" : cause.toString());
+    // The parser throws NumberFormatException for a malformed number, which is the store's fault.
+    if (cause instanceof DecoderException
+        && cause.getCause() instanceof RuntimeException defect
+        && !(defect instanceof NumberFormatException)) {
+      abort(GeneratorFailures.describeCheckFailure(defect));
+    } else {
+      abort(cause instanceof IOException ? "connection closed" : cause.toString());
+    }
   }
 }

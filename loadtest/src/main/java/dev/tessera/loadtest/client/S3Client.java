@@ -4,6 +4,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
@@ -170,7 +171,11 @@ public final class S3Client implements CallSender {
         connection.onConnected(connected.channel());
       } else {
         // If no socket could be created, Netty calls this listener on a thread of its own.
-        eventLoop.execute(() -> connection.abort("connection failed"));
+        String reason =
+            result.cause() instanceof ChannelException failure
+                ? GeneratorFailures.describeSocketFailure(failure)
+                : "connection failed";
+        eventLoop.execute(() -> connection.abort(reason));
       }
     });
   }
@@ -259,7 +264,14 @@ public final class S3Client implements CallSender {
       }
       endAttempt(exchange, result, false, true);
     } else {
-      endAttempt(exchange, result, exchange.call.onResponse(response), false);
+      boolean isSuccess = false;
+      try {
+        isSuccess = exchange.call.onResponse(response);
+      } catch (RuntimeException defect) {
+        result = GeneratorFailures.describeCheckFailure(defect);
+        exchange.call.onUnknownOutcome();
+      }
+      endAttempt(exchange, result, isSuccess, false);
     }
   }
 

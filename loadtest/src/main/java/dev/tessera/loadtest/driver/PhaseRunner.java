@@ -1,9 +1,11 @@
 package dev.tessera.loadtest.driver;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.tessera.loadtest.check.Findings;
 import dev.tessera.loadtest.client.CallSender;
 import dev.tessera.loadtest.client.Target;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs classes of traffic side by side, shows their progress and measures them. */
 public final class PhaseRunner {
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+  private static final OperatingSystemMXBean OPERATING_SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
   private final Target target;
   private final CallSender.Factory senderFactory;
@@ -29,6 +33,7 @@ public final class PhaseRunner {
   private final PrintWriter progress;
   private final CompletableFuture<Void> interrupted = new CompletableFuture<>();
   private volatile Consumer<TrafficReport.Sample> sampleListener = _ -> {};
+  private @Nullable String generatorFailure;
 
   public PhaseRunner(
       Target target,
@@ -110,6 +115,11 @@ public final class PhaseRunner {
     interrupted.complete(null);
   }
 
+  /** Returns why an attempt of any phase or warm-up has failed in the generator itself. */
+  public @Nullable String getGeneratorFailure() {
+    return generatorFailure;
+  }
+
   public boolean isInterrupted() {
     return interrupted.isDone();
   }
@@ -151,6 +161,7 @@ public final class PhaseRunner {
       for (Traffic traffic : traffics) {
         TrafficReport.Sample sample = traffic.takeSample(previousSeconds, seconds);
         sampleListener.accept(sample);
+        traffic.findGeneratorFailure().ifPresent(failure -> generatorFailure = failure);
         line.append(
             String.format(
                 Locale.ROOT,
@@ -177,7 +188,8 @@ public final class PhaseRunner {
     }
   }
 
+  /** Unlike {@link ProcessHandle#info}, this needs no free file descriptor. */
   private static double readOwnCpuSeconds() {
-    return ServerMonitor.readCpuSeconds(ProcessHandle.current()).orElseThrow();
+    return OPERATING_SYSTEM.getProcessCpuTime() / 1e9;
   }
 }

@@ -1,5 +1,6 @@
 package dev.tessera.loadtest.driver;
 
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -50,7 +51,7 @@ final class ServerMonitor {
     return new LinkedHashMap<>(usedCpuSeconds);
   }
 
-  static Optional<Double> readCpuSeconds(ProcessHandle process) {
+  private static Optional<Double> readCpuSeconds(ProcessHandle process) {
     return process.info().totalCpuDuration().map(duration -> duration.toNanos() / 1e9);
   }
 
@@ -91,6 +92,8 @@ final class ServerMonitor {
           }
         }
         requests.forEach(CompletableFuture::join);
+      } catch (UncheckedIOException _) {
+        return Map.of(); // The client needs file descriptors, all of which the load may have.
       }
     }
     return counts;

@@ -1,6 +1,7 @@
 package dev.tessera.loadtest.driver;
 
 import dev.tessera.loadtest.client.CallSender;
+import dev.tessera.loadtest.client.GeneratorFailures;
 import dev.tessera.loadtest.client.S3Client;
 import dev.tessera.loadtest.client.Target;
 import dev.tessera.rpc.netty.EventLoops;
@@ -8,6 +9,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -76,6 +78,13 @@ final class Traffic implements AutoCloseable {
     TrafficReport.Sample sample = TrafficReport.Sample.of(statistics, startSeconds, endSeconds);
     timeline.add(sample);
     return sample;
+  }
+
+  /** Returns the result of a sampled attempt that failed in the generator, if there is one. */
+  Optional<String> findGeneratorFailure() {
+    return total.failedAttempts.keySet().stream()
+        .filter(GeneratorFailures::isGeneratorFailure)
+        .findFirst();
   }
 
   String getName() {

@@ -1,0 +1,18 @@
+# bench took its own failures for the store's
+
+## Symptom
+Models that measured the cluster saw `bench` report three NullPointerExceptions in `Content.matches` without a trace, and end with a stack trace when it lacked file descriptors.
+
+## Cause
+An exception in the check of a body counted as a transport error: the request was retried, the response stayed unchecked, and the run could pass. After one in the check of a
+whole response, the request never ended. A socket that could not be created counted as the store's failure too, and reading the generator's CPU time needed a descriptor.
+
+## Fix
+Such an attempt makes the run incomplete, with exit status 3. The message has the exception's first frames, or names `ulimit -n`.
+
+## Test
+`BenchTest.isIncompleteIfTheCheckOfOneResponseThrows` and `ChaosIT.benchExplainsThatItLacksFileDescriptors`
+
+## Still open
+The NullPointerException was not reproduced: 105 JVMs (Temurin 25.0.3) compared direct, heap and read-only buffers for 3 s each, with changing branch profiles. No value in that method can be null.
+JDK-8385993, "C2: Incorrect escape analysis in reduce allocation merges causes NPE", would fit its short-lived buffers, but nothing shows that it is the cause.
