@@ -56,7 +56,7 @@ final class BatchTransaction {
     this.view = new MeteredView(store);
     this.record = record;
     this.minGeneration = minGeneration;
-    this.objects = new ObjectChanges(view, buffer, batch.requests());
+    this.objects = new ObjectChanges(view, buffer, batch.requests(), record);
     this.uploads = new UploadChanges(view, buffer);
     this.versionRows = new VersionRows(view, buffer);
     this.versions = new VersionChanges(objects, versionRows, garbage, batch);

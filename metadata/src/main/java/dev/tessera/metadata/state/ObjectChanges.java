@@ -6,6 +6,7 @@ import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.object.ObjectRecord;
@@ -36,6 +37,7 @@ final class ObjectChanges {
 
   /** One key's object. */
   final class Slot {
+    private final ObjectKey key;
     private final byte[] row;
     private @Nullable ObjectRecord object;
     private ValueBuffer.@Nullable Value encodedObject;
@@ -43,8 +45,9 @@ final class ObjectChanges {
     private boolean loaded;
     private boolean changed;
 
-    private Slot(byte[] row) {
-      this.row = row;
+    private Slot(ObjectKey key) {
+      this.key = key;
+      this.row = RowKeys.getObjectRow(key);
     }
 
     /** Returns the length of the stored value. */
@@ -115,7 +118,7 @@ final class ObjectChanges {
     }
   }
 
-  ObjectChanges(KeyValueView view, ValueBuffer buffer, List<WriteRequest> requests) {
+  ObjectChanges(KeyValueView view, ValueBuffer buffer, List<WriteRequest> requests, EpochRecord record) {
     this.buffer = buffer;
     this.view = view;
     requests.forEach(this::addSlots);
@@ -124,13 +127,18 @@ final class ObjectChanges {
     for (int index = 0, byteCount = 0;
         index < sortedSlots.size() && byteCount < MAX_PREFETCH_BYTES;
         index++) {
-      byteCount += sortedSlots.get(index).readObject();
+      // The cache may still have the row of a key that has moved, which would shift the read limit
+      // on some replicas only.
+      Slot slot = sortedSlots.get(index);
+      if (record.ownsRange(KeyRange.ofKey(slot.key))) {
+        byteCount += slot.readObject();
+      }
     }
   }
 
   private void addSlots(WriteRequest request) {
     for (Mutation mutation : request.mutations()) {
-      slots.computeIfAbsent(mutation.key(), key -> new Slot(RowKeys.getObjectRow(key)));
+      slots.computeIfAbsent(mutation.key(), Slot::new);
     }
   }
 

@@ -8,6 +8,9 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.Condition;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +42,34 @@ class MovedRangeCacheTest {
 
     assertThat(group.getState().record().overlaps(outgoing)).isFalse();
     assertThat(group.isCached(createKey("a"))).isTrue();
+  }
+
+  /** The cache keeps the rows of a range after its handoff, whereas a restarted replica has none. */
+  @Test
+  void stopsABatchAtTheSameMutationWithAndWithoutCachedRowsOfAMovedRange() {
+    assertThat(deleteAfterHandoff(/* restarts= */ false))
+        .contains(MutationStatus.BATCH_FULL)
+        .isEqualTo(deleteAfterHandoff(/* restarts= */ true));
+  }
+
+  /** Deletes a moved key, and objects of which ten are a little below the limit of a prefetch. */
+  private static List<MutationStatus> deleteAfterHandoff(boolean restarts) {
+    TestGroup replica = new TestGroup();
+    List<Mutation> deletions = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      replica.write(createPut("n" + index, "e".repeat(104_800)));
+      deletions.add(new Mutation.DeleteObject(createKey("n" + index), Condition.NONE));
+    }
+    replica.write(createPut("a", "e".repeat(1_500)));
+    deletions.add(new Mutation.DeleteObject(createKey("a"), Condition.NONE));
+    replica.apply(new GroupCommand.StartMove(2, OWNED));
+    replica.changeEpoch(new RangeChange.HandOff(replica.getState().moves().outgoing().number()));
+    if (restarts) {
+      replica.restart();
+    }
+    replica.maxReadBytes = 150_000;
+    deletions.sort(Comparator.comparing(Mutation::key));
+    return replica.write(deletions.toArray(Mutation[]::new));
   }
 
   /** Otherwise a replica with a cached fence and one without would apply the write differently. */
