@@ -202,6 +202,24 @@ class DirectedFaultTest {
     assertThat(stop).isCompleted();
   }
 
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void invalidatesTheCachesOnceAfterTheLeaderIsOutvoted(long seed) {
+    startCluster(seed);
+    List<RangeChange> changes = new ArrayList<>();
+    group.addObserver((_, command, _, result) -> {
+      if (command instanceof GroupCommand.Open open && result.accepted()) {
+        changes.add(open.rangeChange());
+      }
+    });
+
+    getFollowers().forEach(SimulatedReplica::reportOutvotedPeer);
+    group.getLeader().injectFailure();
+    simulator.runFor(TIMEOUT_MILLIS);
+
+    assertThat(changes).filteredOn(RangeChange.Invalidate.class::isInstance).hasSize(1);
+  }
+
   private static CompletableFuture<Empty> awaitPeers(SimulatedReplica replica) {
     return new PeerCatchUp(replica.getNode().getMetadataService()).awaitPeers();
   }

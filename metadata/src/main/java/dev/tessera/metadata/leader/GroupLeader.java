@@ -65,6 +65,8 @@ public final class GroupLeader {
     term.repeatTask(TICK_PERIOD_MILLIS, "The clock tick", this::stampClock);
     term.repeatTask(MAINTENANCE_PERIOD_MILLIS, "The witness search", epochs::improveWitness);
     term.repeatTask(MAINTENANCE_PERIOD_MILLIS, "The replica change", replicas::runStep);
+    term.repeatTask(
+        MAINTENANCE_PERIOD_MILLIS, "The cache invalidation", epochs::invalidateOutvotedEntries);
     GarbageDrain garbage = new GarbageDrain(term);
     term.repeatTask(garbage.computePeriodMillis(), "The garbage drain", garbage::drainQueue);
     term.repeatTask(
