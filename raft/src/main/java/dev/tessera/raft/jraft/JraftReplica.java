@@ -231,11 +231,14 @@ final class JraftReplica<R> implements RaftReplica<R> {
     });
   }
 
-  /** An election can depend on this replica before it learns that its promotion has committed. */
+  /**
+   * An election can depend on this replica before it learns that its promotion has committed. The
+   * applied voters alone prove nothing, because a former voter replays its earlier membership.
+   */
   private boolean needsElectionTimer() {
-    return getVoters().contains(self)
-        || (node.getCurrentConf().contains(node.getServerId())
-            && voterReset.summarizeLog().lastAppendAgeMillis()
+    return node.getCurrentConf().contains(node.getServerId())
+        && (getVoters().contains(self)
+            || voterReset.summarizeLog().lastAppendAgeMillis()
                 > leaderMonitor.getQuorumTimeoutMillis());
   }
 

@@ -6,7 +6,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import dev.tessera.disk.DurableFiles;
 import java.io.IOException;
+import java.util.function.Predicate;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -110,6 +113,36 @@ class ReplicationTest {
         .during(TestGroup.ELECTION_OBSERVATION)
         .failFast(() -> abandoned.state.entryCount > 0)
         .until(() -> abandoned.state.entryCount == 0);
+  }
+
+  /** During its replay, it applies configurations in which it was a voter. */
+  @Test
+  void formerVoterRestartsAsALearner() throws IOException, InterruptedException {
+    TestNode returning = group.addNode();
+    returning.openReplica(group.initialVoters);
+    group.changeMembership(replica -> replica.addVoter(returning.self));
+    group.writeKeys(10, 16);
+    group.changeMembership(replica -> replica.removeReplica(returning.self));
+    returning.replica.destroy();
+    returning.openReplica(group.initialVoters);
+    group.changeMembership(replica -> replica.addLearner(returning.self));
+    group.writeKeys(1, 16);
+    waitUntil(() -> returning.state.entryCount == group.awaitLeader().state.entryCount);
+    returning.stop();
+    DurableFiles.deleteDirectory(returning.getReplicaDirectory().resolve("state"));
+
+    Predicate<AppendEntriesRequest> isForLearner =
+        append -> PeerIds.parseNodeId(append.getPeerId()) == returning.self.id();
+    group.nodes.forEach(node -> node.dropsAppend = isForLearner);
+    group.restartNode(returning);
+    returning.state.applyStall = new CompletableFuture<>();
+    group.nodes.forEach(node -> node.dropsAppend = _ -> false);
+    waitUntil(() -> returning.replica.getVoters().contains(returning.self));
+    Thread.sleep(1_000);
+
+    assertThat(returning.failure).isNotDone();
+    returning.state.removeStalls();
+    waitUntil(() -> !returning.replica.getVoters().contains(returning.self));
   }
 
   @Test
