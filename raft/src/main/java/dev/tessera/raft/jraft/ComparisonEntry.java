@@ -25,13 +25,17 @@ sealed interface ComparisonEntry {
   /**
    * The result of a complete pass.
    *
-   * @param outvotedStoreIds the stores that differ from a majority of equal ones
-   * @param lacksMajority whether the stores differ, and no majority of them is equal
+   * @param equalStoreIds all stores if they are equal, or a majority of equal ones, or none
+   * @param otherStoreIds the other stores, which are outvoted if there is such a majority
    */
   @Tag(2)
-  record PassResult(List<Long> outvotedStoreIds, boolean lacksMajority) implements ComparisonEntry {
+  record PassResult(List<Long> equalStoreIds, List<Long> otherStoreIds) implements ComparisonEntry {
     boolean hasDifference() {
-      return lacksMajority || !outvotedStoreIds.isEmpty();
+      return !otherStoreIds.isEmpty();
+    }
+
+    boolean lacksMajority() {
+      return equalStoreIds.isEmpty();
     }
   }
 

@@ -68,16 +68,23 @@ final class ComparisonPass {
             .filter(endKey -> endKey.length > 0)
             .min(Arrays::compareUnsigned)
             .orElse(new byte[0]);
-    return startKey.length > 0 ? null : createResult(storeIds);
+    return startKey.length > 0 ? null : createResult(reports);
   }
 
-  private PassResult createResult(List<Long> storeIds) {
+  /** A copy has the errors of its source, so it does not count toward a majority. */
+  private PassResult createResult(Collection<PageReport> reports) {
+    List<Long> storeIds = reports.stream().map(PageReport::storeId).toList();
     for (List<Long> equalIds : equalStoreIds) {
-      if (equalIds.size() > storeIds.size() / 2) {
+      long voteCount =
+          reports.stream()
+              .filter(report -> equalIds.contains(report.storeId()) && !report.isCopy())
+              .count();
+      if (equalIds.size() == storeIds.size() || voteCount > storeIds.size() / 2) {
         return new PassResult(
-            storeIds.stream().filter(id -> !equalIds.contains(id)).toList(), false);
+            storeIds.stream().filter(equalIds::contains).toList(),
+            storeIds.stream().filter(id -> !equalIds.contains(id)).toList());
       }
     }
-    return new PassResult(List.of(), true);
+    return new PassResult(List.of(), storeIds);
   }
 }

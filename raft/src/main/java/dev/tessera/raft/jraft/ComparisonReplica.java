@@ -6,6 +6,10 @@ import dev.tessera.disk.store.RocksDbStore;
 import dev.tessera.raft.StateMachine;
 import dev.tessera.raft.jraft.ComparisonEntry.HashPage;
 import dev.tessera.raft.jraft.ComparisonEntry.PassResult;
+import dev.tessera.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
@@ -28,6 +32,10 @@ final class ComparisonReplica implements AutoCloseable {
   private final String groupName;
   private final HostResources host;
   private final RocksDbStore store;
+
+  /** An empty file that exists while {@link PageReport#isCopy} holds. */
+  private final Path copyMarker;
+
   private final StateMachine<?> stateMachine;
   private final ReplicaFailure failure;
   private final ExecutorService hashExecutor;
@@ -41,12 +49,14 @@ final class ComparisonReplica implements AutoCloseable {
   ComparisonReplica(
       String groupName,
       HostResources host,
+      ReplicaDisk disk,
       RocksDbStore store,
       StateMachine<?> stateMachine,
       ReplicaFailure failure) {
     this.groupName = groupName;
     this.host = host;
     this.store = store;
+    copyMarker = disk.getStoreDirectory().resolveSibling("unverified-copy");
     this.stateMachine = stateMachine;
     this.failure = failure;
     hashExecutor = Threads.createPool("raft-compare-" + groupName, 1, MAX_QUEUED_PAGES);
@@ -69,13 +79,14 @@ final class ComparisonReplica implements AutoCloseable {
             + Math.min(host.settings().scrubPeriod().toNanos(), MAX_RETRY_DELAY_NANOS);
   }
 
-  /** Makes the results for the former rows void. Needs the apply thread. */
-  void recordSnapshotInstallation() {
+  /** Call it on the apply thread before a snapshot replaces the rows. */
+  void prepareSnapshotInstallation() throws IOException {
+    DurableFiles.replaceFile(copyMarker, new byte[0]);
     storeId = STORE_IDS.nextLong();
   }
 
   /** Needs the apply thread, and a store that holds exactly the entries before {@code entry}. */
-  void applyEntry(ComparisonEntry entry) throws CorruptDataException {
+  void applyEntry(ComparisonEntry entry) throws IOException {
     switch (entry) {
       case HashPage request -> startHash(request, storeId);
       case PassResult result -> applyResult(result);
@@ -102,6 +113,7 @@ final class ComparisonReplica implements AutoCloseable {
             request.requestId(),
             host.identity().getSelf().id(),
             hashedStoreId,
+            !Files.notExists(copyMarker),
             hasher.hashPage(request.startKey(), request.maxBytes(), stateMachine::isComparedTable));
     host.scheduler()
         .execute(() ->
@@ -109,21 +121,24 @@ final class ComparisonReplica implements AutoCloseable {
                 .call(request.leader().address(), PageReport.SEND, report, REPORT_TIMEOUT_MILLIS));
   }
 
-  private void applyResult(PassResult result) throws CorruptDataException {
+  private void applyResult(PassResult result) throws IOException {
     host.meters().counter("tessera.raft.comparisons").increment();
     lacksMajority = result.lacksMajority();
     if (!result.hasDifference()) {
       LOG.info("The replicas of group={} have equal rows", groupName);
       nextPassNanos = System.nanoTime() + host.settings().scrubPeriod().toNanos();
+      if (result.equalStoreIds().contains(storeId)) {
+        Files.deleteIfExists(copyMarker);
+      }
       return;
     }
     host.meters().counter("tessera.raft.comparison.mismatches").increment();
     scheduleRetry();
-    if (result.outvotedStoreIds().contains(storeId)) {
+    if (result.lacksMajority()) {
+      LOG.error("The replicas of group={} have different rows, and no majority agrees", groupName);
+    } else if (result.otherStoreIds().contains(storeId)) {
       throw new CorruptDataException(
           "The rows of group=" + groupName + " differ from those of a majority of its replicas");
-    } else if (result.lacksMajority()) {
-      LOG.error("The replicas of group={} have different rows, and no majority agrees", groupName);
     } else {
       LOG.warn("Another replica of group={} has different rows, and is rebuilt", groupName);
       stateMachine.onReplicaOutvoted();

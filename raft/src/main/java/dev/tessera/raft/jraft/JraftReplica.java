@@ -91,7 +91,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
     diskExecutor = Threads.createTimer("raft-checkpoint-" + groupName);
     GroupExecutor.registerGroup(groupName);
     node = new ReplicaNode(groupName, PeerIds.toPeerId(self), disk, store);
-    comparison = new ComparisonReplica(groupName, host, store, stateMachine, failure);
+    comparison = new ComparisonReplica(groupName, host, disk, store, stateMachine, failure);
     driver =
         new StateMachineDriver<>(
             node,

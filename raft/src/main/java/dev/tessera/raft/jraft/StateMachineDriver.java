@@ -154,9 +154,9 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
     SnapshotVerifier.verifyMeta(Path.of(reader.getPath()), meta);
     long index = meta.getLastIncludedIndex();
     if (store.getAppliedIndex() < index) {
+      comparison.prepareSnapshotInstallation();
       store.installCheckpoint(Path.of(reader.getPath()), reader.listFiles());
       SnapshotVerifier.verifyAppliedIndex(meta, store.getAppliedIndex());
-      comparison.recordSnapshotInstallation();
       stateMachine.restore(store);
       snapshotInstallations.increment();
       LOG.info("Installed the snapshot of group={} at index={}", groupName, index);

@@ -10,15 +10,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ComparisonPassTest {
-  private static final PassResult AGREEMENT = new PassResult(List.of(), false);
-  private static final PassResult NO_MAJORITY = new PassResult(List.of(), true);
-
   private final ComparisonPass pass = new ComparisonPass();
 
   @Test
   void ignoresADifferenceThatASecondHashDoesNotShow() {
     assertThat(pass.addPage(createReports("aab", ""))).isNull();
-    assertThat(pass.addPage(createReports("ccc", ""))).isEqualTo(AGREEMENT);
+    assertThat(pass.addPage(createReports("ccc", ""))).isEqualTo(new PassResult(List.of(0L, 1L, 2L), List.of()));
   }
 
   @Test
@@ -28,14 +25,22 @@ class ComparisonPassTest {
     assertThat(pass.addPage(createReports("aab", "m"))).isNull();
 
     assertThat(pass.addPage(createReports("ccc", "")))
-        .isEqualTo(new PassResult(List.of(2L), false));
+        .isEqualTo(new PassResult(List.of(0L, 1L), List.of(2L)));
   }
 
   @Test
   void takesHalfOfTheVotersForNoMajority() {
     pass.addPage(createReports("aabc", ""));
 
-    assertThat(pass.addPage(createReports("aabc", ""))).isEqualTo(NO_MAJORITY);
+    assertThat(pass.addPage(createReports("aabc", ""))).isEqualTo(new PassResult(List.of(), List.of(0L, 1L, 2L, 3L)));
+  }
+
+  @Test
+  void countsNoCopyTowardAMajority() {
+    pass.addPage(createReports("aAb", ""));
+
+    assertThat(pass.addPage(createReports("aAb", "")))
+        .isEqualTo(new PassResult(List.of(), List.of(0L, 1L, 2L)));
   }
 
   @Test
@@ -57,7 +62,7 @@ class ComparisonPassTest {
 
     assertThat(pass.addPage(reports)).isNull();
     assertThat(pass.getStartKey()).isEmpty();
-    assertThat(pass.addPage(reports)).isEqualTo(AGREEMENT);
+    assertThat(pass.addPage(reports)).isEqualTo(new PassResult(List.of(7L, 1L, 2L), List.of()));
   }
 
   /** Returns one report for each character of {@code hashes}, with its index as the store ID. */
@@ -67,12 +72,14 @@ class ComparisonPassTest {
         .toList();
   }
 
+  /** An uppercase {@code hash} is that of a copy. */
   private static PageReport createReport(int storeId, char hash, String endKey) {
     return new PageReport(
         TestNode.GROUP,
         1,
         storeId,
         storeId,
-        new PageDigest(new byte[] {(byte) hash}, endKey.getBytes(UTF_8)));
+        Character.isUpperCase(hash),
+        new PageDigest(new byte[] {(byte) Character.toLowerCase(hash)}, endKey.getBytes(UTF_8)));
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.disk.CorruptDataException;
+import dev.tessera.disk.DurableFiles;
 import dev.tessera.disk.WriteSet;
 import dev.tessera.disk.store.RocksDbStore;
 import dev.tessera.rpc.NodeRef;
@@ -76,21 +77,34 @@ class DivergenceTest {
   }
 
   @Test
-  void clearsTheReportOnceAMajorityAgrees() throws IOException {
-    plantRow(followers.getFirst(), "a");
-    plantRow(followers.getLast(), "z");
+  void copyOfADivergedLeaderOutvotesNoIntactReplica() throws IOException {
+    TestNode copy = followers.getFirst();
+    TestNode intact = followers.getLast();
+    replaceWithCopy(copy);
+    // Planted afterward, so that the test does not depend on which replica sent the snapshot.
+    plantRow(leader, EXTRA_KEY);
+    plantRow(copy, EXTRA_KEY);
+    group.restartNode(copy);
     allowComparisons();
-    waitUntil(leader.host::hasDivergedReplica);
+    waitUntil(() -> intact.host.hasDivergedReplica() || intact.failure.isDone());
+    assertThat(group.nodes).noneMatch(node -> node.failure.isDone());
 
-    TestNode added = group.addNode();
-    added.openReplica(group.initialVoters);
-    added.host.setComparisonAllowed(true);
-    group.changeMembership(replica -> replica.addVoter(added.self));
-    group.changeMembership(replica -> replica.removeReplica(followers.getFirst().self));
-    waitUntil(followers.getLast().failure::isDone);
+    // An operator decides for the rows of the leader.
+    replaceWithCopy(intact);
+    allowComparisons();
+    awaitPasses(2);
+    assertThat(group.nodes).allSatisfy(DivergenceTest::assertNoMismatch);
+  }
 
-    waitUntil(() -> !leader.host.hasDivergedReplica());
-    assertThat(leader.failure).isNotDone();
+  @Test
+  void copyVotesAfterAPassHasFoundAllReplicasEqual() throws IOException {
+    replaceWithCopy(followers.getFirst());
+    allowComparisons();
+    awaitPasses(2);
+    group.nodes.forEach(group::assertComplete);
+    plantRow(followers.getLast(), EXTRA_KEY);
+
+    assertOnlyRebuilt(followers.getLast());
   }
 
   @Test
@@ -129,7 +143,7 @@ class DivergenceTest {
 
   @Test
   void rejectsAProposalThatImitatesAComparison() {
-    byte[] entry = new ComparisonEntry.PassResult(List.of(), true).encodeEntry().array();
+    byte[] entry = new ComparisonEntry.PassResult(List.of(), List.of()).encodeEntry().array();
 
     assertThat(leader.replica.propose(entry, leader.state.leaderTerm))
         .failsWithin(TestGroup.TIMEOUT)
@@ -156,6 +170,21 @@ class DivergenceTest {
     assertThat(node.failure).isNotDone();
     assertThat(node.state.hasOutvotedPeer).isFalse();
     assertThat(node.host.hasDivergedReplica()).isFalse();
+  }
+
+  /** Rebuilds {@code node} from a new snapshot of the leader. */
+  private void replaceWithCopy(TestNode node) throws IOException {
+    long lastIndex = leader.host.summarizeLog(TestNode.GROUP).lastIndex();
+    waitUntil(() -> {
+      group.writeKeys(20, 8000);
+      return group.nodes.stream().allMatch(each -> each.findFirstLogIndex() > lastIndex + 1);
+    });
+    node.stop();
+    DurableFiles.deleteDirectory(node.getReplicaDirectory().resolve("log"));
+    group.restartNode(node);
+    for (TestNode each : group.nodes) {
+      waitUntil(() -> TestGroup.hasSucceeded(each.replica.awaitReadIndex()));
+    }
   }
 
   private void allowComparisons() {
