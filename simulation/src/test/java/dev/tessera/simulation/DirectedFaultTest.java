@@ -204,7 +204,7 @@ class DirectedFaultTest {
 
   @ParameterizedTest
   @MethodSource("generateSeeds")
-  void invalidatesTheCachesOnceAfterTheLeaderIsOutvoted(long seed) {
+  void invalidatesTheCachesOnceAfterAReplicaIsOutvoted(long seed) {
     startCluster(seed);
     List<RangeChange> changes = new ArrayList<>();
     group.addObserver((_, command, _, result) -> {
@@ -213,8 +213,11 @@ class DirectedFaultTest {
       }
     });
 
-    getFollowers().forEach(SimulatedReplica::reportOutvotedPeer);
-    group.getLeader().injectFailure();
+    SimulatedReplica outvoted = seed % 2 == 0 ? group.getLeader() : getFollowers().getFirst();
+    group.getVotingReplicas().stream()
+        .filter(replica -> !replica.equals(outvoted))
+        .forEach(SimulatedReplica::reportOutvotedPeer);
+    outvoted.getNode().crash();
     simulator.runFor(TIMEOUT_MILLIS);
 
     assertThat(changes).filteredOn(RangeChange.Invalidate.class::isInstance).hasSize(1);

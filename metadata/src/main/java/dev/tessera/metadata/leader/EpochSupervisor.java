@@ -88,11 +88,14 @@ final class EpochSupervisor {
 
   /** Invalidates the entries that gateways may have cached from an outvoted replica. */
   CompletableFuture<Empty> invalidateOutvotedEntries() {
-    return term.getState().record().ranges().stream()
-                .anyMatch(owned -> owned.arrivalVersion() <= term.getOutvotedVersion())
-            && !term.isRestarting()
-        ? changeEpoch("a replica was outvoted", () -> completedFuture(new RangeChange.Invalidate()))
+    return mayCacheOutvotedRows() && !isChanging() && !term.isRestarting()
+        ? changeEpoch("a replica was outvoted")
         : completedFuture(Empty.INSTANCE);
+  }
+
+  private boolean mayCacheOutvotedRows() {
+    return term.getState().record().ranges().stream()
+        .anyMatch(owned -> owned.arrivalVersion() <= term.getOutvotedVersion());
   }
 
   /** Keeps the standby witnesses current, and changes to a better witness once it is ready. */
@@ -109,7 +112,10 @@ final class EpochSupervisor {
   }
 
   private CompletableFuture<RangeChange> keepRanges() {
-    return completedFuture(witnessCorrupt ? new RangeChange.Invalidate() : new RangeChange.Keep());
+    return completedFuture(
+        witnessCorrupt || mayCacheOutvotedRows()
+            ? new RangeChange.Invalidate()
+            : new RangeChange.Keep());
   }
 
   private NodeRef getWitness() {

@@ -118,7 +118,8 @@ final class ObjectChanges {
     }
   }
 
-  ObjectChanges(KeyValueView view, ValueBuffer buffer, List<WriteRequest> requests, EpochRecord record) {
+  ObjectChanges(
+      KeyValueView view, ValueBuffer buffer, List<WriteRequest> requests, EpochRecord record) {
     this.buffer = buffer;
     this.view = view;
     requests.forEach(this::addSlots);

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
-import dev.tessera.protocol.metadata.Condition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -44,7 +44,9 @@ class MovedRangeCacheTest {
     assertThat(group.isCached(createKey("a"))).isTrue();
   }
 
-  /** The cache keeps the rows of a range after its handoff, whereas a restarted replica has none. */
+  /**
+   * The cache keeps the rows of a range after its handoff, whereas a restarted replica has none.
+   */
   @Test
   void stopsABatchAtTheSameMutationWithAndWithoutCachedRowsOfAMovedRange() {
     assertThat(deleteAfterHandoff(/* restarts= */ false))

@@ -1,12 +1,12 @@
 package dev.tessera.raft.jraft;
 
 import dev.tessera.disk.CorruptDataException;
+import dev.tessera.disk.DurableFiles;
 import dev.tessera.disk.store.PageHasher;
 import dev.tessera.disk.store.RocksDbStore;
 import dev.tessera.raft.StateMachine;
 import dev.tessera.raft.jraft.ComparisonEntry.HashPage;
 import dev.tessera.raft.jraft.ComparisonEntry.PassResult;
-import dev.tessera.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

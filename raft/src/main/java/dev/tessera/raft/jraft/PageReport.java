@@ -11,7 +11,8 @@ import dev.tessera.rpc.RpcMethod;
  * @param isCopy whether the rows stem from a snapshot that was installed after the last pass that
  *     found all replicas equal
  */
-record PageReport(String groupName, long requestId, int nodeId, long storeId, boolean isCopy, PageDigest digest) {
+record PageReport(
+    String groupName, long requestId, int nodeId, long storeId, boolean isCopy, PageDigest digest) {
   static final RpcMethod<PageReport, Empty> SEND =
       RpcMethod.of(3, "raft.reportPage", PageReport.class, Empty.class);
 }

@@ -15,7 +15,8 @@ class ComparisonPassTest {
   @Test
   void ignoresADifferenceThatASecondHashDoesNotShow() {
     assertThat(pass.addPage(createReports("aab", ""))).isNull();
-    assertThat(pass.addPage(createReports("ccc", ""))).isEqualTo(new PassResult(List.of(0L, 1L, 2L), List.of()));
+    assertThat(pass.addPage(createReports("ccc", "")))
+        .isEqualTo(new PassResult(List.of(0L, 1L, 2L), List.of()));
   }
 
   @Test
@@ -32,7 +33,8 @@ class ComparisonPassTest {
   void takesHalfOfTheVotersForNoMajority() {
     pass.addPage(createReports("aabc", ""));
 
-    assertThat(pass.addPage(createReports("aabc", ""))).isEqualTo(new PassResult(List.of(), List.of(0L, 1L, 2L, 3L)));
+    assertThat(pass.addPage(createReports("aabc", "")))
+        .isEqualTo(new PassResult(List.of(), List.of(0L, 1L, 2L, 3L)));
   }
 
   @Test
