@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,7 +180,8 @@ class ChaosIT {
                   "--mix=head=1",
                   "--warm-up=0",
                   "--duration=2s"));
-      bench.command().addAll(0, List.of("prlimit", "--nofile=400"));
+      bench.command(
+          Stream.concat(Stream.of("prlimit", "--nofile=400"), bench.command().stream()).toList());
 
       Launcher.Result result = Launcher.runProcess(bench);
 
