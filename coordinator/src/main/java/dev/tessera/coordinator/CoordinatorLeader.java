@@ -268,7 +268,9 @@ final class CoordinatorLeader {
           "The command's deadlineMillis=%d is before nowMillis=%d"
               .formatted(command.deadlineMillis(), nowMillis));
     }
-    Edit edit = evaluateCommand(state, command, nowMillis);
+    Edit edit =
+        RepeatedBucketCalls.evaluateOnce(
+            machine, command, () -> evaluateCommand(state, command, nowMillis));
     bucketFence.checkOrder(command, edit, nowMillis);
     return edit;
   }

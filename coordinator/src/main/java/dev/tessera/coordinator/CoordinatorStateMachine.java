@@ -7,6 +7,7 @@ import dev.tessera.disk.KeyValueStore;
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.BucketCall;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.CommitMark;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandRequest;
@@ -51,16 +52,18 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
    *
    * @param requestId 0 for an entry of the leader's own
    * @param deferredRequest a revocation to keep until an entry has its request ID
+   * @param call the SDK call whose bucket change this is
    */
   record Entry(
       long requestId,
       StateDelta delta,
       @Nullable Bucket result,
       AuditLog.@Nullable Batch audit,
-      @Nullable CommandRequest deferredRequest) {
+      @Nullable CommandRequest deferredRequest,
+      @Nullable BucketCall call) {
     Entry(
         long requestId, StateDelta delta, @Nullable Bucket result, AuditLog.@Nullable Batch audit) {
-      this(requestId, delta, result, audit, null);
+      this(requestId, delta, result, audit, null, null);
     }
   }
 
@@ -68,13 +71,14 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
 
   record Header(int formatVersion, long clusterId, long version) {}
 
-  record Receipt(int slot, long requestId, CommandResult result) {}
+  record Receipt(int slot, long requestId, CommandResult result, @Nullable BucketCall call) {}
 
   private record Applied(ClusterState state, List<StateDelta> history) {}
 
   private final LongConsumer leaderStartListener;
   private final Runnable leaderStopListener;
-  private final Map<Integer, Long> requestIdsBySlot = new HashMap<>();
+  private final Map<Integer, Receipt> receiptsBySlot = new HashMap<>();
+  private final Map<Long, Receipt> receiptsByCallHash = new ConcurrentHashMap<>();
   private final Map<Long, CommandResult> results = new ConcurrentHashMap<>();
   private final AuditLog auditLog = new AuditLog();
   private volatile Applied applied = new Applied(ClusterState.EMPTY, List.of());
@@ -109,6 +113,14 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
     return results.get(requestId);
   }
 
+  /** Returns the result of the change that an earlier attempt of {@code call} has made. */
+  @Nullable Bucket findEarlierResult(BucketCall call) {
+    Receipt receipt = receiptsByCallHash.get(call.hash());
+    return receipt != null && call.isRetryOf(requireNonNull(receipt.call))
+        ? receipt.result.bucket()
+        : null;
+  }
+
   /** Returns the delta from {@code baseVersion} to {@code target}, a current or earlier state. */
   StateDelta getDelta(long baseVersion, ClusterState target) {
     if (baseVersion >= target.version()) {
@@ -129,7 +141,8 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
   @Override
   public void restore(KeyValueStore store) {
     this.store = store;
-    requestIdsBySlot.clear();
+    receiptsBySlot.clear();
+    receiptsByCallHash.clear();
     results.clear();
     auditLog.restoreRecords(readRows(store, AuditLog.ROW_PREFIX, AuditLog.CODEC));
     ClusterState state = ClusterState.EMPTY;
@@ -166,7 +179,8 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
     if (entry.requestId != 0) {
       int slot = (int) (index % RECEIPT_SLOT_COUNT);
       Receipt receipt =
-          new Receipt(slot, entry.requestId, new CommandResult(delta.version(), entry.result));
+          new Receipt(
+              slot, entry.requestId, new CommandResult(delta.version(), entry.result), entry.call);
       rows.put((RECEIPT_PREFIX + slot).getBytes(UTF_8), RECEIPT_CODEC.encode(receipt));
       addReceipt(receipt);
     }
@@ -211,9 +225,19 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
   }
 
   private void addReceipt(Receipt receipt) {
-    Long evictedId = requestIdsBySlot.put(receipt.slot, receipt.requestId);
-    if (evictedId != null) {
-      results.remove(evictedId);
+    Receipt evicted = receiptsBySlot.put(receipt.slot, receipt);
+    if (evicted != null) {
+      results.remove(evicted.requestId);
+      if (evicted.call != null) {
+        receiptsByCallHash.remove(evicted.call.hash(), evicted);
+      }
+    }
+    if (receipt.call != null) {
+      // A restore adds the receipts in the order of their row keys.
+      receiptsByCallHash.merge(
+          receipt.call.hash(),
+          receipt,
+          (known, added) -> added.result.version() > known.result.version() ? added : known);
     }
     results.put(receipt.requestId, receipt.result);
   }

@@ -2,6 +2,7 @@ package dev.tessera.coordinator;
 
 import dev.tessera.protocol.cluster.AuditEvent;
 import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.BucketCall;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.rpc.RpcException;
 import java.util.List;
@@ -12,12 +13,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bucket the result of a bucket command
  * @param events for the audit log, besides those that {@code changes} imply
+ * @param call the SDK call whose later attempts get {@code bucket}
  */
-record Edit(List<StateChange> changes, @Nullable Bucket bucket, List<AuditEvent> events) {
+record Edit(
+    List<StateChange> changes,
+    @Nullable Bucket bucket,
+    List<AuditEvent> events,
+    @Nullable BucketCall call) {
   static final Edit NONE = new Edit(List.of(), null);
 
   Edit(List<StateChange> changes, @Nullable Bucket bucket) {
     this(changes, bucket, List.of());
+  }
+
+  Edit(List<StateChange> changes, @Nullable Bucket bucket, List<AuditEvent> events) {
+    this(changes, bucket, events, null);
   }
 
   static Edit of(StateChange change) {

@@ -105,7 +105,7 @@ final class StateWriter {
   CompletableFuture<Boolean> deferRequest(CommandRequest request) {
     return proposeEntry(
             new CoordinatorStateMachine.Entry(
-                0, machine.getState().toEmptyDelta(), null, null, request))
+                0, machine.getState().toEmptyDelta(), null, null, request, null))
         .whenCompleteAsync((_, _) -> {}, scheduler);
   }
 
@@ -166,7 +166,12 @@ final class StateWriter {
     Futures.onCompleteAsync(
         proposeEntry(
             new CoordinatorStateMachine.Entry(
-                pending.requestId, delta, edit.bucket(), createAuditBatch(events))),
+                pending.requestId,
+                delta,
+                edit.bucket(),
+                createAuditBatch(events),
+                null,
+                edit.call())),
         scheduler,
         applied -> finishProposal(pending, applied ? result : null),
         _ -> finishProposal(pending, null));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.BucketCall;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.FormerBucketId;
@@ -17,6 +18,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BucketRegistryTest {
   private static final long NO_DEADLINE = Long.MAX_VALUE;
@@ -43,6 +46,71 @@ class BucketRegistryTest {
     assertThat(network.await(secondResult)).isEmpty();
     assertThat(first.getCachedBucket("photos")).isEqualTo(bucket);
     assertThat(network.await(second.listBuckets())).containsExactly(bucket);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "0, 0"})
+  void doesNotRepeatTheChangesOfAnSdkCall(int firstNumber, int retryNumber) {
+    Bucket deleted =
+        network
+            .await(createAttempt(1, firstNumber).createBucket("photos", NO_DEADLINE))
+            .orElseThrow();
+    network.await(createAttempt(2, firstNumber).configureBucket(deleted, "cors", "a", NO_DEADLINE));
+    network.await(second.configureBucket(deleted, "cors", null, NO_DEADLINE));
+    assertThat(
+            network.await(
+                createAttempt(2, retryNumber).configureBucket(deleted, "cors", "a", NO_DEADLINE)))
+        .isPresent();
+    assertThat(network.await(second.listBuckets())).containsExactly(deleted);
+
+    Bucket deleting =
+        network
+            .await(createAttempt(3, firstNumber).startDeletion(deleted, NO_DEADLINE))
+            .orElseThrow();
+    network.await(first.finishDeletion(deleting, true));
+    restartCoordinators();
+    assertThat(network.await(createAttempt(1, retryNumber).createBucket("photos", NO_DEADLINE)))
+        .contains(deleted);
+    assertThat(network.await(second.listBuckets())).isEmpty();
+
+    Bucket recreated = network.await(second.createBucket("photos", NO_DEADLINE)).orElseThrow();
+    assertThat(network.await(createAttempt(3, retryNumber).startDeletion(recreated, NO_DEADLINE)))
+        .contains(deleting);
+    assertThat(network.await(first.finishDeletion(deleting, true))).isEmpty();
+    assertThat(network.await(second.listBuckets())).containsExactly(recreated);
+  }
+
+  @Test
+  void startsAnAbortedDeletionAgainForItsRetry() {
+    Bucket bucket = network.await(first.createBucket("photos", NO_DEADLINE)).orElseThrow();
+    network.await(
+        first.finishDeletion(
+            network.await(createAttempt(1, 1).startDeletion(bucket, NO_DEADLINE)).orElseThrow(),
+            false));
+
+    Bucket deleting =
+        network.await(createAttempt(1, 2).startDeletion(bucket, NO_DEADLINE)).orElseThrow();
+    assertThat(network.await(first.finishDeletion(deleting, true))).isEmpty();
+  }
+
+  @Test
+  void appliesANewCallThatReusesTheIdAndAttemptNumber() {
+    Bucket bucket = network.await(first.createBucket("photos", NO_DEADLINE)).orElseThrow();
+    network.await(createAttempt(1, 1).configureBucket(bucket, "cors", "a", NO_DEADLINE));
+    network.await(createAttempt(1, 1).configureBucket(bucket, "cors", "b", NO_DEADLINE));
+    assertThat(network.await(second.fetchBucket("photos")).orElseThrow().configuration())
+        .containsExactly(new Attribute("cors", "b"));
+  }
+
+  private BucketRegistry createAttempt(long callHash, int attemptNumber) {
+    return first.withCall(new BucketCall(callHash, attemptNumber));
+  }
+
+  private void restartCoordinators() {
+    SimulatedCluster.ADDRESSES.forEach(cluster::killNode);
+    SimulatedCluster.ADDRESSES.forEach(
+        address -> cluster.startNode(cluster.nodes.get(address).ref()));
+    network.runFor(30_000);
   }
 
   @Test

@@ -284,7 +284,9 @@ final class FakeMetadata {
             invocation.hash() + bucketId,
             invocation.attemptNumber(),
             invocation.callHash() + bucketId,
-            invocation.kind());
+            invocation.kind(),
+            invocation.hasUniqueId(),
+            invocation.copy());
   }
 
   private ApplyResult applyCommand(GroupCommand command) {

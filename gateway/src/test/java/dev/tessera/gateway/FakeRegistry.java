@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.BucketCall;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.cluster.FormerBucketId;
 import dev.tessera.protocol.object.Attribute;
@@ -29,10 +30,23 @@ final class FakeRegistry implements BucketRegistry {
   private final Map<String, List<FormerBucketId>> formerIds = new ConcurrentHashMap<>();
   volatile Runnable beforeCreation = () -> {};
   final AtomicLong missingBucketCommandCount = new AtomicLong();
+  final List<BucketCall> calls = new CopyOnWriteArrayList<>();
+  private final Map<Long, Creation> creationsByCallHash = new ConcurrentHashMap<>();
+  private volatile BucketCall nextCall;
   private final AtomicLong nextId = new AtomicLong();
+
+  private record Creation(BucketCall call, Bucket bucket) {}
 
   @Override
   public BucketRegistry withActor(String actor) {
+    nextCall = null;
+    return this;
+  }
+
+  @Override
+  public BucketRegistry withCall(BucketCall call) {
+    calls.add(call);
+    nextCall = call;
     return this;
   }
 
@@ -63,15 +77,24 @@ final class FakeRegistry implements BucketRegistry {
       String name, boolean enablesLock, long deadlineMillis) {
     beforeCreation.run();
     changeDeadlines.add(deadlineMillis);
+    BucketCall call = nextCall;
+    nextCall = null;
+    Creation earlier = call == null ? null : creationsByCallHash.get(call.hash());
+    if (earlier != null && call.isRetryOf(earlier.call())) {
+      return completedFuture(Optional.of(earlier.bucket()));
+    }
     if (!current.containsKey(name)) {
       getFormerIds(name).addAll(getFormerIds(FormerBucketId.ANY_NAME));
     }
-    return current.putIfAbsent(
-                name,
-                new Bucket(name, nextId.incrementAndGet(), 0, 0, false, List.of(), 0, enablesLock))
-            == null
-        ? fetchBucket(name)
-        : completedFuture(Optional.empty());
+    Bucket bucket =
+        new Bucket(name, nextId.incrementAndGet(), 0, 0, false, List.of(), 0, enablesLock);
+    if (current.putIfAbsent(name, bucket) != null) {
+      return completedFuture(Optional.empty());
+    }
+    if (call != null) {
+      creationsByCallHash.put(call.hash(), new Creation(call, bucket));
+    }
+    return fetchBucket(name);
   }
 
   @Override

@@ -1,13 +1,17 @@
 package dev.tessera.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
-import dev.tessera.rpc.ExpectedFailure;
+import dev.tessera.rpc.WireVersions;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The first attempt of an SDK call succeeds, but its response is lost, and the SDK retries. */
 class LostResponseTest extends GatewayFixture {
@@ -119,7 +123,6 @@ class LostResponseTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedFailure("The coordinators do not store the call behind a bucket change")
   void doesNotRepeatABucketChangeThatItsGatewayCouldNotRecord() throws IOException {
     registry.beforeCreation = () -> metadata.deadlinesExpired = true;
     sendAttempt(1, "PUT", "/albums", "");
@@ -133,7 +136,6 @@ class LostResponseTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedFailure("The stored result of a copy has neither its time nor its source's version")
   void repeatsTheSourceVersionOfACopy() throws IOException {
     getOutcome(sign("PUT", "/photos?versioning", VERSIONING.formatted("Enabled")));
     put("key", "first");
@@ -158,12 +160,109 @@ class LostResponseTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedFailure("A request with a used invocation ID and no attempt number passes as a retry")
   void appliesEachWriteOfAClientWithAConstantInvocationId() throws IOException {
     for (String body : List.of("first", "second", "first")) {
       getOutcome(sign("PUT", "/photos/key", body, "amz-sdk-invocation-id", "id"));
     }
     assertThat(getText("key")).isEqualTo("first");
+  }
+
+  @Test
+  void repeatsTheTimeOfACopy() throws IOException {
+    put("source", "first");
+    String uploadId =
+        s3.createMultipartUpload(request -> request.bucket(BUCKET).key("key")).uploadId();
+    for (String target : List.of("/photos/key", "/photos/key?partNumber=1&uploadId=" + uploadId)) {
+      String[] source = {"x-amz-copy-source", "/photos/source"};
+      String expectedBody = send(signAttempt(1, "PUT", target, "", source)).body();
+      long nextSecond = Instant.now().getEpochSecond() + 1;
+      await().until(() -> Instant.now().getEpochSecond() >= nextSecond);
+
+      assertThat(send(signAttempt(2, "PUT", target, "", source)).body())
+          .contains("<LastModified>")
+          .isEqualTo(expectedBody);
+    }
+  }
+
+  @Test
+  void doesNotRepeatASuspensionThatItsGatewayCouldNotRecord() throws IOException {
+    String target = "/photos?versioning";
+    // The first write is the attempt check, and the second is the change.
+    metadata.afterNextWrite =
+        () -> metadata.afterNextWrite = () -> metadata.deadlinesExpired = true;
+    sendAttempt(1, "PUT", target, VERSIONING.formatted("Suspended"));
+    metadata.deadlinesExpired = false;
+    assertThat(getVersioning()).isEqualTo("Suspended");
+    getOutcome(sign("PUT", target, VERSIONING.formatted("Enabled")));
+
+    assertThat(sendAttempt(2, "PUT", target, VERSIONING.formatted("Suspended"))).isEqualTo("200");
+    assertThat(getVersioning()).isEqualTo("Enabled");
+  }
+
+  @Test
+  void namesTheCallOfEachBucketCommandFromWireVersion3() throws IOException {
+    for (int wireVersion : new int[] {WireVersions.VERSION_3 - 1, WireVersions.VERSION_3}) {
+      assertThat(registry.calls).isEmpty();
+      metadata.wireVersion = wireVersion;
+      assertThat(sendAttempt(wireVersion, "PUT", "/albums" + wireVersion, "")).isEqualTo("200");
+      assertThat(sendAttempt(wireVersion, "DELETE", "/albums" + wireVersion + "?cors", ""))
+          .isEqualTo("204");
+      assertThat(sendAttempt(wireVersion, "DELETE", "/albums" + wireVersion, "")).isEqualTo("204");
+    }
+    assertThat(registry.calls).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "aws-cli/2.36.47 CRTS3NativeClient/0.1.x, attempt=1",
+    "aws-sdk-java/2.59.7 CRTS3NativeClient/1.5.1, attempt=1; max=1",
+    "aws-sdk-ruby3/3.200.0, ''"
+  })
+  void appliesACallOnceIfItsSdkDoesNotCountAttempts(String userAgent, String attempt)
+      throws IOException {
+    String[] headers = {
+      "amz-sdk-invocation-id", "id", "amz-sdk-request", attempt, "User-Agent", userAgent
+    };
+    List<String> requests =
+        List.of(
+            sign("DELETE", "/photos/key", "", headers),
+            sign("PUT", "/photos/key", "first", headers),
+            sign("PUT", "/photos?versioning", VERSIONING.formatted("Suspended"), headers));
+    for (int attemptCount = 1; attemptCount <= 2; attemptCount++) {
+      for (String request : requests) {
+        assertThat(getOutcome(request)).startsWith("20");
+      }
+      if (attemptCount == 1) {
+        put("key", "later");
+        getOutcome(sign("PUT", "/photos?versioning", VERSIONING.formatted("Enabled")));
+      }
+    }
+    assertThat(getText("key")).isEqualTo("later");
+    assertThat(getVersioning()).isEqualTo("Enabled");
+  }
+
+  @Test
+  void refusesAnUnnumberedRequestThatMayBeARetryOrANewCall() throws IOException {
+    String request = sign("DELETE", "/photos/key", "", "amz-sdk-invocation-id", "id");
+    assertThat(getOutcome(request)).isEqualTo("204");
+    put("key", "later");
+
+    assertThat(getOutcome(request)).isEqualTo(UNKNOWN);
+    assertThat(getText("key")).isEqualTo("later");
+  }
+
+  @Test
+  void dropsNoCallThatReusesTheIdOfARetriedCall() throws IOException {
+    assertThat(sendAttempt(1, "PUT", "/photos/key", "first")).isEqualTo("200");
+    assertThat(sendAttempt(2, "PUT", "/photos/key", "second")).isEqualTo("200");
+
+    assertThat(sendAttempt(1, "PUT", "/photos/key", "first")).isEqualTo(UNKNOWN);
+    assertThat(sendAttempt(2, "PUT", "/photos/key", "first")).isEqualTo("200");
+    assertThat(getText("key")).isEqualTo("first");
+  }
+
+  private String getVersioning() {
+    return s3.getBucketVersioning(request -> request.bucket(BUCKET)).statusAsString();
   }
 
   private String sendCopyAttempt(int attemptNumber) throws IOException {
@@ -174,13 +273,17 @@ class LostResponseTest extends GatewayFixture {
   private String sendAttempt(
       int attemptNumber, String method, String target, String body, String... headers)
       throws IOException {
+    return getOutcome(signAttempt(attemptNumber, method, target, body, headers));
+  }
+
+  private String signAttempt(
+      int attemptNumber, String method, String target, String body, String... headers) {
     Stream<String> attemptHeaders =
         Stream.of("amz-sdk-invocation-id", "id", "amz-sdk-request", "attempt=" + attemptNumber);
-    return getOutcome(
-        sign(
-            method,
-            target,
-            body,
-            Stream.concat(attemptHeaders, Stream.of(headers)).toArray(String[]::new)));
+    return sign(
+        method,
+        target,
+        body,
+        Stream.concat(attemptHeaders, Stream.of(headers)).toArray(String[]::new));
   }
 }

@@ -1,6 +1,7 @@
 package dev.tessera.coordinator.client;
 
 import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.BucketCall;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.Command;
@@ -16,8 +17,15 @@ final class RemoteBucketRegistry implements BucketRegistry {
   private final CoordinatorClient client;
   private final Executor loop;
   private final String actor;
+  private final @Nullable BucketCall call;
 
   RemoteBucketRegistry(CoordinatorClient client, Executor loop, String actor) {
+    this(client, loop, actor, null);
+  }
+
+  private RemoteBucketRegistry(
+      CoordinatorClient client, Executor loop, String actor, @Nullable BucketCall call) {
+    this.call = call;
     this.client = client;
     this.loop = loop;
     this.actor = actor;
@@ -25,7 +33,12 @@ final class RemoteBucketRegistry implements BucketRegistry {
 
   @Override
   public BucketRegistry withActor(String newActor) {
-    return new RemoteBucketRegistry(client, loop, newActor);
+    return new RemoteBucketRegistry(client, loop, newActor, call);
+  }
+
+  @Override
+  public BucketRegistry withCall(BucketCall newCall) {
+    return new RemoteBucketRegistry(client, loop, actor, newCall);
   }
 
   @Override
@@ -53,7 +66,7 @@ final class RemoteBucketRegistry implements BucketRegistry {
   @Override
   public CompletableFuture<Optional<Bucket>> createBucket(
       String name, boolean enablesLock, long deadlineMillis) {
-    return executeCommand(new Command.CreateBucket(name, deadlineMillis, enablesLock));
+    return executeCommand(new Command.CreateBucket(name, deadlineMillis, enablesLock, call));
   }
 
   @Override
@@ -65,12 +78,13 @@ final class RemoteBucketRegistry implements BucketRegistry {
   public CompletableFuture<Optional<Bucket>> configureBucket(
       Bucket bucket, String name, @Nullable String value, long deadlineMillis) {
     return executeCommand(
-        new Command.ConfigureBucket(bucket.name(), bucket.id(), name, value, deadlineMillis));
+        new Command.ConfigureBucket(bucket.name(), bucket.id(), name, value, deadlineMillis, call));
   }
 
   @Override
   public CompletableFuture<Optional<Bucket>> startDeletion(Bucket bucket, long deadlineMillis) {
-    return executeCommand(new Command.StartDeletion(bucket.name(), bucket.id(), deadlineMillis));
+    return executeCommand(
+        new Command.StartDeletion(bucket.name(), bucket.id(), deadlineMillis, call));
   }
 
   @Override

@@ -201,8 +201,9 @@ record BucketOperations(
         .buckets()
         .fetchDeadline(request)
         .thenCompose(deadlineMillis ->
-            registry
-                .withActor(request.describeActor())
+            store
+                .buckets()
+                .getRegistry(request)
                 .createBucket(request.head.bucket(), enablesLock, deadlineMillis));
   }
 

@@ -10,10 +10,12 @@ import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.VersionClient;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.BucketCall;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.cluster.FormerBucketId;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.WireVersions;
 import java.time.Duration;
@@ -115,6 +117,15 @@ final class BucketResolver {
         });
   }
 
+  /** Returns the registry for the change that {@code request} makes, at most once per SDK call. */
+  BucketRegistry getRegistry(Request request) {
+    BucketRegistry attributed = registry.withActor(request.describeActor());
+    Invocation invocation = Invocations.findCheckedInvocation(request, metadata);
+    return invocation != null && metadata.allowsWireVersion(WireVersions.VERSION_3)
+        ? attributed.withCall(new BucketCall(invocation.callHash(), invocation.attemptNumber()))
+        : attributed;
+  }
+
   /** Records that the request's bucket change has succeeded, so that no retry repeats it. */
   CompletableFuture<Boolean> recordChange(Request request) {
     if (!metadata.allowsWireVersion(WireVersions.VERSION_3)) {
@@ -132,7 +143,7 @@ final class BucketResolver {
 
   /** Records the request's attempt at {@code key}, or fails if a later one has a record there. */
   CompletableFuture<Boolean> checkAttempt(Request request, ObjectKey key) {
-    return Invocations.isNumbered(request)
+    return Invocations.canIdentifyRetries(request, metadata)
         ? writeCheck(request, new Mutation.CheckAttempt(key), null)
         : completedFuture(true);
   }
@@ -146,7 +157,7 @@ final class BucketResolver {
         .writeMutation(
             check,
             request.createWriteSource(
-                connection, Invocations.findNumberedInvocation(request, metadata)))
+                connection, Invocations.findCheckedInvocation(request, metadata)))
         .thenApply(result -> {
           Failures.checkStatus(result.status());
           return true;
@@ -156,8 +167,7 @@ final class BucketResolver {
   /** Deletes a bucket, or fails with the reason why it remains. */
   CompletableFuture<?> deleteBucket(Request request, Bucket bucket) {
     return fetchDeadline(request)
-        .thenCompose(deadlineMillis ->
-            registry.withActor(request.describeActor()).startDeletion(bucket, deadlineMillis))
+        .thenCompose(deadlineMillis -> getRegistry(request).startDeletion(bucket, deadlineMillis))
         .thenCompose(started -> decideDeletion(started.orElseThrow(Failures::createNoSuchBucket)))
         .thenAccept(Failures::checkStatus);
   }

@@ -1,8 +1,14 @@
 package dev.tessera.gateway.operation;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import dev.tessera.gateway.metadata.BucketSettingsClient;
 import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.protocol.metadata.LifecycleRule;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
+import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.server.S3Response;
 import dev.tessera.s3.xml.XmlElement;
@@ -125,14 +131,22 @@ record BucketSettingsOperations(Store store) {
             bucket ->
                 new BucketSettingsClient(store.metadata())
                     .changeSettings(
-                        bucket.id(),
-                        change,
-                        mutation ->
-                            store
-                                .buckets()
-                                .checkAttempt(request)
-                                .thenCompose(_ -> request.recheckAuthorization())
-                                .thenCompose(_ -> store.writeMutation(request, mutation))));
+                        bucket.id(), change, mutation -> commitChange(request, mutation)));
+  }
+
+  /** Fails with {@link CallAppliedException} if an earlier attempt has made the change. */
+  private CompletableFuture<MutationResult> commitChange(Request request, Mutation mutation) {
+    return store
+        .buckets()
+        .checkAttempt(request)
+        .thenCompose(_ -> store.attempts().checkFormerIds(request, ""))
+        .thenCompose(_ -> request.recheckAuthorization())
+        .thenCompose(_ -> store.writeMutation(request, mutation))
+        .thenCompose(result ->
+            result.status() == MutationStatus.CALL_APPLIED
+                // A read copies the settings to the ranges that the earlier attempt has missed.
+                ? getSettings(request).thenCompose(_ -> failedFuture(new CallAppliedException()))
+                : completedFuture(result));
   }
 
   private static BucketSettings.Versioning parseVersioning(XmlElement document) {

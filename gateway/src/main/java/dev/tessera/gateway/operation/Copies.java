@@ -9,6 +9,7 @@ import dev.tessera.gateway.transfer.ContentWriter.Limits;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.cluster.Action;
 import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.metadata.CopyDetails;
 import dev.tessera.protocol.object.ObjectLock;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
@@ -93,7 +94,8 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
                   VersionHeaders.setNewVersion(
                       S3Response.ofXml(
                           Checksums.writeValueAndType(
-                              createResult("CopyObjectResult", copy.summary()), copy.checksum())),
+                              createResult(request, "CopyObjectResult", copy.summary()),
+                              copy.checksum())),
                       copy));
         });
   }
@@ -118,7 +120,8 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
               .thenApply(part ->
                   S3Response.ofXml(
                       Checksums.writeValue(
-                          createResult("CopyPartResult", part.summary()), part.checksum())));
+                          createResult(request, "CopyPartResult", part.summary()),
+                          part.checksum())));
         });
   }
 
@@ -157,15 +160,20 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
                         throw Preconditions.createFailure();
                       }
                       // The response must not keep the blob references of the whole source.
-                      VersionInfo sourceVersion = object.version();
+                      request.copySourceVersionId =
+                          object.version() == null ? null : object.version().id();
                       return write
                           .apply(object)
-                          .thenApply(response ->
-                              sourceVersion == null
-                                  ? response
-                                  : response.setHeader(
-                                      "x-amz-copy-source-version-id", sourceVersion.id().format()));
+                          .thenApply(response -> setSourceVersion(request, response));
                     })));
+  }
+
+  private static S3Response setSourceVersion(Request request, S3Response response) {
+    VersionId id =
+        request.earlierCopy == null
+            ? request.copySourceVersionId
+            : request.earlierCopy.sourceVersionId();
+    return id == null ? response : response.setHeader("x-amz-copy-source-version-id", id.format());
   }
 
   private <T> CompletableFuture<T> withSourceBytes(
@@ -212,9 +220,11 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
     }
   }
 
-  private static XmlWriter createResult(String root, ObjectSummary summary) {
+  private static XmlWriter createResult(Request request, String root, ObjectSummary summary) {
+    CopyDetails earlier = request.earlierCopy;
     return new XmlWriter(root)
-        .writeLastModified(summary.lastModifiedMillis())
+        .writeLastModified(
+            earlier == null ? summary.lastModifiedMillis() : earlier.lastModifiedMillis())
         .writeEtag(summary.etag());
   }
 

@@ -119,8 +119,9 @@ final class Cors {
                 .buckets()
                 .fetchDeadline(request)
                 .thenCompose(deadlineMillis ->
-                    registry
-                        .withActor(request.describeActor())
+                    store
+                        .buckets()
+                        .getRegistry(request)
                         .configureBucket(bucket, CONFIGURATION_NAME, document, deadlineMillis)))
         .exceptionallyCompose(failure ->
             failedFuture(

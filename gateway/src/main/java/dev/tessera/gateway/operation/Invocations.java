@@ -3,10 +3,13 @@ package dev.tessera.gateway.operation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.protocol.metadata.CopyDetails;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
+import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.rpc.WireVersions;
 import dev.tessera.s3.Operation;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.ByteBuffer;
 import java.util.UUID;
@@ -21,18 +24,17 @@ final class Invocations {
 
   private Invocations() {}
 
-  /**
-   * Returns the invocation for a {@link Mutation.CheckAttempt}, or null if it has no attempt
-   * number, without which a retry would be rejected as an earlier attempt.
-   */
-  static @Nullable Invocation findNumberedInvocation(Request request, MetadataClient metadata) {
-    return isNumbered(request)
+  /** Returns the invocation for a {@link Mutation.CheckAttempt}, or null if it is not checked. */
+  static @Nullable Invocation findCheckedInvocation(Request request, MetadataClient metadata) {
+    return canIdentifyRetries(request, metadata)
         ? findInvocation(request, Mutation.CheckAttempt.ORDER_CHECK, metadata)
         : null;
   }
 
-  static boolean isNumbered(Request request) {
-    return parseAttemptNumber(request.head.headers()) > 0;
+  /** Returns whether a retry of this call differs from a new call that reuses its ID. */
+  static boolean canIdentifyRetries(Request request, MetadataClient metadata) {
+    HttpHeaders headers = request.head.headers();
+    return parseAttemptNumber(headers) > 0 || hasUniqueId(headers, metadata);
   }
 
   static boolean isRetry(Request request) {
@@ -73,6 +75,9 @@ final class Invocations {
     long callHash = computeHash(call);
     byte[] change = (mutation.getClass().getSimpleName() + "\n" + content + "\n").getBytes(UTF_8);
     byte[] key = mutation.key().getName();
+    boolean hasUniqueId = hasUniqueId(headers, metadata);
+    Invocation.Kind kind =
+        metadata.allowsWireVersion(WireVersions.VERSION_3) ? selectKind(request) : null;
     return new Invocation(
         computeHash(
             ByteBuffer.allocate(Long.BYTES + change.length + key.length)
@@ -80,9 +85,35 @@ final class Invocations {
                 .put(change)
                 .put(key)
                 .array()),
-        parseAttemptNumber(headers),
+        hasUniqueId ? 0 : parseAttemptNumber(headers),
         callHash,
-        metadata.allowsWireVersion(WireVersions.VERSION_3) ? selectKind(request) : null);
+        kind,
+        hasUniqueId,
+        kind == Invocation.Kind.COPY ? findCopyDetails(request, mutation) : null);
+  }
+
+  /**
+   * Returns whether an SDK draws a new ID for each call, but does not count its attempts. The AWS
+   * CRT repeats {@code attempt=1}, and the legacy retry mode of the SDK for Ruby sends no number.
+   */
+  private static boolean hasUniqueId(HttpHeaders headers, MetadataClient metadata) {
+    String userAgent = headers.get(HttpHeaderNames.USER_AGENT, "");
+    return headers.contains(INVOCATION_ID)
+        && metadata.allowsWireVersion(WireVersions.VERSION_3)
+        && (userAgent.contains("CRTS3NativeClient")
+            || (userAgent.contains("aws-sdk-") && parseAttemptNumber(headers) == 0));
+  }
+
+  private static @Nullable CopyDetails findCopyDetails(Request request, Mutation mutation) {
+    ObjectSummary summary =
+        switch (mutation) {
+          case Mutation.PutObject put -> put.object().summary();
+          case Mutation.PutPart put -> put.part().summary();
+          default -> null;
+        };
+    return summary == null
+        ? null
+        : new CopyDetails(summary.lastModifiedMillis(), request.copySourceVersionId);
   }
 
   private static Invocation.Kind selectKind(Request request) {

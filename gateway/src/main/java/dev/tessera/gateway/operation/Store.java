@@ -130,6 +130,7 @@ record Store(
                             guarded -> writeMutation(request, guarded))))
         .thenApply(result -> {
           Failures.checkStatus(result.status());
+          request.earlierCopy = result.earlierCopy();
           return result;
         });
   }

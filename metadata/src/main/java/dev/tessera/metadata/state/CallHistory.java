@@ -4,6 +4,7 @@ import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.CopyDetails;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
@@ -22,13 +23,13 @@ import org.jspecify.annotations.Nullable;
  * What each SDK call has done to a key, as one batch sees it. Of all attempts of a call at most one
  * applies a mutation, and none applies after a later attempt has got a final result.
  *
+ * <p>A client may reuse an invocation ID. So a request succeeds without an effect only if it is a
+ * retry for certain: its attempt number is higher, or its SDK is known to have unique IDs.
+ *
  * <p>A call has one row for each of its keys, which moves with that key. Rows are removed only by
  * age. A row of the same kind keeps the dates of a key's deleted object for {@link DateConflicts}.
  */
 public final class CallHistory {
-  /** For each row. Only attempts that differ in their content add more than two. */
-  private static final int MAX_MUTATION_COUNT = 8;
-
   private static final int PAGE_ROW_COUNT = 4_096;
   private static final Codec<Call> CODEC = Codec.of(Call.class);
   private static final Call NO_CALL = new Call(0, 0, List.of(), null);
@@ -41,6 +42,7 @@ public final class CallHistory {
    *
    * @param expiryMillis on the group's clock; relative to that clock in a range move
    * @param finalAttemptNumber the last attempt that has got a final result
+   * @param mutations at most two: DeleteObjects may name a key and its null version
    * @param deletedDates the dates of the key's last deleted object, or null
    */
   record Call(
@@ -50,7 +52,8 @@ public final class CallHistory {
       @Nullable DateRange deletedDates) {}
 
   /** A mutation whose result was {@code OK}. */
-  record AppliedMutation(long hash, int attemptNumber, @Nullable VersionInfo version) {}
+  record AppliedMutation(
+      long hash, int attemptNumber, @Nullable VersionInfo version, @Nullable CopyDetails copy) {}
 
   /** The rows up to {@code lastRow}, for which an expiry is due if {@code hasExpiredRows}. */
   public record Page(byte[] lastRow, boolean hasExpiredRows) {}
@@ -71,27 +74,53 @@ public final class CallHistory {
     byte[] keyRow = RowKeys.getCallRow(mutation.key(), invocation.callHash());
     Call keyCall = Arrays.equals(row, keyRow) ? call : readCall(keyRow);
     int number = invocation.attemptNumber();
-    boolean isOvertaken =
-        number != 0 && number < Math.max(call.finalAttemptNumber(), keyCall.finalAttemptNumber());
-    MutationResult result = isOvertaken ? MutationResult.of(MutationStatus.ATTEMPT_ABORTED) : null;
-    boolean isCheck = mutation instanceof Mutation.CheckAttempt;
-    for (AppliedMutation applied : call.mutations()) {
-      // A second request with the same number is no retry, but a new call that reuses the ID.
-      if (applied.attemptNumber() == number && number != 0 && !isOvertaken) {
-        continue;
-      }
-      if (applied.hash() == invocation.hash() && !isCheck) {
-        result = new MutationResult(MutationStatus.OK, applied.version());
-      } else if (result == null
-          && number != 0
-          && (isCheck || invocation.kind() == Invocation.Kind.COPY)) {
-        result = MutationResult.of(MutationStatus.CALL_APPLIED);
-      }
+    // A second request with the same number is no retry, but a new call that reuses the ID. Its
+    // own retries must not get the result of the previous call.
+    List<AppliedMutation> mutations = new ArrayList<>(call.mutations());
+    if (mutations.removeIf(
+        applied ->
+            number != 0
+                && applied.attemptNumber() == number
+                && (applied.hash() == invocation.hash()
+                    || hasVaryingContent(mutation, invocation)))) {
+      putCall(row, call.finalAttemptNumber(), mutations);
     }
+    MutationResult result =
+        number != 0 && number < Math.max(call.finalAttemptNumber(), keyCall.finalAttemptNumber())
+            ? MutationResult.of(MutationStatus.ATTEMPT_ABORTED)
+            : findAppliedResult(mutation, invocation, mutations);
     if (result != null && number > call.finalAttemptNumber()) {
-      putCall(row, number, call.mutations());
+      putCall(row, number, mutations);
     }
     return result;
+  }
+
+  private static @Nullable MutationResult findAppliedResult(
+      Mutation mutation, Invocation invocation, List<AppliedMutation> mutations) {
+    boolean isCheck = mutation instanceof Mutation.CheckAttempt;
+    for (AppliedMutation applied : mutations) {
+      boolean isRetry =
+          invocation.hasUniqueId()
+              || (applied.attemptNumber() != 0
+                  && applied.attemptNumber() < invocation.attemptNumber());
+      if (applied.hash() == invocation.hash() && !isCheck) {
+        // Without an attempt number, it may be a retry or a new call, so neither outcome is safe.
+        return isRetry
+            ? new MutationResult(MutationStatus.OK, applied.version(), applied.copy())
+            : MutationResult.of(MutationStatus.ATTEMPT_ABORTED);
+      }
+      if (isRetry && (isCheck || hasVaryingContent(mutation, invocation))) {
+        return MutationResult.of(MutationStatus.CALL_APPLIED);
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether each attempt derives {@code mutation} from the state that it has read. */
+  private static boolean hasVaryingContent(Mutation mutation, Invocation invocation) {
+    return mutation instanceof Mutation.ChangeSettings
+        || (invocation.kind() == Invocation.Kind.COPY
+            && !(mutation instanceof Mutation.CheckAttempt));
   }
 
   /** Records that {@code mutation} was evaluated, with a final {@code result}. */
@@ -107,12 +136,13 @@ public final class CallHistory {
     Call call = readCall(row);
     List<AppliedMutation> mutations = new ArrayList<>(call.mutations());
     if (isApplied) {
-      mutations.removeIf(applied -> applied.hash() == invocation.hash());
-      if (mutations.size() == MAX_MUTATION_COUNT) {
-        mutations.removeFirst();
-      }
+      boolean isDeletion =
+          mutation instanceof Mutation.DeleteObject || mutation instanceof Mutation.DeleteVersion;
+      // Other content has replaced the earlier one, so a further request for that must apply.
+      mutations.removeIf(applied -> !isDeletion || applied.hash() == invocation.hash());
       mutations.add(
-          new AppliedMutation(invocation.hash(), invocation.attemptNumber(), result.version()));
+          new AppliedMutation(
+              invocation.hash(), invocation.attemptNumber(), result.version(), invocation.copy()));
     }
     putCall(row, Math.max(call.finalAttemptNumber(), invocation.attemptNumber()), mutations);
   }

@@ -29,8 +29,16 @@ class CallHistoryTest {
   private final TestGroup group = new TestGroup(KeyRange.ofBucket(TestGroup.BUCKET_ID));
 
   @ParameterizedTest
-  @CsvSource({"1, 2", "2, 1", "2, 3", "0, 0", "1, 999999", "999999, 1"})
-  void appliesACallOnceWhileASignatureCanBeValid(int firstNumber, int secondNumber) {
+  @CsvSource({
+    "1, 2, OK",
+    "2, 1, ATTEMPT_ABORTED",
+    "2, 3, OK",
+    "0, 0, OK",
+    "1, 999999, OK",
+    "999999, 1, ATTEMPT_ABORTED"
+  })
+  void appliesACallOnceWhileASignatureCanBeValid(
+      int firstNumber, int secondNumber, MutationStatus expectedStatus) {
     sendAttempt(group, PUT, firstNumber);
     group.write(DELETE);
     expireCalls(group, SIGNATURE_LIFETIME_MILLIS);
@@ -38,7 +46,7 @@ class CallHistoryTest {
 
     WriteResult.Applied second = sendAttempt(group, PUT, secondNumber);
 
-    assertThat(second.getStatuses()).containsExactly(MutationStatus.OK);
+    assertThat(second.getStatuses()).containsExactly(expectedStatus);
     assertThat(second.supersededIndexes()).as("not cached").contains(0);
     assertThat(group.findEtag("key")).isNull();
   }
@@ -56,6 +64,20 @@ class CallHistoryTest {
     sendAttempt(group, PUT, 1);
     group.write(DELETE);
     sendAttempt(group, PUT, 1);
+    assertThat(group.findEtag("key")).isEqualTo("first");
+  }
+
+  @Test
+  void givesTheRetriesOfANewCallNoResultOfThePreviousOne() {
+    sendAttempt(group, PUT, 1);
+    sendAttempt(group, PUT, 3);
+    group.write(DELETE);
+
+    assertThat(sendAttempt(group, PUT, 1).getStatuses())
+        .containsExactly(MutationStatus.ATTEMPT_ABORTED);
+    assertThat(sendAttempt(group, PUT, 2).getStatuses())
+        .containsExactly(MutationStatus.ATTEMPT_ABORTED);
+    assertThat(sendAttempt(group, PUT, 3).getStatuses()).containsExactly(MutationStatus.OK);
     assertThat(group.findEtag("key")).isEqualTo("first");
   }
 
@@ -133,6 +155,9 @@ class CallHistoryTest {
 
   private static WriteRequest.Origin createOrigin(long hash, int attemptNumber, long callHash) {
     return new WriteRequest.Origin(
-        0, new Invocation(hash, attemptNumber, callHash, Invocation.Kind.WRITE), 0);
+        0,
+        new Invocation(
+            hash, attemptNumber, callHash, Invocation.Kind.WRITE, attemptNumber == 0, null),
+        0);
   }
 }

@@ -14,6 +14,12 @@ public interface BucketRegistry {
   /** Returns a view whose changes the audit log attributes to {@code actor}, not to this node. */
   BucketRegistry withActor(String actor);
 
+  /**
+   * Returns a view whose creation, configuration or deletion of a bucket has no effect, and returns
+   * the earlier result, if an earlier attempt of {@code call} has made it.
+   */
+  BucketRegistry withCall(BucketCall call);
+
   /** Returns the locally known bucket, which may have been deleted since. Null proves nothing. */
   @Nullable Bucket getCachedBucket(String name);
 

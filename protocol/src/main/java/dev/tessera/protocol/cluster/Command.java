@@ -11,23 +11,36 @@ public sealed interface Command {
     return Long.MAX_VALUE;
   }
 
+  /** Returns the SDK call behind a bucket change, if it is known. */
+  default @Nullable BucketCall call() {
+    return null;
+  }
+
   /** See {@link BucketRegistry#createBucket}. */
   @Tag(1)
-  record CreateBucket(String name, long deadlineMillis, boolean enablesLock) implements Command {
+  record CreateBucket(
+      String name, long deadlineMillis, boolean enablesLock, @Nullable BucketCall call)
+      implements Command {
     public CreateBucket(String name, long deadlineMillis) {
-      this(name, deadlineMillis, false);
+      this(name, deadlineMillis, false, null);
     }
   }
 
   /** See {@link BucketRegistry#configureBucket}. */
   @Tag(2)
   record ConfigureBucket(
-      String name, long id, String document, @Nullable String value, long deadlineMillis)
+      String name,
+      long id,
+      String document,
+      @Nullable String value,
+      long deadlineMillis,
+      @Nullable BucketCall call)
       implements Command {}
 
   /** See {@link BucketRegistry#startDeletion}. */
   @Tag(3)
-  record StartDeletion(String name, long id, long deadlineMillis) implements Command {}
+  record StartDeletion(String name, long id, long deadlineMillis, @Nullable BucketCall call)
+      implements Command {}
 
   /** See {@link BucketRegistry#finishDeletion}. */
   @Tag(4)

@@ -8,9 +8,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the object version that the mutation created, changed or removed; null if
  *     versioning was never enabled
+ * @param earlierCopy set if an earlier attempt of the SDK call has applied this copy
  */
-public record MutationResult(MutationStatus status, @Nullable VersionInfo version) {
+public record MutationResult(
+    MutationStatus status, @Nullable VersionInfo version, @Nullable CopyDetails earlierCopy) {
   public static final MutationResult OK = new MutationResult(MutationStatus.OK, null);
+
+  public MutationResult(MutationStatus status, @Nullable VersionInfo version) {
+    this(status, version, null);
+  }
 
   /** Returns the result that consists of {@code status} alone. */
   public static MutationResult of(MutationStatus status) {

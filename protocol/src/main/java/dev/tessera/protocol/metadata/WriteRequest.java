@@ -43,8 +43,17 @@ public record WriteRequest(
    * @param attemptNumber from 1, or 0 if the SDK does not number its attempts
    * @param callHash equal for all mutations of the call, whatever their content
    * @param kind null before wire version 3, which records only retries, and only for a minute
+   * @param hasUniqueId whether the SDK is known to use the ID for one call only, although {@code
+   *     attemptNumber} is 0; needs a {@code kind}
+   * @param copy what this attempt of a copy will report; needs a {@code kind}
    */
-  public record Invocation(long hash, int attemptNumber, long callHash, @Nullable Kind kind) {
+  public record Invocation(
+      long hash,
+      int attemptNumber,
+      long callHash,
+      @Nullable Kind kind,
+      boolean hasUniqueId,
+      @Nullable CopyDetails copy) {
     public static final int MAX_ATTEMPT_NUMBER = 999_999;
 
     /**
@@ -64,6 +73,10 @@ public record WriteRequest(
 
     public Invocation(long hash, int attemptNumber, long callHash) {
       this(hash, attemptNumber, callHash, null);
+    }
+
+    public Invocation(long hash, int attemptNumber, long callHash, @Nullable Kind kind) {
+      this(hash, attemptNumber, callHash, kind, false, null);
     }
   }
 

@@ -1,0 +1,34 @@
+package dev.tessera.coordinator;
+
+import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.cluster.BucketCall;
+import dev.tessera.protocol.cluster.Command;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Applies the bucket command of an SDK call once. The call is stored in the log entry of its
+ * change, so this holds even if its gateway fails right after the commit.
+ */
+final class RepeatedBucketCalls {
+  private RepeatedBucketCalls() {}
+
+  /** Returns the result of an earlier attempt of {@code command}, or else evaluates it. */
+  static Edit evaluateOnce(
+      CoordinatorStateMachine machine, Command command, Supplier<Edit> evaluation) {
+    BucketCall call = command.call();
+    if (call == null) {
+      return evaluation.get();
+    }
+    Bucket earlierResult = machine.findEarlierResult(call);
+    // While its bucket exists, the earlier deletion is undecided or aborted, and must continue.
+    if (earlierResult != null
+        && !(command instanceof Command.StartDeletion start && start.id() == earlierResult.id())) {
+      return new Edit(List.of(), earlierResult);
+    }
+    Edit edit = evaluation.get();
+    return edit.changes().isEmpty()
+        ? edit
+        : new Edit(edit.changes(), edit.bucket(), edit.events(), call);
+  }
+}

@@ -1,0 +1,14 @@
+package dev.tessera.protocol.cluster;
+
+/**
+ * One attempt of the SDK call behind a bucket command. Needs wire version 3.
+ *
+ * @param hash equal for all attempts of the call
+ * @param attemptNumber from 1, or 0 if the SDK has unique IDs and does not count its attempts
+ */
+public record BucketCall(long hash, int attemptNumber) {
+  /** A second request with the same attempt number is a new call that reuses the ID. */
+  public boolean isRetryOf(BucketCall earlier) {
+    return attemptNumber == 0 || attemptNumber > earlier.attemptNumber;
+  }
+}
