@@ -74,6 +74,7 @@ final class FakeMetadata {
   volatile boolean clocksAgree = true;
   volatile int wireVersion = WireVersions.VERSION_3;
   volatile boolean deadlinesExpired;
+  volatile long localClockMillis;
   volatile boolean hasGroupPerBucket;
   volatile RuntimeException failure;
   volatile Runnable afterNextRead;
@@ -168,7 +169,8 @@ final class FakeMetadata {
 
       @Override
       public WriteDeadline createDeadline() {
-        return new WriteDeadline(Map.of(0, (long) deadlineCount.incrementAndGet()), 0);
+        return new WriteDeadline(
+            Map.of(0, (long) deadlineCount.incrementAndGet()), localClockMillis);
       }
 
       @Override
@@ -179,10 +181,11 @@ final class FakeMetadata {
           duringNextDeletion = null;
           return CompletableFuture.runAsync(delay)
               .thenComposeAsync(_ -> source.connection().probeClient(), loop)
-              .thenCompose(acknowledged -> {
-                assertThat(acknowledged).isTrue();
-                return writeMutation(mutation, source);
-              });
+              .thenCompose(acknowledged ->
+                  acknowledged
+                      ? writeMutation(mutation, source)
+                      : CompletableFuture.failedFuture(
+                          new RpcException(RpcException.Code.UNAVAILABLE, "The probe failed")));
         }
         writeDeadlines.add(source.deadline());
         lastWriteNeededRecentProof =

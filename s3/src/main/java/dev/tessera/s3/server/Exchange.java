@@ -78,6 +78,11 @@ public final class Exchange {
     return connection.getProbe().canSendProbe(selectProbeMethod());
   }
 
+  /** Returns whether no probe is safe for this client, a browser that follows redirects. */
+  public boolean needsRedirectForProof() {
+    return selectProbeMethod() == ProbeMethod.NONE;
+  }
+
   private ProbeMethod selectProbeMethod() {
     return ProbeMethod.selectMethod(request.method(), request.headers());
   }

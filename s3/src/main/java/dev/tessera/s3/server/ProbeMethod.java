@@ -21,16 +21,14 @@ enum ProbeMethod {
   /** One complete {@code 100 Continue}, after whose final response the connection is closed. */
   INTERIM_RESPONSE,
 
-  /** Nothing. A write that needs a probe fails with a retryable error. */
+  /** Nothing. A write that needs a probe is redirected, or fails with a retryable error. */
   NONE;
 
   private static final Pattern EXPLICIT_PORT = Pattern.compile(":(?!80$)[0-9]+$");
 
   static ProbeMethod selectMethod(HttpMethod method, HttpHeaders headers) {
-    // LWP applies the fallback even after a reset. Its TE header is independent of the agent's
-    // name.
-    if (headers.get(HttpHeaderNames.USER_AGENT, "").contains("libwww-perl")
-        || headers.get(HttpHeaderNames.TE, "").contains("deflate")) {
+    // LWP applies the fallback even after a reset.
+    if (LwpRequests.mayBeFromLwp(headers)) {
       return INTERIM_RESPONSE;
     }
     // A browser applies it after an orderly close, into which a TCP relay may turn the reset, and

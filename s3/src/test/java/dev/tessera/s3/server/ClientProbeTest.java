@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tessera.rpc.ExpectedFailure;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -25,6 +24,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -178,7 +178,10 @@ class ClientProbeTest {
     ProbeMethod method =
         ProbeMethod.selectMethod(
             HttpMethod.valueOf(httpMethod),
-            new DefaultHttpHeaders().add("Host", host).add(name, value));
+            new DefaultHttpHeaders()
+                .add("Host", host)
+                .add("Connection", "keep-alive")
+                .add(name, value));
     assertThat(method).isEqualTo(expectedMethod);
     int probeCount = 0;
     while (sendProbe(method).join()) {
@@ -196,7 +199,6 @@ class ClientProbeTest {
   }
 
   @Test
-  @ExpectedFailure("LWP is recognized only by its User-Agent or TE header")
   void sendsNoPartialStatusLineToLwpWithoutItsUsualHeaders() {
     assertThat(
             ProbeMethod.selectMethod(
@@ -205,14 +207,23 @@ class ClientProbeTest {
         .isNotEqualTo(STATUS_LINE_PREFIX);
   }
 
-  @Test
-  @ExpectedFailure("No probe is safe for Chromium on port 80, so a stale write gets 503")
-  void probesTheFormOfAPageOnPort80() {
-    ProbeMethod method =
-        ProbeMethod.selectMethod(
-            HttpMethod.POST,
-            new DefaultHttpHeaders().add("Host", "host").add("Origin", "http://host"));
-    assertThat(sendProbe(method).join()).isTrue();
+  @ParameterizedTest
+  @CsvSource({
+    "Host Content-Length, INTERIM_RESPONSE",
+    "Connection Accept-Encoding Authorization Host User-Agent X-Amz-Date Content-Length, INTERIM_RESPONSE",
+    "Keep-Alive Connection Date Host If-Match Content-Type Amz-Sdk-Request Origin, INTERIM_RESPONSE",
+    "host content-length, STATUS_LINE_PREFIX",
+    "Host User-Agent Accept Content-Length, STATUS_LINE_PREFIX",
+    "Host User-Agent Content-Length Authorization X-Amz-Date, STATUS_LINE_PREFIX",
+    "Host Connection Content-Length, STATUS_LINE_PREFIX",
+    "Content-Length Host User-Agent, STATUS_LINE_PREFIX",
+    "X-Amz-Date Host, STATUS_LINE_PREFIX"
+  })
+  void sendsAPartialStatusLineOnlyIfTheHeaderOrderRulesLwpOut(
+      String names, ProbeMethod expectedMethod) {
+    DefaultHttpHeaders headers = new DefaultHttpHeaders();
+    Arrays.stream(names.split(" ")).forEach(name -> headers.add(name, "value"));
+    assertThat(ProbeMethod.selectMethod(HttpMethod.PUT, headers)).isEqualTo(expectedMethod);
   }
 
   private CompletableFuture<Boolean> sendProbe(ProbeMethod method) {

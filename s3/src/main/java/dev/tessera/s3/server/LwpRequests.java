@@ -1,0 +1,52 @@
+package dev.tessera.s3.server;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * Recognizes the requests that Perl's LWP may have sent. An application can choose their headers,
+ * but LWP fixes their order, and the case of {@code Host}. Nearly every other client differs in one
+ * of these.
+ */
+final class LwpRequests {
+  private static final int UNRANKED = -1;
+
+  private LwpRequests() {}
+
+  /** Returns false only if {@code headers} rule LWP out. */
+  static boolean mayBeFromLwp(HttpHeaders headers) {
+    // These also pass through a proxy that changes the order or the case.
+    if (headers.get(HttpHeaderNames.USER_AGENT, "").contains("libwww-perl")
+        || headers.get(HttpHeaderNames.TE, "").contains("deflate")) {
+      return true;
+    }
+    int previousRank = 0;
+    for (Map.Entry<String, String> header : headers) {
+      String name = header.getKey();
+      if (name.equalsIgnoreCase("Host") && !name.equals("Host")) {
+        return false;
+      }
+      int rank = getRank(name.toLowerCase(Locale.ROOT));
+      if (rank != UNRANKED && rank < previousRank) {
+        return false;
+      }
+      previousRank = Math.max(previousRank, rank);
+    }
+    return true;
+  }
+
+  /** Follows {@code HTTP::Headers}, after {@code Net::HTTP} has moved {@code Connection} ahead. */
+  private static int getRank(String name) {
+    return switch (name) {
+      case "connection" -> 0;
+      case "accept", "accept-encoding" -> 1;
+      case "authorization" -> 2;
+      case "host" -> 3;
+      case "user-agent" -> 4;
+      case "content-length", "content-type" -> 5;
+      default -> name.contains("amz-") ? 5 : UNRANKED;
+    };
+  }
+}
