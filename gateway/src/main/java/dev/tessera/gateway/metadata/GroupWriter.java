@@ -25,8 +25,8 @@ import java.util.concurrent.CompletableFuture;
  * unchanged at this group, whoever leads it, until the group commits a result.
  *
  * <p>A mutation is stamped with a version that had committed before its client's last proof, so it
- * cannot undo a write that began after that client gave up. If its stamp is stale, it joins a later
- * batch.
+ * cannot undo a write that began after that client gave up. If its stamp is stale or its batch was
+ * full, it joins a later batch.
  */
 final class GroupWriter {
   private static final BatchQueue.Policy REQUEST_POLICY =
@@ -240,7 +240,10 @@ final class GroupWriter {
       PendingWrite write = writes.get(index);
       MutationResult mutationResult = result.results().get(index);
       MutationStatus status = mutationResult.status();
-      if (status == MutationStatus.STALE_STAMP) {
+      if (status == MutationStatus.STALE_STAMP || status == MutationStatus.BATCH_FULL) {
+        if (status != MutationStatus.STALE_STAMP) {
+          write.stamps().lastSentStamp = NO_STAMP; // It has passed the fence, so needs no probe.
+        }
         if (write.stamps().firstVersion == 0) {
           write.stamps().firstVersion = result.version();
         }

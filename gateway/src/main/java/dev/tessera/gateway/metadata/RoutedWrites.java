@@ -126,8 +126,6 @@ final class RoutedWrites {
         result -> {
           if (result.status() == MutationStatus.WRONG_RANGE) {
             retry.accept(route.groupId());
-          } else if (result.status() == MutationStatus.BATCH_FULL) {
-            routeWrite(key, createMutation, source, onResult, onFailure);
           } else {
             onResult.accept(route, result);
           }

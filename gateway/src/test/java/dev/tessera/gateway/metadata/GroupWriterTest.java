@@ -12,6 +12,7 @@ import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,13 @@ class GroupWriterTest extends MockGroup implements ClientConnection {
   private int probeCount;
   private long probeRoundTripMillis;
 
+  private boolean hasContinuousProofs;
+
+  /** As in a recreated bucket, an earlier proof does not count. */
+  private long minProofNanos = NO_PROOF;
+
+  private final List<WriteRequest.Origin> origins = new ArrayList<>();
+  private MutationStatus rejection = MutationStatus.STALE_STAMP;
   private int staleCount;
   private WriteRequest lastRequest;
 
@@ -46,15 +54,63 @@ class GroupWriterTest extends MockGroup implements ClientConnection {
     assertThat(requestCount).isOne();
   }
 
+  /** The probes of other mutations of the same request provide the proofs. */
   @Test
   void stampsAStaleWriteAgain() {
-    commitAroundProof();
+    hasContinuousProofs = true;
     leaderLatencyMillis = 1;
     staleCount = 2;
     assertThat(writeAndWait()).isCompletedWithValue(MutationResult.OK);
     assertThat(getLastStamp()).isEqualTo(OPEN_VERSION + 12);
     assertThat(lastRequest.origins().getFirst().firstVersion()).isEqualTo(OPEN_VERSION + 11);
+    assertThat(probeCount).isZero();
+  }
+
+  @Test
+  void probesOnceForEachNewStamp() {
+    commitAroundProof();
+    leaderLatencyMillis = 1;
+    staleCount = 2;
+    assertThat(writeAndWait()).isCompletedWithValue(MutationResult.OK);
+    assertThat(origins)
+        .containsExactly(
+            new WriteRequest.Origin(0, null, OPEN_VERSION + 1),
+            new WriteRequest.Origin(OPEN_VERSION + 11, null, OPEN_VERSION + 11),
+            new WriteRequest.Origin(OPEN_VERSION + 11, null, OPEN_VERSION + 12));
     assertThat(probeCount).isEqualTo(2);
+  }
+
+  @Test
+  void repeatsAWriteThatDidNotFitItsBatchWithItsStampAndFirstVersion() {
+    commitAroundProof();
+    rejection = MutationStatus.BATCH_FULL;
+    staleCount = 10;
+    assertThat(writeAndWait()).isCompletedWithValue(MutationResult.OK);
+    assertThat(origins.subList(1, origins.size()))
+        .hasSize(10)
+        .containsOnly(new WriteRequest.Origin(OPEN_VERSION + 11, null, OPEN_VERSION + 1));
+    assertThat(probeCount).isZero();
+  }
+
+  @Test
+  void dropsAWriteToARecreatedBucketWhoseFinWasLost() {
+    commitAroundProof();
+    minProofNanos = scheduler.getNanos();
+    connected = false;
+    finLost = true;
+
+    assertThat(writeAndWait()).isCompletedExceptionally();
+    assertThat(requestCount).isZero();
+  }
+
+  @Test
+  void probesBeforeTheFirstRequestOfAWriteToARecreatedBucket() {
+    commitAroundProof();
+    minProofNanos = scheduler.getNanos();
+
+    assertThat(writeAndWait()).isCompletedWithValue(MutationResult.OK);
+    assertThat(origins).containsExactly(new WriteRequest.Origin(0, null, OPEN_VERSION + 2));
+    assertThat(probeCount).isOne();
   }
 
   @Test
@@ -148,7 +204,11 @@ class GroupWriterTest extends MockGroup implements ClientConnection {
 
   @Override
   public long pollProofNanos() {
-    return connected || finLost ? proofNanos : DISCONNECTED;
+    if (hasContinuousProofs) {
+      proofNanos = scheduler.getNanos() + 1;
+    }
+    long validProofNanos = proofNanos < minProofNanos ? NO_PROOF : proofNanos;
+    return connected || finLost ? validProofNanos : DISCONNECTED;
   }
 
   @Override
@@ -176,8 +236,9 @@ class GroupWriterTest extends MockGroup implements ClientConnection {
     requestCount++;
     lastRequest =
         request instanceof MetadataRpc.WriteCall call ? call.request() : (WriteRequest) request;
+    origins.add(lastRequest.origins().getFirst());
     connected &= !disconnectsAtRequest;
-    MutationStatus status = staleCount-- > 0 ? MutationStatus.STALE_STAMP : MutationStatus.OK;
+    MutationStatus status = staleCount-- > 0 ? rejection : MutationStatus.OK;
     scheduler.schedule(
         leaderLatencyMillis,
         () ->

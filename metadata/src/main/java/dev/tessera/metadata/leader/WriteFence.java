@@ -1,8 +1,13 @@
 package dev.tessera.metadata.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tessera.protocol.KeyHashes;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.metadata.WriteResult;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +39,25 @@ final class WriteFence {
    */
   private record Reservation(long maxFirstVersion, long endMillis) {}
 
+  /** A write that has passed, and the position of its result. */
+  private record PassedWrite(
+      int requestIndex, int mutationIndex, int[] raisedHashes, long firstVersion) {}
+
+  /**
+   * The writes that have passed in a batch without a result. They fence others at once, but enter
+   * the table only if the batch had room for them, so that none makes its own repetition stale.
+   */
+  private record PendingBatch(List<PassedWrite> writes, Map<Integer, Long> firstVersionsByHash) {
+    void addWrite(PassedWrite write) {
+      writes.add(write);
+      for (int hash : write.raisedHashes()) {
+        firstVersionsByHash.merge(hash, write.firstVersion(), Math::max);
+      }
+    }
+  }
+
   private final FirstVersionTable firstVersions;
+  private final Map<Long, PendingBatch> pendingBatchesByVersion = new HashMap<>();
   private final Map<Integer, Map<Holder, Reservation>> reservationsByHash = new HashMap<>();
 
   /** The writes before {@code openVersion} are unknown, so an older stamp is always stale. */
@@ -42,7 +65,10 @@ final class WriteFence {
     firstVersions = new FirstVersionTable(openVersion);
   }
 
-  /** Returns the indexes, counted across {@code requests}, of the mutations that must not apply. */
+  /**
+   * Returns the indexes, counted across {@code requests}, of the mutations that must not apply. The
+   * caller passes the batch's results to {@link #finishBatch}.
+   */
   int[] findStaleMutations(List<WriteRequest> requests, long version, long nowMillis) {
     for (Map<Holder, Reservation> reservations : reservationsByHash.values()) {
       reservations.values().removeIf(reservation -> reservation.endMillis() <= nowMillis);
@@ -50,24 +76,39 @@ final class WriteFence {
     reservationsByHash.values().removeIf(Map::isEmpty);
     IntStream.Builder staleIndexes = IntStream.builder();
     int batchIndex = 0;
-    for (WriteRequest request : requests) {
+    PendingBatch batch = new PendingBatch(new ArrayList<>(), new HashMap<>());
+    pendingBatchesByVersion.put(version, batch);
+    for (int requestIndex = 0; requestIndex < requests.size(); requestIndex++) {
+      WriteRequest request = requests.get(requestIndex);
       for (int index = 0; index < request.mutations().size(); index++, batchIndex++) {
         WriteRequest.Origin origin = request.findOrigin(index);
-        if (origin != null
-            && origin.stamp() != WriteRequest.Origin.UNORDERED_STAMP
-            && !tryPass(
-                request.mutations().get(index),
-                origin.stamp(),
-                new Holder(
-                    request.id().clientId(),
-                    origin.firstVersion() == 0 ? version : origin.firstVersion()),
-                version,
-                nowMillis)) {
+        if (origin == null || origin.stamp() == WriteRequest.Origin.UNORDERED_STAMP) {
+          continue;
+        }
+        Mutation mutation = request.mutations().get(index);
+        long firstVersion = origin.firstVersion() == 0 ? version : origin.firstVersion();
+        Holder holder = new Holder(request.id().clientId(), firstVersion);
+        if (tryPass(mutation, origin.stamp(), holder, version, nowMillis)) {
+          batch.addWrite(
+              new PassedWrite(requestIndex, index, listRaisedHashes(mutation), firstVersion));
+        } else {
           staleIndexes.add(batchIndex);
         }
       }
     }
     return staleIndexes.build().toArray();
+  }
+
+  /** {@code results} has one element for each request of the batch {@code version}. */
+  void finishBatch(long version, List<WriteResult> results) {
+    for (PassedWrite write : requireNonNull(pendingBatchesByVersion.remove(version)).writes()) {
+      if (!(results.get(write.requestIndex()) instanceof WriteResult.Applied applied
+          && applied.results().get(write.mutationIndex()).status() == MutationStatus.BATCH_FULL)) {
+        for (int hash : write.raisedHashes()) {
+          firstVersions.raiseVersion(hash, write.firstVersion());
+        }
+      }
+    }
   }
 
   private boolean tryPass(
@@ -76,7 +117,7 @@ final class WriteFence {
     int[] raisedHashes = listRaisedHashes(mutation);
     boolean isStale = false;
     for (int hash : checkedHashes) {
-      isStale |= firstVersions.getVersion(hash) > stamp;
+      isStale |= getFirstVersion(hash) > stamp;
     }
     if (isStale || isHeldBack(raisedHashes, holder.firstVersion())) {
       if (holder.firstVersion() != version) {
@@ -96,10 +137,15 @@ final class WriteFence {
         reservations.remove(holder);
       }
     }
-    for (int hash : raisedHashes) {
-      firstVersions.raiseVersion(hash, holder.firstVersion());
-    }
     return true;
+  }
+
+  private long getFirstVersion(int hash) {
+    long firstVersion = firstVersions.getVersion(hash);
+    for (PendingBatch batch : pendingBatchesByVersion.values()) {
+      firstVersion = Math.max(firstVersion, batch.firstVersionsByHash().getOrDefault(hash, 0L));
+    }
+    return firstVersion;
   }
 
   private boolean isHeldBack(int[] raisedHashes, long firstVersion) {

@@ -198,6 +198,7 @@ final class WritePipeline {
   private void finishBatch(
       GroupCommand.Batch batch, List<PendingWrite> writes, ApplyResult result) {
     batchesInFlight--;
+    fence.finishBatch(batch.version(), result.writeResults());
     listener.onBatchFinished(batch.requests(), result);
     requestBatch();
     for (int index = 0; index < writes.size(); index++) {

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
+import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.protocol.object.Content;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.protocol.object.PartRecord;
-import dev.tessera.rpc.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +22,8 @@ import org.junit.jupiter.api.Test;
 class WriteFenceTest {
   private static final long OPEN_VERSION = 100;
   private static final ObjectSummary SUMMARY = new ObjectSummary(1, 0, "etag");
+  private static final Mutation DELETE =
+      new Mutation.DeleteObject(ObjectKey.of(1, "key"), Condition.NONE);
 
   private final WriteFence fence = new WriteFence(OPEN_VERSION);
 
@@ -131,10 +135,21 @@ class WriteFenceTest {
   }
 
   @Test
-  @ExpectedFailure("The fence does not learn that a write which passed has got BATCH_FULL")
   void needsNoNewStampForAWriteThatDidNotFitItsBatch() {
-    passes("key", OPEN_VERSION, 0, 101);
+    assertThat(startBatch(DELETE, OPEN_VERSION, 0, 101)).isTrue();
+    finishBatch(101, MutationStatus.BATCH_FULL);
     assertThat(passes("key", OPEN_VERSION, 101, 102)).isTrue();
+  }
+
+  @Test
+  void rejectsAWriteThatWasOvertakenAfterItDidNotFitItsBatch() {
+    startBatch(DELETE, OPEN_VERSION, 0, 101);
+    assertThat(startBatch(DELETE, 101, 0, 102)).isTrue();
+    finishBatch(101, MutationStatus.BATCH_FULL);
+
+    assertThat(passes("key", OPEN_VERSION, 101, 103)).as("during batch 102").isFalse();
+    finishBatch(102, MutationStatus.OK);
+    assertThat(passes("key", OPEN_VERSION, 101, 104)).as("after batch 102").isFalse();
   }
 
   private static Mutation createPart(ObjectKey key, String uploadId, int number) {
@@ -166,6 +181,18 @@ class WriteFenceTest {
 
   /** A batch takes 1 ms. */
   private boolean passes(Mutation mutation, long stamp, long firstVersion, long version) {
+    boolean hasPassed = startBatch(mutation, stamp, firstVersion, version);
+    finishBatch(version, hasPassed ? MutationStatus.OK : MutationStatus.STALE_STAMP);
+    return hasPassed;
+  }
+
+  private void finishBatch(long version, MutationStatus status) {
+    fence.finishBatch(
+        version,
+        List.of(new WriteResult.Applied(version, List.of(MutationResult.of(status)), List.of())));
+  }
+
+  private boolean startBatch(Mutation mutation, long stamp, long firstVersion, long version) {
     WriteRequest request =
         new WriteRequest(
             1,
