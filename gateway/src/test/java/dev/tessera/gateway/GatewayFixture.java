@@ -70,7 +70,7 @@ abstract class GatewayFixture {
   Gateway gateway;
   InetSocketAddress address;
   S3Client s3;
-  private final EventLoopGroup loops = EventLoops.createGroup("gateway-test", 2);
+  final EventLoopGroup loops = EventLoops.createGroup("gateway-test", 2);
 
   GatewaySettings configure(GatewaySettings defaults) throws Exception {
     return defaults;

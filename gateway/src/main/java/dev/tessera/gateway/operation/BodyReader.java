@@ -1,5 +1,11 @@
 package dev.tessera.gateway.operation;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.gateway.metadata.WriteDeadline;
+import dev.tessera.gateway.transfer.MemoryBudget.Reservation;
 import dev.tessera.gateway.transfer.TransferResources;
 import dev.tessera.s3.Operation;
 import dev.tessera.s3.S3Error;
@@ -11,15 +17,19 @@ import dev.tessera.s3.xml.XmlElement;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Reads request bodies that fit in memory. */
-record BodyReader(TransferResources transfers) {
+record BodyReader(TransferResources transfers, MetadataClient metadata) {
   /** A deletion of DeleteObjects has four tags, and takes about 2 KiB until it has committed. */
   private static final int HEAP_BYTES_PER_TAG = 512;
 
   /** Text takes up to 2 bytes per character, and is copied into a mutation and the response. */
   private static final int HEAP_BYTES_PER_BODY_BYTE = 4;
+
+  /** A gateway sends a write within 10 s of its deadline's start, and 20 s of its last byte. */
+  private static final long MAX_DEADLINE_SHIFT_MILLIS = 10_000;
 
   /** Reads and verifies a body of at most {@code maxBytes}, and passes it to {@code parser}. */
   <T> CompletableFuture<T> readBody(Request request, int maxBytes, Function<byte[], T> parser) {
@@ -45,18 +55,15 @@ record BodyReader(TransferResources transfers) {
                   if (bytes.length > maxBytes) {
                     throw createBodyTooLarge(maxBytes);
                   }
-                  return transfers
-                      .reserveParsedDocument(estimateParsedBytes(bytes))
-                      .thenCompose(parsedReservation -> {
-                        request.responseReady.thenRun(parsedReservation::release);
-                        return transfers.runTask(
-                            bytes.length,
-                            () -> {
-                              digests.addBytes(Unpooled.wrappedBuffer(bytes));
-                              digests.verifyDigests(body.getTrailers());
-                              return parser.apply(bytes);
-                            });
-                      });
+                  return reserveUntilResponse(request, estimateParsedBytes(bytes))
+                      .thenCompose(_ ->
+                          transfers.runTask(
+                              bytes.length,
+                              () -> {
+                                digests.addBytes(Unpooled.wrappedBuffer(bytes));
+                                digests.verifyDigests(body.getTrailers());
+                                return parser.apply(bytes);
+                              }));
                 })
                 .whenComplete((result, failure) -> reservation.release()))
         .thenCompose(parsed -> request.recheckAuthorization().thenApply(_ -> parsed));
@@ -69,6 +76,30 @@ record BodyReader(TransferResources transfers) {
   /** Waits for the end of a request that must have no body, which fixes its deadline. */
   CompletableFuture<?> readEmptyBody(Request request) {
     return readBody(request, 0, Function.identity());
+  }
+
+  /** A wait for these reservations does not count against the deadline of the request's write. */
+  private CompletableFuture<?> reserveUntilResponse(Request request, int byteCount) {
+    Consumer<Reservation> releaseLater =
+        reservation -> request.responseReady.thenRun(reservation::release);
+    CompletableFuture<?> admitted =
+        request.operation == Operation.DELETE_OBJECTS
+            ? transfers.reserveBatchDeletion(byteCount).thenAccept(releaseLater)
+            : completedFuture(true);
+    CompletableFuture<?> reserved =
+        admitted
+            .thenCompose(_ -> transfers.reserveParsedDocument(byteCount))
+            .thenAccept(releaseLater);
+    return reserved.isDone() ? reserved : reserved.thenRun(() -> restartDeadline(request));
+  }
+
+  private void restartDeadline(Request request) {
+    WriteDeadline restarted = metadata.createDeadline();
+    if (restarted.localClockMillis() - requireNonNull(request.deadline).localClockMillis()
+        > MAX_DEADLINE_SHIFT_MILLIS) {
+      throw Failures.createSlowDown();
+    }
+    request.deadline = restarted;
   }
 
   private static int estimateParsedBytes(byte[] document) {

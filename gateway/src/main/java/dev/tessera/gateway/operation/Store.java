@@ -32,7 +32,7 @@ record Store(
   static final int MAX_INLINE_BYTES = 1024;
 
   BodyReader bodies() {
-    return new BodyReader(transfers);
+    return new BodyReader(transfers, metadata);
   }
 
   ObjectLookup objects() {

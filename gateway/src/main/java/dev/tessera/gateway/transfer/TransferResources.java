@@ -36,6 +36,11 @@ public record TransferResources(
     return reserveIfLarge(budgets.parsedDocuments(), byteCount);
   }
 
+  /** Admits a DeleteObjects request whose parsed body takes {@code byteCount} bytes. */
+  public CompletableFuture<Reservation> reserveBatchDeletion(int byteCount) {
+    return reserveIfLarge(budgets.batchDeletions(), byteCount);
+  }
+
   private CompletableFuture<Reservation> reserveIfLarge(MemoryBudget budget, int byteCount) {
     return byteCount <= TransferBudgets.MAX_UNRESERVED_BYTES
         ? completedFuture(new Reservation(null, byteCount))
