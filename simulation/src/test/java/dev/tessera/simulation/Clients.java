@@ -109,8 +109,7 @@ final class Clients {
         status,
         result -> {
           if (invocation != null && result == MutationStatus.OK) {
-            simulator.scheduleWithin(
-                1, 2_000, () -> sendRetry(mutation, createAttempt(callHash, 2)));
+            simulator.scheduleWithin(1, 2_000, () -> sendRetry(mutation, createRetry(callHash)));
           }
         },
         _ -> writes.recordFailure(mutation));
@@ -126,6 +125,14 @@ final class Clients {
                 mutation,
                 new WriteSource(
                     client.createDeadline(), ClientConnection.ALWAYS_OPEN, invocation)));
+  }
+
+  /** Every other retry is of an SDK that does not count its attempts. */
+  private static WriteRequest.Invocation createRetry(long callHash) {
+    return callHash % 2 == 0
+        ? createAttempt(callHash, 2)
+        : new WriteRequest.Invocation(
+            callHash, 0, callHash, WriteRequest.Invocation.Kind.WRITE, true, null);
   }
 
   private static WriteRequest.Invocation createAttempt(long callHash, int attemptNumber) {

@@ -179,7 +179,9 @@ final class WriteChecker implements SimulatedGroup.Observer {
 
   static boolean isRetry(WriteRequest request, int mutationIndex) {
     WriteRequest.Origin origin = request.findOrigin(mutationIndex);
-    return origin != null && origin.invocation() != null && origin.invocation().attemptNumber() > 1;
+    return origin != null
+        && origin.invocation() != null
+        && (origin.invocation().attemptNumber() > 1 || origin.invocation().hasUniqueId());
   }
 
   /** The first attempt has got {@code OK}, so a retry at the key's owner only repeats that. */

@@ -151,7 +151,7 @@ enum Rule {
       skipStatement("BatchTransaction", "return MutationResult.of(MutationStatus.WRONG_RANGE);")),
 
   FULL_BATCH_IS_CONTINUED(
-      replaceValue("RoutedWrites", "result.status() == MutationStatus.BATCH_FULL", "false")),
+      replaceValue("GroupWriter", "status == MutationStatus.BATCH_FULL", "false")),
   PARTIAL_RESPONSE_IS_CONTINUED(skipStatement("QueryBatch", "unservedReaders.addAll(readers);")),
 
   REQUEST_DEDUPLICATION(replaceValue("StateTransition", "earlierResult != null", "false")),
@@ -191,6 +191,11 @@ enum Rule {
           "history.findVersionBefore(nanos",
           "$0 + ($OFF && nanos != Long.MAX_VALUE ? 200_000_000 : 0)")),
   PART_FENCES_ITS_UPLOAD(replaceValue("WriteFence", "hashAnyPart(put.uploadId())", "0")),
+  PENDING_BATCH_FENCES(
+      replaceValue("WriteFence", "batch.firstVersionsByHash().getOrDefault(hash, 0L)", "0L")),
+  FINISHED_BATCH_FENCES(
+      skipStatement("WriteFence", "firstVersions.raiseVersion(hash, write.firstVersion());")),
+  UNIQUE_ID_PROVES_RETRY(replaceValue("CallHistory", "invocation.hasUniqueId()", "false")),
   CALLS_SAVED(skipStatement("StateTransition", "calls.saveTo(changes);")),
   CALLS_MOVE_WITH_RANGE(skipStatement("RangeRows", "page.addRows(RowKeys.getCallRows(range)")),
   DIRTY_CALL_COPY(skipStatement("StateTransition", "versionRows.addAll(calls.listChangedRows());")),
