@@ -29,7 +29,7 @@ Witness faults cost 0.04 to 1.06 s and storage faults up to 1.1 s. The last run 
 I removed two safety rules in a scratch copy and ran three 21 s pauses.
 - Without closing connections after a clock gap: **94 late writes and a P5 failure**, against 0 in three 30 s gateway pauses of the real code.
 - Without the witness's epoch confirmation: **not detected**. The likely reason is that a woken gateway learns the new epoch before a client
-  tries it again. It would take a partition that leaves a gateway with only the old witness. The simulation has this mutant.
+  tries it again. It takes [a partition](chaos-epoch-confirmation.md) that leaves a gateway with only the old witness. The simulation has this mutant.
 
 ## Wrong attributions
 The first report blamed the wrong fault three times.
@@ -90,5 +90,5 @@ I read the harness with one question: which defect would leave every verdict at 
 
 Figures for "before heal" from earlier runs are too low wherever the outage lasted until the heal.
 
-Left as it is: a read that spans a whole acknowledged write and sees the next, pending one marks nothing as replaced, so a later
+[Fixed later](checker-monotonic-reads.md): a read that spans a whole acknowledged write and sees the next, pending one marks nothing as replaced, so a later
 read of the version between them escapes the P3 check. Marking it is unsound after a write with an unknown outcome, whose version is reused.

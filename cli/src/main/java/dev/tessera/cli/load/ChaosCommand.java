@@ -65,7 +65,7 @@ public final class ChaosCommand implements Callable<Integer> {
           "Faults to inject, in order. Default: all. kill- or pause- followed by witness, all-witnesses, gateway, leader, follower or"
               + " all-coordinators; pause-witness-and-gateway, kill-everything, wipe-disk, restore-old-disk, none;"
               + " wipe-disk-then-, wipe-coordinator-then- or move-range-then- followed by kill, pause or wipe."
-              + " With --fault-helper: cut-off- followed by witness, witness-one-way, all-witnesses, leader, zone or gateway;"
+              + " With --fault-helper: cut-off- followed by witness, witness-one-way, witness-and-gateway, all-witnesses, leader, zone or gateway;"
               + " slow-leader-disk, slow-follower-disk, lossy-witness, lossy-leader.")
   @Nullable List<Fault> namedFaults;
 
@@ -124,7 +124,7 @@ public final class ChaosCommand implements Callable<Integer> {
       names = "--fault-helper",
       paramLabel = "PROGRAM",
       description =
-          "Run as PROGRAM start|stop cut-off|cut-off-outbound|packet-loss|slow-disk PID PORT. bin/chaos-isolated sets it.")
+          "Run as PROGRAM start|stop cut-off|cut-off-outbound|exempt|packet-loss|slow-disk PID PORT. bin/chaos-isolated sets it.")
   @Nullable Path faultHelper;
 
   @Option(names = "--no-history", description = "Do not write history.jsonl.")

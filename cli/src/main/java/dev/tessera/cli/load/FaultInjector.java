@@ -160,9 +160,12 @@ final class FaultInjector {
       return;
     }
     if (fault.needsHelper()) {
-      nodes.parallelStream().forEach(node -> runHelper("start", fault, node));
+      String kind = requireNonNull(fault.getHelperKind());
+      exemptGatewayCalls("start", fault, nodes);
+      nodes.parallelStream().forEach(node -> runHelper("start", kind, node, node));
       sleepInterruptibly(duration);
-      nodes.parallelStream().forEach(node -> runHelper("stop", fault, node));
+      nodes.parallelStream().forEach(node -> runHelper("stop", kind, node, node));
+      exemptGatewayCalls("stop", fault, nodes);
       return;
     }
     if (fault.isPause()) {
@@ -242,13 +245,20 @@ final class FaultInjector {
     holdFault(action, List.of(node), duration);
   }
 
-  private void runHelper(String action, Fault fault, NodeRow node) {
+  /** Keeps the gateway's connections to the witness, which precedes it in {@code nodes}. */
+  private void exemptGatewayCalls(String action, Fault fault, List<NodeRow> nodes) {
+    if (fault == Fault.CUT_OFF_WITNESS_AND_GATEWAY) {
+      runHelper(action, "exempt", nodes.getLast(), nodes.getFirst());
+    }
+  }
+
+  private void runHelper(String action, String kind, NodeRow client, NodeRow server) {
     runCommand(
         requireNonNull(helper).toString(),
         action,
-        requireNonNull(fault.getHelperKind()),
-        Long.toString(getPid(node)),
-        Integer.toString(Addresses.parse(node.address()).getPort()));
+        kind,
+        Long.toString(getPid(client)),
+        Integer.toString(Addresses.parse(server.address()).getPort()));
   }
 
   /** Returns the CPU time that the hypervisor has withheld, from column 8 of /proc/stat. */

@@ -45,7 +45,7 @@ final class NodeSelector {
           List.of(findBusiestNode(status, "storage", GroupRow::leader));
       case KILL_FOLLOWER, PAUSE_FOLLOWER, SLOW_FOLLOWER_DISK ->
           List.of(findBusiestNode(status, "storage", this::drawFollower));
-      case PAUSE_WITNESS_AND_GATEWAY ->
+      case PAUSE_WITNESS_AND_GATEWAY, CUT_OFF_WITNESS_AND_GATEWAY ->
           List.of(
               findBusiestNode(status, "witness", GroupRow::witness),
               drawNode(getNodes(status, "gateway")));

@@ -53,6 +53,8 @@ public enum Fault {
   CUT_OFF_ZONE,
   /** A gateway reaches no other node, while clients still reach it. */
   CUT_OFF_GATEWAY,
+  /** The witness and a gateway reach only each other, so that an outdated witness gets requests. */
+  CUT_OFF_WITNESS_AND_GATEWAY,
   SLOW_LEADER_DISK,
   SLOW_FOLLOWER_DISK,
   /** 5% of the packets to and from the node are dropped. */
