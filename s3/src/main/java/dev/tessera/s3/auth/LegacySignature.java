@@ -33,6 +33,7 @@ public final class LegacySignature {
   private static final String OVERRIDE_PREFIX = "response-";
   private static final String TYPE_OVERRIDE = "response-content-type";
   private static final String DISPOSITION_OVERRIDE = "response-content-disposition";
+  private static final Pattern QUOTED_PAIR = Pattern.compile("\\\\.");
   private static final Pattern ATTACHMENT = Pattern.compile("(?i)attachment(;.*)?");
 
   /** Media types in which a browser runs no script of the origin. None has the suffix +xml. */
@@ -75,6 +76,7 @@ public final class LegacySignature {
     verifySignature(
         createStringToSign(signed, expires), request.getParameter("Signature", ""), secret);
     checkParametersAfterOverride(signed);
+    checkQuotedStrings(signed);
     for (String name : List.copyOf(signed.headers().names())) {
       SignedHeaders.joinValues(signed.headers(), name);
     }
@@ -125,6 +127,26 @@ public final class LegacySignature {
       }
       previousOverride = override ? name : null;
     }
+  }
+
+  /**
+   * A split inside a quoted file name leaves the opening quote in one override and the closing
+   * quote in another. A single unpaired quote is the signer's own.
+   */
+  private static void checkQuotedStrings(S3Request signed) {
+    List<QueryParameter> unpaired =
+        signed.query().stream()
+            .filter(parameter -> parameter.name().startsWith(OVERRIDE_PREFIX))
+            .filter(parameter -> hasUnpairedQuote(parameter.name() + "=" + parameter.value()))
+            .toList();
+    if (unpaired.size() > 1) {
+      throw createAmbiguityError(unpaired.getLast().name());
+    }
+  }
+
+  private static boolean hasUnpairedQuote(String text) {
+    String unescaped = QUOTED_PAIR.matcher(text).replaceAll("");
+    return unescaped.chars().filter(character -> character == '"').count() % 2 == 1;
   }
 
   private static S3Exception createAmbiguityError(String name) {

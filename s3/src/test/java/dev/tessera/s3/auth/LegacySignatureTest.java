@@ -10,6 +10,7 @@ import dev.tessera.s3.S3Request;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import java.net.URLDecoder;
 import java.util.Base64;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +66,30 @@ class LegacySignatureTest {
     // The signer's only parameter is the disposition, and the URL's holder has decoded its %26.
     String query = "response-content-disposition=inline;filename=a&response-content-type=image/png";
     assertThatThrownBy(() -> verifyUrl(query, query)).hasMessageStartingWith("InvalidArgument");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "attachment;filename=%22a.exe&response-expires=.pdf%22",
+        "attachment;filename=%22a.exe&response-x.pdf%22",
+        "attachment;filename=%22a%5C%22.exe&response-expires=%5C%22%5C%5C%22",
+        "inline;filename=%22a&response-content-type=image/png&response-expires=%22"
+      })
+  void rejectsAnOverrideThatWasSplitOffAQuotedFileName(String disposition) {
+    String query = "response-content-disposition=" + disposition;
+    assertThatThrownBy(() -> verifyUrl(URLDecoder.decode(query, UTF_8), query))
+        .hasMessageStartingWith("InvalidArgument");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%22a.jpg%22", "%2212%5C%22.jpg%22", "%2212%22.jpg%22"})
+  void acceptsAQuotedFileNameAmongOtherOverrides(String fileName) {
+    String query =
+        "response-cache-control=a&response-content-disposition=attachment;filename="
+            + fileName
+            + "&response-content-type=text/plain;charset=%22utf-8%22";
+    assertThat(verifyUrl(URLDecoder.decode(query, UTF_8), query).query()).hasSize(3);
   }
 
   @Test
