@@ -40,7 +40,6 @@ import picocli.CommandLine.ScopeType;
     showDefaultValues = true,
     usageHelpAutoWidth = true)
 public final class Tessera {
-  private static final char REPLACEMENT_CHARACTER = '\ufffd';
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           ClusterCommand.class,
@@ -88,20 +87,13 @@ public final class Tessera {
 
   private static int executeCommand(ParseResult result, Map<String, String> environment) {
     CommandLine command = result.asCommandLineList().getLast();
-    // The JVM replaces each byte of an argument that the locale's encoding lacks.
-    for (String argument : result.originalArgs()) {
-      if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
-        throw new ParameterException(
-            command,
-            "argument '%s' is not valid in the locale's encoding %s; pass UTF-8 and set LC_ALL=C.UTF-8"
-                .formatted(argument, System.getProperty("native.encoding")));
-      }
-    }
+    UndecodableText.rejectInput(command, result.originalArgs(), environment);
     // An administrative command can read the cluster's address from any node's file.
     Settings.applyTo(
         command,
         environment,
         key -> !(command.getCommand() instanceof NodeCommand) && isNodeKey(key));
+    UndecodableText.rejectRelativePaths(command, System.getProperty("user.dir"));
     return new CommandLine.RunLast().execute(result);
   }
 

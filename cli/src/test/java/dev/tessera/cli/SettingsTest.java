@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.api.parallel.Resources;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
@@ -143,6 +145,27 @@ class SettingsTest {
     String command = "key grant user --bucket=photos --prefix=jos\ufffd\ufffd/ --permission=read";
     assertThat(runCommand(Map.of(), command.split(" "))).isEqualTo(2);
     assertThat(errors.toString()).contains("--prefix=jos", "set LC_ALL=C.UTF-8");
+  }
+
+  @Test
+  void rejectsVariableThatTheLocaleCouldNotDecode() {
+    assertThat(runCommand(Map.of("TESSERA_CONFIG", "/jos\ufffd\ufffd/a.toml"), "status"))
+        .isEqualTo(2);
+    assertThat(errors.toString()).contains("TESSERA_CONFIG", "set LC_ALL=C.UTF-8");
+  }
+
+  @Test
+  @ResourceLock(Resources.SYSTEM_PROPERTIES)
+  void rejectsOnlyRelativePathsInAnUndecodableWorkingDirectory() {
+    String workingDirectory = System.setProperty("user.dir", "/jos\ufffd\ufffd");
+    try {
+      String file = directory.resolve("cluster.pem").toString();
+      assertThat(runCommand(Map.of(), "credentials", "create", file)).isZero();
+      assertThat(runCommand(Map.of(), "cluster", "stop")).isEqualTo(2);
+    } finally {
+      System.setProperty("user.dir", workingDirectory);
+    }
+    assertThat(errors.toString()).contains("of the path 'data'", "set LC_ALL=C.UTF-8");
   }
 
   @Test
