@@ -102,8 +102,18 @@ class BucketRegistryTest {
         .containsExactly(new Attribute("cors", "b"));
   }
 
+  @Test
+  void doesNotRepeatAnAttemptThatIsSentAgain() {
+    BucketCall call = new BucketCall(1, 1, 7);
+    Bucket bucket = network.await(first.createBucket("photos", NO_DEADLINE)).orElseThrow();
+    network.await(first.withCall(call).configureBucket(bucket, "cors", "a", NO_DEADLINE));
+    network.await(second.configureBucket(bucket, "cors", null, NO_DEADLINE));
+    network.await(first.withCall(call).configureBucket(bucket, "cors", "a", NO_DEADLINE));
+    assertThat(network.await(second.listBuckets())).containsExactly(bucket);
+  }
+
   private BucketRegistry createAttempt(long callHash, int attemptNumber) {
-    return first.withCall(new BucketCall(callHash, attemptNumber));
+    return first.withCall(new BucketCall(callHash, attemptNumber, 0));
   }
 
   private void restartCoordinators() {

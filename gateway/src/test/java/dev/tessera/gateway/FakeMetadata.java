@@ -289,7 +289,8 @@ final class FakeMetadata {
             invocation.callHash() + bucketId,
             invocation.kind(),
             invocation.hasUniqueId(),
-            invocation.copy());
+            invocation.response(),
+            invocation.signatureHash());
   }
 
   private ApplyResult applyCommand(GroupCommand command) {

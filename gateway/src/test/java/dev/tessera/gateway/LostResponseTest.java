@@ -3,8 +3,11 @@ package dev.tessera.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.WireVersions;
 import java.io.IOException;
+import java.time.Clock;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,10 +15,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
 
 /** The first attempt of an SDK call succeeds, but its response is lost, and the SDK retries. */
 class LostResponseTest extends GatewayFixture {
   private static final String UNKNOWN = "503 ServiceUnavailable";
+  private static final String CALL_UUID = "e5ba0094-4166-4fd2-0ba4-2a8fbdbb3b2b";
   private static final String VERSIONING =
       "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>";
 
@@ -259,6 +264,100 @@ class LostResponseTest extends GatewayFixture {
     assertThat(sendAttempt(1, "PUT", "/photos/key", "first")).isEqualTo(UNKNOWN);
     assertThat(sendAttempt(2, "PUT", "/photos/key", "first")).isEqualTo("200");
     assertThat(getText("key")).isEqualTo("first");
+  }
+
+  @Test
+  void appliesAnAttemptOnceThatIsSentAgain() throws IOException {
+    put("deleted", "first");
+    List<String> requests =
+        List.of(
+            signFirstAttempt(0, "PUT", "/photos/key", "first", "If-None-Match", "*"),
+            signFirstAttempt(0, "DELETE", "/photos/deleted", ""),
+            signFirstAttempt(0, "PUT", "/albums", ""),
+            signFirstAttempt(0, "PUT", "/photos?versioning", VERSIONING.formatted("Suspended")));
+    for (String request : requests) {
+      assertThat(getOutcome(request)).startsWith("20");
+    }
+    put("key", "later");
+    put("deleted", "later");
+    s3.deleteBucket(request -> request.bucket("albums"));
+    getOutcome(sign("PUT", "/photos?versioning", VERSIONING.formatted("Enabled")));
+
+    for (String request : requests) {
+      assertThat(getOutcome(request)).startsWith("20");
+    }
+    assertThat(List.of(getText("key"), getText("deleted"))).containsOnly("later");
+    assertThat(registry.current).doesNotContainKey("albums");
+    assertThat(getVersioning()).isEqualTo("Enabled");
+  }
+
+  @Test
+  void doesNotRejectAnAppliedAttemptThatIsSentAgain() throws IOException {
+    put("source", "first");
+    String copy =
+        signFirstAttempt(0, "PUT", "/photos/key", "", "x-amz-copy-source", "/photos/source");
+    assertThat(getOutcome(copy)).isEqualTo("200");
+    s3.deleteObject(request -> request.bucket(BUCKET).key("source"));
+    assertThat(getOutcome(copy)).isEqualTo(UNKNOWN);
+
+    assertThat(
+            getOutcome(
+                signFirstAttempt(
+                    0, "PUT", "/photos/other", "", "x-amz-copy-source", "/photos/source")))
+        .isEqualTo("404 NoSuchKey");
+    assertThat(getOutcome(signFirstAttempt(0, "DELETE", "/albums/key", "")))
+        .isEqualTo("404 NoSuchBucket");
+    assertThat(registry.missingBucketCommandCount).hasValue(0);
+  }
+
+  @Test
+  void refusesAnAppliedAttemptThatIsSignedAgainAndItsRetries() throws IOException {
+    assertThat(getOutcome(signFirstAttempt(0, "PUT", "/photos/key", "first"))).isEqualTo("200");
+    put("key", "later");
+
+    assertThat(getOutcome(signFirstAttempt(60, "PUT", "/photos/key", "first"))).isEqualTo(UNKNOWN);
+    String[] retry = {"amz-sdk-invocation-id", CALL_UUID, "amz-sdk-request", "attempt=2"};
+    assertThat(getOutcome(sign("PUT", "/photos/key", "first", retry))).isEqualTo(UNKNOWN);
+    assertThat(getText("key")).isEqualTo("later");
+  }
+
+  @Test
+  @ExpectedFailure("The second call equals the first one that a browser has sent again")
+  void dropsNoCallWithTheUuidAndSignatureOfAnother() throws IOException {
+    String request = signFirstAttempt(0, "PUT", "/photos/key", "first");
+    getOutcome(request);
+    put("key", "later");
+
+    assertThat(getOutcome(request) + " " + getText("key")).isNotEqualTo("200 later");
+  }
+
+  @Test
+  void createsOneUpload() throws IOException {
+    String expectedBody = send(signAttempt(1, "POST", "/photos/key?uploads", "")).body();
+    assertThat(send(signAttempt(2, "POST", "/photos/key?uploads", "")).body())
+        .isEqualTo(expectedBody);
+    assertThat(s3.listMultipartUploads(request -> request.bucket(BUCKET)).uploads()).hasSize(1);
+  }
+
+  @Test
+  void doesNotClaimThatAShedRetryWasNotApplied() throws IOException {
+    assertThat(sendAttempt(1, "PUT", "/photos/key", "first")).isEqualTo("200");
+    metadata.admitting = false;
+    assertThat(sendAttempt(2, "PUT", "/photos/key", "first")).isEqualTo(UNKNOWN);
+    assertThat(sendAttempt(1, "PUT", "/photos/other", "first")).isEqualTo("503 SlowDown");
+  }
+
+  private String signFirstAttempt(
+      int delaySeconds, String method, String target, String body, String... headers) {
+    Clock clock = Clock.offset(Clock.systemUTC(), Duration.ofSeconds(delaySeconds));
+    Stream<String> attemptHeaders =
+        Stream.of("amz-sdk-invocation-id", CALL_UUID, "amz-sdk-request", "attempt=1; max=3");
+    return sign(
+        options -> options.putProperty(HttpSigner.SIGNING_CLOCK, clock),
+        method,
+        target,
+        body,
+        Stream.concat(attemptHeaders, Stream.of(headers)).toArray(String[]::new));
   }
 
   private String getVersioning() {

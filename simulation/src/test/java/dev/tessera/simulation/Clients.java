@@ -132,7 +132,7 @@ final class Clients {
     return callHash % 2 == 0
         ? createAttempt(callHash, 2)
         : new WriteRequest.Invocation(
-            callHash, 0, callHash, WriteRequest.Invocation.Kind.WRITE, true, null);
+            callHash, 0, callHash, WriteRequest.Invocation.Kind.WRITE, true, null, 0);
   }
 
   private static WriteRequest.Invocation createAttempt(long callHash, int attemptNumber) {

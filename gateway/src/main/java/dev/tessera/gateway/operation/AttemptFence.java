@@ -9,6 +9,7 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.cluster.FormerBucketId;
 import dev.tessera.rpc.Futures;
+import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.Names;
 import dev.tessera.s3.Operation;
 import dev.tessera.s3.S3Error;
@@ -20,6 +21,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Keeps the earlier attempts of an SDK call from applying after a retry has got a final response,
@@ -107,20 +109,44 @@ record AttemptFence(
   <T> CompletableFuture<T> recordRejection(
       Request request, String name, CompletableFuture<T> response) {
     return response.exceptionallyCompose(failure -> {
+      boolean isRetry = Invocations.isRetry(request);
+      if (!isRetry && !buckets.mayBeRepeated(request)) {
+        return failedFuture(failure);
+      }
+      S3Exception error = Failures.toS3Exception(failure, request.exchange.getRequestId());
+      if (isRetry && error.getError() == S3Error.SLOW_DOWN) {
+        // SlowDown promises that the write did not apply, but an earlier attempt may have.
+        throw Failures.createUnavailable("The gateway is overloaded.");
+      }
       String bucketName = request.head.bucket();
+      int status = error.getError().getStatus();
       if (request.operation == null
           || request.accessKey == null
           || bucketName.isEmpty()
           || bucketName.length() > Names.MAX_BUCKET_LENGTH
-          || !Invocations.isRetry(request)) {
-        return failedFuture(failure);
+          || status == 500
+          || status == 503) {
+        return failedFuture(status == 503 ? failure : error);
       }
-      S3Exception error = Failures.toS3Exception(failure, request.exchange.getRequestId());
-      int status = error.getError().getStatus();
-      return status == 500 || status == 503
-          ? failedFuture(status == 500 ? error : failure)
-          : writeRecord(request, name).thenCompose(_ -> failedFuture(error));
+      if (isRetry) {
+        return writeRecord(request, name).thenCompose(_ -> failedFuture(error));
+      }
+      return dependsOnState(request, status)
+          ? checkNotApplied(request, name).thenCompose(_ -> failedFuture(error))
+          : failedFuture(error);
     });
+  }
+
+  /** A group's 412 needs no check, because it has looked for the call before the condition. */
+  private static boolean dependsOnState(Request request, int status) {
+    return status == 404
+        || status == 409
+        || (status == 412 && request.head.headers().contains(AmzHeaders.COPY_SOURCE));
+  }
+
+  /** Fails if the call has applied. A first or unnumbered attempt stores nothing by this. */
+  private CompletableFuture<?> checkNotApplied(Request request, String name) {
+    return checkAllIds(request, name, () -> completedFuture(true));
   }
 
   private CompletableFuture<?> writeRecord(Request request, String name) {
@@ -128,6 +154,11 @@ record AttemptFence(
     if (!budget.tryReserveRecord(request.getAccessKey().id(), name.getBytes(UTF_8).length)) {
       throw Failures.createUnavailable("Too many retries of this access key were rejected.");
     }
+    return checkAllIds(request, name, () -> writeRecordWithoutBucket(request, name));
+  }
+
+  private CompletableFuture<?> checkAllIds(
+      Request request, String name, Supplier<CompletableFuture<Boolean>> checkWithoutBucket) {
     if (BUCKET_CHANGES.contains(request.operation)) {
       return buckets.checkAttempt(request);
     }
@@ -137,7 +168,7 @@ record AttemptFence(
             bucket -> buckets.checkAttempt(request, ObjectKey.of(bucket.id(), name)))
         .exceptionallyCompose(failure ->
             Failures.hasError(failure, S3Error.NO_SUCH_BUCKET)
-                ? writeRecordWithoutBucket(request, name)
+                ? checkWithoutBucket.get()
                 : failedFuture(failure))
         // The rejection would be wrong if an earlier attempt had applied in a bucket that is gone.
         .thenCompose(_ -> checkFormerIds(request, name));

@@ -122,8 +122,15 @@ final class BucketResolver {
     BucketRegistry attributed = registry.withActor(request.describeActor());
     Invocation invocation = Invocations.findCheckedInvocation(request, metadata);
     return invocation != null && metadata.allowsWireVersion(WireVersions.VERSION_3)
-        ? attributed.withCall(new BucketCall(invocation.callHash(), invocation.attemptNumber()))
+        ? attributed.withCall(
+            new BucketCall(
+                invocation.callHash(), invocation.attemptNumber(), invocation.signatureHash()))
         : attributed;
+  }
+
+  /** See {@link Invocations#mayBeRepeated}. */
+  boolean mayBeRepeated(Request request) {
+    return Invocations.mayBeRepeated(request, metadata);
   }
 
   /** Records that the request's bucket change has succeeded, so that no retry repeats it. */

@@ -9,7 +9,7 @@ import dev.tessera.gateway.transfer.ContentWriter.Limits;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.cluster.Action;
 import dev.tessera.protocol.metadata.Condition;
-import dev.tessera.protocol.metadata.CopyDetails;
+import dev.tessera.protocol.metadata.ResponseDetails;
 import dev.tessera.protocol.object.ObjectLock;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
@@ -170,9 +170,9 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
 
   private static S3Response setSourceVersion(Request request, S3Response response) {
     VersionId id =
-        request.earlierCopy == null
+        request.earlierResponse == null
             ? request.copySourceVersionId
-            : request.earlierCopy.sourceVersionId();
+            : request.earlierResponse.sourceVersionId();
     return id == null ? response : response.setHeader("x-amz-copy-source-version-id", id.format());
   }
 
@@ -221,7 +221,7 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
   }
 
   private static XmlWriter createResult(Request request, String root, ObjectSummary summary) {
-    CopyDetails earlier = request.earlierCopy;
+    ResponseDetails earlier = request.earlierResponse;
     return new XmlWriter(root)
         .writeLastModified(
             earlier == null ? summary.lastModifiedMillis() : earlier.lastModifiedMillis())

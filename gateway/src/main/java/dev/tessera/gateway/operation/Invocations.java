@@ -3,10 +3,10 @@ package dev.tessera.gateway.operation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessera.gateway.metadata.MetadataClient;
-import dev.tessera.protocol.metadata.CopyDetails;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.ResponseDetails;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
-import dev.tessera.protocol.object.ObjectSummary;
+import dev.tessera.protocol.object.VersionId;
 import dev.tessera.rpc.WireVersions;
 import dev.tessera.s3.Operation;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Invocations {
   private static final String INVOCATION_ID = "amz-sdk-invocation-id";
   private static final Pattern ATTEMPT = Pattern.compile("attempt=([0-9]{1,6})");
+
+  private static final Pattern UUID_FORM =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
   private Invocations() {}
 
@@ -41,6 +44,12 @@ final class Invocations {
     return parseAttemptNumber(request.head.headers()) > 1;
   }
 
+  /** Returns whether the request may be a retry although its attempt number does not say so. */
+  static boolean mayBeRepeated(Request request, MetadataClient metadata) {
+    HttpHeaders headers = request.head.headers();
+    return hasUniqueId(headers, metadata) || hashSignature(headers, metadata) != 0;
+  }
+
   /** The hash covers the content, so a client that reuses an ID for other data loses nothing. */
   static @Nullable Invocation findInvocation(
       Request request, Mutation mutation, MetadataClient metadata) {
@@ -49,6 +58,7 @@ final class Invocations {
     if (invocationId == null) {
       return null;
     }
+    boolean hasCallRows = metadata.allowsWireVersion(WireVersions.VERSION_3);
     String content =
         switch (mutation) {
           case Mutation.PutObject put -> put.object().summary().etag();
@@ -59,8 +69,10 @@ final class Invocations {
           case Mutation.SetRetention set -> String.valueOf(set.retention());
           case Mutation.SetLegalHold set -> set.legalHold().name();
           case Mutation.ChangeSettings change -> Long.toString(change.settings().revision());
-          // Each attempt has its own upload ID, which its response names.
-          case Mutation.CreateUpload create -> create.upload().uploadId();
+          // Each attempt has its own upload ID, which only the rows of calls can replace.
+          case Mutation.CreateUpload create
+              when !hasCallRows || !canIdentifyRetries(request, metadata) ->
+              create.upload().uploadId();
           default -> "";
         };
     byte[] call =
@@ -76,8 +88,7 @@ final class Invocations {
     byte[] change = (mutation.getClass().getSimpleName() + "\n" + content + "\n").getBytes(UTF_8);
     byte[] key = mutation.key().getName();
     boolean hasUniqueId = hasUniqueId(headers, metadata);
-    Invocation.Kind kind =
-        metadata.allowsWireVersion(WireVersions.VERSION_3) ? selectKind(request) : null;
+    Invocation.Kind kind = hasCallRows ? selectKind(request) : null;
     return new Invocation(
         computeHash(
             ByteBuffer.allocate(Long.BYTES + change.length + key.length)
@@ -89,7 +100,22 @@ final class Invocations {
         callHash,
         kind,
         hasUniqueId,
-        kind == Invocation.Kind.COPY ? findCopyDetails(request, mutation) : null);
+        hasCallRows ? findResponseDetails(request, mutation) : null,
+        hashSignature(headers, metadata));
+  }
+
+  /**
+   * Browsers, libcurl, aiohttp and proxies send an attempt again if its connection fails. The
+   * signature covers the date, so a new call has the same one only within a second.
+   */
+  private static long hashSignature(HttpHeaders headers, MetadataClient metadata) {
+    String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
+    return authorization != null
+            && metadata.allowsWireVersion(WireVersions.VERSION_3)
+            && parseAttemptNumber(headers) > 0
+            && UUID_FORM.matcher(headers.get(INVOCATION_ID)).matches()
+        ? computeHash(authorization.getBytes(UTF_8))
+        : 0;
   }
 
   /**
@@ -104,16 +130,17 @@ final class Invocations {
             || (userAgent.contains("aws-sdk-") && parseAttemptNumber(headers) == 0));
   }
 
-  private static @Nullable CopyDetails findCopyDetails(Request request, Mutation mutation) {
-    ObjectSummary summary =
-        switch (mutation) {
-          case Mutation.PutObject put -> put.object().summary();
-          case Mutation.PutPart put -> put.part().summary();
-          default -> null;
-        };
-    return summary == null
-        ? null
-        : new CopyDetails(summary.lastModifiedMillis(), request.copySourceVersionId);
+  private static @Nullable ResponseDetails findResponseDetails(Request request, Mutation mutation) {
+    boolean isCopy = selectKind(request) == Invocation.Kind.COPY;
+    VersionId sourceId = request.copySourceVersionId;
+    return switch (mutation) {
+      case Mutation.PutObject put when isCopy ->
+          new ResponseDetails(put.object().summary().lastModifiedMillis(), sourceId, "");
+      case Mutation.PutPart put when isCopy ->
+          new ResponseDetails(put.part().summary().lastModifiedMillis(), sourceId, "");
+      case Mutation.CreateUpload create -> new ResponseDetails(0, null, create.upload().uploadId());
+      default -> null;
+    };
   }
 
   private static Invocation.Kind selectKind(Request request) {

@@ -7,6 +7,7 @@ import dev.tessera.gateway.transfer.ContentWriter.Limits;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.ResponseDetails;
 import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
@@ -70,11 +71,12 @@ record MultipartUploads(Store store) {
         .thenCompose(_ ->
             store.admitAndCommit(
                 request, head.key(), key -> new Mutation.CreateUpload(key, upload)))
-        .thenApply(_ -> {
+        .thenApply(result -> {
+          ResponseDetails earlier = result.earlierResponse();
           S3Response response =
               S3Response.ofXml(
                   createResult("InitiateMultipartUploadResult", head)
-                      .writeElement("UploadId", uploadId));
+                      .writeElement("UploadId", earlier == null ? uploadId : earlier.uploadId()));
           return algorithm == null || type == null
               ? response
               : response

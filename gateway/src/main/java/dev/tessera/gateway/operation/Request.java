@@ -8,7 +8,7 @@ import dev.tessera.gateway.metadata.WriteDeadline;
 import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.gateway.session.Session;
 import dev.tessera.protocol.cluster.AccessKey;
-import dev.tessera.protocol.metadata.CopyDetails;
+import dev.tessera.protocol.metadata.ResponseDetails;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.s3.Operation;
@@ -49,8 +49,8 @@ final class Request implements Requester, ClientConnection {
   /** The version that a copy has read, or null if its source has none. */
   @Nullable VersionId copySourceVersionId;
 
-  /** Set if an earlier attempt of the SDK call has applied this copy. */
-  @Nullable CopyDetails earlierCopy;
+  /** Set if an earlier attempt of the SDK call has applied, and its response differs. */
+  @Nullable ResponseDetails earlierResponse;
 
   /** Completes when the operation has ended, with or without success. */
   final CompletableFuture<Boolean> responseReady = new CompletableFuture<>();

@@ -130,7 +130,7 @@ record Store(
                             guarded -> writeMutation(request, guarded))))
         .thenApply(result -> {
           Failures.checkStatus(result.status());
-          request.earlierCopy = result.earlierCopy();
+          request.earlierResponse = result.earlierResponse();
           return result;
         });
   }

@@ -4,10 +4,10 @@ import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
-import dev.tessera.protocol.metadata.CopyDetails;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.ResponseDetails;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.protocol.object.DateRange;
 import dev.tessera.protocol.object.VersionInfo;
@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * applies a mutation, and none applies after a later attempt has got a final result.
  *
  * <p>A client may reuse an invocation ID. So a request succeeds without an effect only if it is a
- * retry for certain: its attempt number is higher, or its SDK is known to have unique IDs.
+ * retry for certain: its attempt number is higher, it has the same signature, or its SDK is known
+ * to have unique IDs.
  *
  * <p>A call has one row for each of its keys, which moves with that key. Rows are removed only by
  * age. A row of the same kind keeps the dates of a key's deleted object for {@link DateConflicts}.
@@ -51,9 +52,23 @@ public final class CallHistory {
       List<AppliedMutation> mutations,
       @Nullable DateRange deletedDates) {}
 
-  /** A mutation whose result was {@code OK}. */
+  /**
+   * A mutation whose result was {@code OK}.
+   *
+   * @param attemptNumber 0 if it is unknown, or says nothing about later requests
+   */
   record AppliedMutation(
-      long hash, int attemptNumber, @Nullable VersionInfo version, @Nullable CopyDetails copy) {}
+      long hash,
+      int attemptNumber,
+      @Nullable VersionInfo version,
+      @Nullable ResponseDetails response,
+      long signatureHash) {
+    boolean isRetriedBy(Invocation invocation) {
+      return invocation.hasUniqueId()
+          || (attemptNumber != 0 && attemptNumber < invocation.attemptNumber())
+          || (signatureHash != 0 && signatureHash == invocation.signatureHash());
+    }
+  }
 
   /** The rows up to {@code lastRow}, for which an expiry is due if {@code hasExpiredRows}. */
   public record Page(byte[] lastRow, boolean hasExpiredRows) {}
@@ -74,15 +89,8 @@ public final class CallHistory {
     byte[] keyRow = RowKeys.getCallRow(mutation.key(), invocation.callHash());
     Call keyCall = Arrays.equals(row, keyRow) ? call : readCall(keyRow);
     int number = invocation.attemptNumber();
-    // A second request with the same number is no retry, but a new call that reuses the ID. Its
-    // own retries must not get the result of the previous call.
-    List<AppliedMutation> mutations = new ArrayList<>(call.mutations());
-    if (mutations.removeIf(
-        applied ->
-            number != 0
-                && applied.attemptNumber() == number
-                && (applied.hash() == invocation.hash()
-                    || hasVaryingContent(mutation, invocation)))) {
+    List<AppliedMutation> mutations = resolveReusedNumber(mutation, invocation, call.mutations());
+    if (!mutations.equals(call.mutations())) {
       putCall(row, call.finalAttemptNumber(), mutations);
     }
     MutationResult result =
@@ -95,22 +103,42 @@ public final class CallHistory {
     return result;
   }
 
+  /**
+   * Handles a request that has the attempt number of an applied one, but is not the same request.
+   * Its own retries must not get that result. If the ID is no UUID, it is a new call. Otherwise it
+   * may also be a retry that was signed again, so all of them are refused.
+   */
+  private static List<AppliedMutation> resolveReusedNumber(
+      Mutation mutation, Invocation invocation, List<AppliedMutation> mutations) {
+    List<AppliedMutation> resolved = new ArrayList<>(mutations.size());
+    for (AppliedMutation applied : mutations) {
+      if (invocation.attemptNumber() == 0
+          || applied.attemptNumber() != invocation.attemptNumber()
+          || applied.isRetriedBy(invocation)
+          || (applied.hash() != invocation.hash() && !hasVaryingContent(mutation, invocation))) {
+        resolved.add(applied);
+      } else if (invocation.signatureHash() != 0) {
+        resolved.add(new AppliedMutation(applied.hash(), 0, null, null, 0));
+      }
+    }
+    return resolved;
+  }
+
   private static @Nullable MutationResult findAppliedResult(
       Mutation mutation, Invocation invocation, List<AppliedMutation> mutations) {
     boolean isCheck = mutation instanceof Mutation.CheckAttempt;
     for (AppliedMutation applied : mutations) {
-      boolean isRetry =
-          invocation.hasUniqueId()
-              || (applied.attemptNumber() != 0
-                  && applied.attemptNumber() < invocation.attemptNumber());
-      if (applied.hash() == invocation.hash() && !isCheck) {
-        // Without an attempt number, it may be a retry or a new call, so neither outcome is safe.
-        return isRetry
-            ? new MutationResult(MutationStatus.OK, applied.version(), applied.copy())
-            : MutationResult.of(MutationStatus.ATTEMPT_ABORTED);
-      }
-      if (isRetry && (isCheck || hasVaryingContent(mutation, invocation))) {
-        return MutationResult.of(MutationStatus.CALL_APPLIED);
+      boolean hasSameContent = applied.hash() == invocation.hash();
+      if (applied.isRetriedBy(invocation)) {
+        if (hasSameContent && !isCheck) {
+          return new MutationResult(MutationStatus.OK, applied.version(), applied.response());
+        } else if (isCheck || hasVaryingContent(mutation, invocation)) {
+          return MutationResult.of(MutationStatus.CALL_APPLIED);
+        }
+      } else if (hasSameContent
+          || (invocation.attemptNumber() != 0 && hasVaryingContent(mutation, invocation))) {
+        // It may be a retry or a new call, so it can neither apply nor succeed without an effect.
+        return MutationResult.of(MutationStatus.ATTEMPT_ABORTED);
       }
     }
     return null;
@@ -142,7 +170,11 @@ public final class CallHistory {
       mutations.removeIf(applied -> !isDeletion || applied.hash() == invocation.hash());
       mutations.add(
           new AppliedMutation(
-              invocation.hash(), invocation.attemptNumber(), result.version(), invocation.copy()));
+              invocation.hash(),
+              invocation.attemptNumber(),
+              result.version(),
+              invocation.response(),
+              invocation.signatureHash()));
     }
     putCall(row, Math.max(call.finalAttemptNumber(), invocation.attemptNumber()), mutations);
   }

@@ -157,7 +157,7 @@ class CallHistoryTest {
     return new WriteRequest.Origin(
         0,
         new Invocation(
-            hash, attemptNumber, callHash, Invocation.Kind.WRITE, attemptNumber == 0, null),
+            hash, attemptNumber, callHash, Invocation.Kind.WRITE, attemptNumber == 0, null, 0),
         0);
   }
 }

@@ -8,10 +8,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the object version that the mutation created, changed or removed; null if
  *     versioning was never enabled
- * @param earlierCopy set if an earlier attempt of the SDK call has applied this copy
+ * @param earlierResponse set if an earlier attempt of the SDK call has applied, and its response
+ *     differs
  */
 public record MutationResult(
-    MutationStatus status, @Nullable VersionInfo version, @Nullable CopyDetails earlierCopy) {
+    MutationStatus status,
+    @Nullable VersionInfo version,
+    @Nullable ResponseDetails earlierResponse) {
   public static final MutationResult OK = new MutationResult(MutationStatus.OK, null);
 
   public MutationResult(MutationStatus status, @Nullable VersionInfo version) {

@@ -45,7 +45,9 @@ public record WriteRequest(
    * @param kind null before wire version 3, which records only retries, and only for a minute
    * @param hasUniqueId whether the SDK is known to use the ID for one call only, although {@code
    *     attemptNumber} is 0; needs a {@code kind}
-   * @param copy what this attempt of a copy will report; needs a {@code kind}
+   * @param response what this attempt will report; needs a {@code kind}
+   * @param signatureHash equal if an HTTP client or a proxy sends this attempt again; 0 without a
+   *     {@code kind}, or if the ID is no UUID
    */
   public record Invocation(
       long hash,
@@ -53,7 +55,8 @@ public record WriteRequest(
       long callHash,
       @Nullable Kind kind,
       boolean hasUniqueId,
-      @Nullable CopyDetails copy) {
+      @Nullable ResponseDetails response,
+      long signatureHash) {
     public static final int MAX_ATTEMPT_NUMBER = 999_999;
 
     /**
@@ -76,7 +79,7 @@ public record WriteRequest(
     }
 
     public Invocation(long hash, int attemptNumber, long callHash, @Nullable Kind kind) {
-      this(hash, attemptNumber, callHash, kind, false, null);
+      this(hash, attemptNumber, callHash, kind, false, null, 0);
     }
   }
 
