@@ -23,7 +23,7 @@ Administrative commands now reload their file too, so a status page survives the
 | Switch as soon as the successor's handshake completes | Failed in a test: the client can accept a server that then rejects it. |
 
 ## Test
-`TransportTest.stopsServingAPeerWhoseKeyWasRemoved`, `KeyRotationTest`, and `RollingChangeIT`, in which no node closes another's connection.
+`TransportTest.stopsServingAPeerWhoseKeyWasRemoved`, `KeyRotationTest`, and `RollingChangeIT`, in which no node still has an outgoing connection of the removed key.
 On ten processes without TLS, a status page with a copy of the old file still got both gateways' figures before the fix, and none after it. Seven rotations at 1,000 to 1,500 requests/s
 without retries failed no request.
 

@@ -85,9 +85,9 @@ class RollingChangeIT {
         .contains("another cluster");
     writer.awaitWrites(10);
     for (var node : cluster.getStatus().nodes()) {
-      assertThat(Path.of(node.logFile()))
-          .content()
-          .doesNotContain("credentials file no longer has");
+      // Only outgoing connections count: a node may close that of the command while it exits.
+      assertThat(Files.readAllLines(Path.of(node.logFile())))
+          .noneMatch(line -> line.matches(".*No connection to .*credentials file no longer has.*"));
     }
     stopMachine(1);
     cluster.startMissingNodes();
