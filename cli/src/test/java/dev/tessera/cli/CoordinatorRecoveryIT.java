@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tessera.launcher.ClusterStatusCommand.NodeRow;
-import dev.tessera.rpc.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,8 +48,6 @@ class CoordinatorRecoveryIT {
   }
 
   @Test
-  @ExpectedFailure(
-      "Both restored coordinators take new IDs, and the third one alone is no majority")
   void twoRestoredCoordinatorsElectALeader() throws IOException {
     try (LocalCluster cluster = LocalCluster.start(directory, "--gateways=1", "--witnesses=1")) {
       for (NodeRow node : killCoordinators(cluster, 2)) {
@@ -66,6 +63,34 @@ class CoordinatorRecoveryIT {
       cluster.startMissingNodes("--timeout=20s");
 
       assertThat(cluster.runCommand("key", "list").requireSuccess()).contains(DELETED_KEY_NAME);
+    }
+  }
+
+  @Test
+  void restoredCoordinatorsThatStartBeforeTheStorageNodesRecover() throws IOException {
+    try (LocalCluster cluster = LocalCluster.start(directory, "--witnesses=1")) {
+      createKey(cluster);
+      for (NodeRow node : killCoordinators(cluster, 3)) {
+        FileUtils.copyDirectory(getDataDirectory(node), new File(backupDirectory, node.name()));
+      }
+      cluster.startMissingNodes();
+      changeState(cluster);
+      List<NodeRow> storageNodes =
+          cluster.getStatus().nodes().stream().filter(node -> node.role().equals("storage")).toList();
+      for (NodeRow node : killCoordinators(cluster, 3)) {
+        FileUtils.deleteDirectory(getDataDirectory(node));
+        FileUtils.copyDirectory(new File(backupDirectory, node.name()), getDataDirectory(node));
+      }
+
+      storageNodes.forEach(node -> LocalCluster.sendSignal("STOP", node));
+      CompletableFuture<Void> startup = CompletableFuture.runAsync(cluster::startMissingNodes);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() -> assertFails(cluster.runCommand("status"), "compare their state"));
+      storageNodes.forEach(node -> LocalCluster.sendSignal("CONT", node));
+
+      startup.join();
+      assertRecovered(cluster);
     }
   }
 

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class CoordinatorService {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorService.class);
-  private static final String GROUP_NAME = "coordinator";
+  static final String GROUP_NAME = "coordinator";
   private static final String INITIAL_VOTERS_FILE = "coordinator-founders";
   private static final long REOPEN_DELAY_MILLIS = 1_000;
 

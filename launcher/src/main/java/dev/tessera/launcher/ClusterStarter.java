@@ -2,12 +2,15 @@ package dev.tessera.launcher;
 
 import dev.tessera.command.CommandException;
 import dev.tessera.launcher.ClusterLayout.Member;
+import dev.tessera.node.NodeState;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Starts the processes of a local cluster. */
 final class ClusterStarter {
@@ -110,13 +113,20 @@ final class ClusterStarter {
   private void waitUntilReady(ClusterProbe probe) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     Duration nextReport = PROGRESS_INTERVAL;
+    Set<Member> restartedMembers = new HashSet<>();
     for (String unmetCondition = probe.findUnmetCondition();
         unmetCondition != null;
         unmetCondition = probe.findUnmetCondition()) {
       Thread.sleep(POLL_INTERVAL);
       for (Member member : layout.members()) {
         NodeProcess process = directory.getProcess(member);
-        if (!process.isRunning()) {
+        if (process.isRunning()) {
+          continue;
+        }
+        if (process.readLogTail().contains(NodeState.RETIREMENT_ADVICE) && restartedMembers.add(member)) {
+          progress.println(member.name() + " has an old disk, and starts again with a new ID");
+          startNode(member);
+        } else {
           throw new CommandException(
               isExiting
                   ? "Interrupted"

@@ -165,7 +165,7 @@ final class Node {
     identity
         .getRetirement()
         .thenAccept(reason -> {
-          LOG.error("Stopping, because {}. Start the node again, and it rejoins empty.", reason);
+          LOG.error("Stopping, because {}. {}", reason, NodeState.RETIREMENT_ADVICE);
           Lifecycle.haltProcess(1);
         });
     identity

@@ -19,9 +19,12 @@ public record NodeState(
   public static final RpcMethod<Empty, NodeState> DESCRIBE =
       RpcMethod.of(140, "describeNode", Empty.class, NodeState.class);
 
+  /** What a node logs when it exits to take a new ID. */
+  public static final String RETIREMENT_ADVICE = "Start the node again, and it rejoins empty.";
+
   /** Returns the advice for the node {@code name}, which waits for {@code peerNames}. */
   public static String formatWait(String name, Role role, List<String> peerNames) {
-    return "%s waits for confirmation that its disk is current. Start %s, or %s. If it still waits and a peer is lost for good, create the file '%s' in its data-dir; if that directory is an old copy, this loses the later writes."
+    return "%s waits for confirmation that its disk is current. Start %s, or %s. If it still waits and a peer is lost for good, create the file '%s' in its data-dir; if that directory is an old copy, this loses the later writes, and a peer that has them rejoins empty when it starts."
         .formatted(
             name,
             String.join(" and ", peerNames),

@@ -41,4 +41,11 @@ public interface LogRecovery {
    * so it can be repeated at any time. The former voters must never run again.
    */
   void resetVoters(String groupName, List<NodeRef> voters, long lastTerm);
+
+  /**
+   * Like {@link #resetVoters}, where the other {@code voters} have empty logs, and this replica may
+   * have one too. It revokes the former voters, and starts an election. Repeat it until there is a
+   * leader.
+   */
+  void replaceEmptyVoters(String groupName, List<NodeRef> voters, long lastTerm);
 }

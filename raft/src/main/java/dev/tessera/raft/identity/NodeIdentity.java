@@ -386,6 +386,14 @@ public final class NodeIdentity implements AutoCloseable {
     }
   }
 
+  /** Makes the ledger durable now. Blocks. */
+  public synchronized void storeLedger() throws IOException {
+    if (retiring.get()) {
+      throw new IOException("nodeId=" + state.nodeId() + " is retired");
+    }
+    storeIdentity(state.nodeId(), state.progress().current());
+  }
+
   /** Gives up the ID, because the disk has lost state that other nodes rely on. Does not block. */
   public void retireId(String reason) {
     if (retiring.getAndSet(true)) {

@@ -197,6 +197,14 @@ public final class JraftHost implements RaftHost, LogRecovery {
     }
   }
 
+  @Override
+  public void replaceEmptyVoters(String groupName, List<NodeRef> voters, long lastTerm) {
+    VoterReset reset = findVoterReset(groupName);
+    if (reset != null) {
+      reset.requestReplacement(voters, lastTerm);
+    }
+  }
+
   private @Nullable VoterReset findVoterReset(String groupName) {
     JraftReplica<?> replica = replicas.get(groupName);
     return replica == null ? null : replica.findVoterReset();

@@ -6,9 +6,12 @@ import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosure;
+import com.google.protobuf.Message;
 import dev.tessera.disk.store.RocksDbStore;
 import dev.tessera.raft.LeaderMonitor;
 
@@ -50,6 +53,21 @@ final class ReplicaNode extends NodeImpl implements LeaderMonitor.Replica {
     } finally {
       readLock.unlock();
     }
+  }
+
+  /** Skips the pre-vote, which a replica with an empty log rejects. */
+  void startElection() {
+    handleTimeoutNowRequest(
+        TimeoutNowRequest.newBuilder()
+            .setGroupId(getGroupId())
+            .setServerId(getServerId().toString())
+            .setPeerId(getServerId().toString())
+            .setTerm(disk.getRecord().term())
+            .build(),
+        new RpcRequestClosure(null) {
+          @Override
+          public void sendResponse(Message response) {}
+        });
   }
 
   @Override

@@ -70,6 +70,12 @@ final class RollbackGuard {
     return isAccepted && !failure.hasFailed();
   }
 
+  /** Returns once the revocation of {@code nodes} is durable. */
+  void revokeNodes(List<NodeRef> nodes) throws IOException {
+    nodes.forEach(identity::revokeNode);
+    identity.storeLedger();
+  }
+
   Envelope wrapMessage(Message message, int receiverId) {
     return new Envelope(
         groupName,

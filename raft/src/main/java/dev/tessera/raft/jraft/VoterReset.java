@@ -2,9 +2,11 @@ package dev.tessera.raft.jraft;
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.State;
 import dev.tessera.raft.LogRecovery;
 import dev.tessera.raft.LogRecovery.LogSummary;
 import dev.tessera.rpc.NodeRef;
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
@@ -16,7 +18,7 @@ import org.slf4j.LoggerFactory;
 final class VoterReset {
   private static final Logger LOG = LoggerFactory.getLogger(VoterReset.class);
 
-  private record Request(List<NodeRef> voters, long lastTerm) {}
+  private record Request(List<NodeRef> voters, long lastTerm, boolean replacesVoters) {}
 
   private final ReplicaNode node;
   private final ReplicaDisk disk;
@@ -46,18 +48,36 @@ final class VoterReset {
   }
 
   void requestReset(List<NodeRef> voters, long lastTerm) {
-    pendingRequest.set(new Request(voters, lastTerm));
+    pendingRequest.set(new Request(voters, lastTerm, false));
+  }
+
+  void requestReplacement(List<NodeRef> voters, long lastTerm) {
+    pendingRequest.set(new Request(voters, lastTerm, true));
   }
 
   /** Syncs the vote file, so it runs on the replica's control thread. */
-  void resetIfRequested() {
+  void resetIfRequested() throws IOException {
     Request request = pendingRequest.getAndSet(null);
     // A sole voter elects itself without a message that the guard could reject.
     if (request == null || disk.getLastTerm() > request.lastTerm() || !guard.isDiskVerified()) {
       return;
     }
     LogSummary log = summarizeLog();
-    if (log.isIntact() && !Set.copyOf(log.voters()).equals(Set.copyOf(request.voters()))) {
+    if (!request.replacesVoters()) {
+      if (log.isIntact()) {
+        resetVoters(log, request);
+      }
+    } else if (!log.abstaining() && node.getNodeState() == State.STATE_FOLLOWER) {
+      // A former voter that returns may have other entries in the terms that follow.
+      guard.revokeNodes(
+          log.voters().stream().filter(voter -> !request.voters().contains(voter)).toList());
+      resetVoters(log, request);
+      node.startElection();
+    }
+  }
+
+  private void resetVoters(LogSummary log, Request request) {
+    if (!Set.copyOf(log.voters()).equals(Set.copyOf(request.voters()))) {
       Status status =
           node.resetPeers(
               new Configuration(request.voters().stream().map(PeerIds::toPeerId).toList()));

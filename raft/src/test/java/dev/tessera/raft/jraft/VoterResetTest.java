@@ -68,6 +68,28 @@ class VoterResetTest {
   }
 
   @Test
+  void replacesVotersWithEmptyOnesAndRevokesTheFormer() throws IOException {
+    List<TestNode> voters = List.of(survivor, group.addNode(), group.addNode());
+    group.getOthers(survivor).stream()
+        .filter(voters::contains)
+        .forEach(node -> node.openReplica(List.of()));
+    List<NodeRef> voterRefs = voters.stream().map(node -> node.self).toList();
+
+    waitUntil(() -> {
+      survivor.host.replaceEmptyVoters(TestNode.GROUP, voterRefs, lastTerm);
+      return survivor.isLeader();
+    });
+
+    group.writeKeys(10, 16);
+    voters.forEach(group::assertComplete);
+    TestNode former = lostNodes.getFirst();
+    group.restartNode(former);
+    waitUntil(() -> !group.initialVoters.contains(former.self) || former.identity.getRetirement().isDone());
+    survivor.stop();
+    group.writeKeys(10, 16);
+  }
+
+  @Test
   void doesNotResetAnUnverifiedDisk() throws IOException {
     coordinator.stop();
     group.restartNode(survivor);

@@ -1,0 +1,64 @@
+package dev.tessera.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.coordinator.EmptyVoterReplacement.Description;
+import dev.tessera.raft.LogRecovery.LogSummary;
+import dev.tessera.rpc.NodeRef;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class EmptyVoterReplacementTest {
+  private static final List<String> ADDRESSES = List.of("a", "b", "c");
+  private static final List<NodeRef> NODES =
+      List.of(new NodeRef(11, "a"), new NodeRef(12, "b"), new NodeRef(3, "c"));
+  private static final NodeRef SURVIVOR = NODES.getLast();
+  private static final LogSummary EMPTY = new LogSummary(0, 0, List.of(), false, -1);
+  private static final LogSummary INTACT =
+      createLog(new NodeRef(1, "a"), new NodeRef(2, "b"), SURVIVOR);
+
+  @Test
+  void onlyTheCoordinatorWithALogReplacesTheOthers() {
+    assertThat(selectVoters(SURVIVOR, EMPTY, EMPTY, INTACT)).isEqualTo(NODES);
+    assertThat(selectVoters(NODES.getFirst(), EMPTY, EMPTY, INTACT)).isEmpty();
+  }
+
+  @Test
+  void onlyTheLowestAddressActsIfNoneHasALog() {
+    assertThat(selectVoters(NODES.getFirst(), EMPTY, EMPTY, EMPTY)).isEqualTo(NODES);
+    assertThat(selectVoters(SURVIVOR, EMPTY, EMPTY, EMPTY)).isEmpty();
+  }
+
+  @Test
+  void waitsForASilentCoordinatorOrOneThatHasOrHadALog() {
+    Description survivor = new Description(SURVIVOR, ADDRESSES, INTACT);
+    Description empty = new Description(NODES.getFirst(), ADDRESSES, EMPTY);
+
+    assertThat(EmptyVoterReplacement.selectVoters(SURVIVOR, ADDRESSES, List.of(empty, survivor)))
+        .isEmpty();
+    assertThat(selectVoters(SURVIVOR, EMPTY, INTACT, INTACT)).isEmpty();
+    assertThat(selectVoters(SURVIVOR, EMPTY, new LogSummary(0, 0, List.of(), true, -1), INTACT))
+        .isEmpty();
+  }
+
+  @Test
+  void waitsIfTheLogHasAVoterAtAnotherAddress() {
+    LogSummary log = createLog(new NodeRef(4, "d"), new NodeRef(5, "e"), SURVIVOR);
+
+    assertThat(selectVoters(SURVIVOR, EMPTY, EMPTY, log)).isEmpty();
+  }
+
+  private static LogSummary createLog(NodeRef... voters) {
+    return new LogSummary(2, 10, List.of(voters), false, -1);
+  }
+
+  private static List<NodeRef> selectVoters(NodeRef self, LogSummary... logs) {
+    return EmptyVoterReplacement.selectVoters(
+        self,
+        ADDRESSES,
+        IntStream.range(0, logs.length)
+            .mapToObj(index -> new Description(NODES.get(index), ADDRESSES, logs[index]))
+            .toList());
+  }
+}
