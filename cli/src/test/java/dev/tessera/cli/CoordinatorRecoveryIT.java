@@ -76,7 +76,9 @@ class CoordinatorRecoveryIT {
       cluster.startMissingNodes();
       changeState(cluster);
       List<NodeRow> storageNodes =
-          cluster.getStatus().nodes().stream().filter(node -> node.role().equals("storage")).toList();
+          cluster.getStatus().nodes().stream()
+              .filter(node -> node.role().equals("storage"))
+              .toList();
       for (NodeRow node : killCoordinators(cluster, 3)) {
         FileUtils.deleteDirectory(getDataDirectory(node));
         FileUtils.copyDirectory(new File(backupDirectory, node.name()), getDataDirectory(node));

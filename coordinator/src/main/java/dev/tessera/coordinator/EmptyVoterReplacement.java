@@ -85,7 +85,9 @@ public final class EmptyVoterReplacement {
         });
   }
 
-  /** Returns the new voters, or none unless it is {@code self} that must replace the former ones. */
+  /**
+   * Returns the new voters, or none unless it is {@code self} that must replace the former ones.
+   */
   static List<NodeRef> selectVoters(
       NodeRef self, List<String> addresses, List<Description> descriptions) {
     List<NodeRef> nodes = descriptions.stream().map(Description::node).toList();

@@ -123,7 +123,8 @@ final class ClusterStarter {
         if (process.isRunning()) {
           continue;
         }
-        if (process.readLogTail().contains(NodeState.RETIREMENT_ADVICE) && restartedMembers.add(member)) {
+        if (process.readLogTail().contains(NodeState.RETIREMENT_ADVICE)
+            && restartedMembers.add(member)) {
           progress.println(member.name() + " has an old disk, and starts again with a new ID");
           startNode(member);
         } else {

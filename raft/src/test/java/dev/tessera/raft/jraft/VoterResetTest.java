@@ -26,8 +26,10 @@ class VoterResetTest {
     coordinator = group.addCoordinator();
     group.writeKeys(10, 16);
     group.nodes.forEach(group::assertComplete);
-    survivor = group.getOthers(group.awaitLeader()).getFirst();
-    lostNodes = group.getOthers(survivor);
+    TestNode leader = group.awaitLeader();
+    survivor = group.getOthers(leader).getFirst();
+    // The leader stops last. A survivor that is elected meanwhile would reject the one request.
+    lostNodes = List.of(group.getOthers(leader).getLast(), leader);
     for (TestNode node : lostNodes) {
       node.stop();
     }
@@ -84,7 +86,8 @@ class VoterResetTest {
     voters.forEach(group::assertComplete);
     TestNode former = lostNodes.getFirst();
     group.restartNode(former);
-    waitUntil(() -> !group.initialVoters.contains(former.self) || former.identity.getRetirement().isDone());
+    waitUntil(() ->
+        !group.initialVoters.contains(former.self) || former.identity.getRetirement().isDone());
     survivor.stop();
     group.writeKeys(10, 16);
   }
