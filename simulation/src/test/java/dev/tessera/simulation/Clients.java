@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -33,6 +34,7 @@ final class Clients {
   private final Cluster cluster;
   private final ReadChecker reads;
   private final WriteChecker writes;
+  private final DateChecker dates;
 
   /** The invariant that a slow or failed request violates, or null while faults permit one. */
   private Invariant availabilityInvariant;
@@ -51,6 +53,7 @@ final class Clients {
     this.cluster = cluster;
     this.reads = reads;
     this.writes = writes;
+    this.dates = new DateChecker(cluster);
   }
 
   void requireAvailability(Invariant invariant) {
@@ -157,12 +160,21 @@ final class Clients {
   }
 
   CompletableFuture<Optional<ObjectRecord>> getObject(GatewayNode gateway, ObjectKey key) {
+    AtomicLong limitMillis = new AtomicLong();
     return sendRead(
         gateway,
         key,
         key,
-        client -> client.getObject(key, Requester.ALWAYS_WAITING),
-        (startTime, object) -> reads.checkObject(startTime, key, object));
+        client -> {
+          limitMillis.set(client.getDateLimits().getLimitMillis(key));
+          return client.getObject(key, Requester.ALWAYS_WAITING);
+        },
+        (startTime, object) -> {
+          reads.checkObject(startTime, key, object);
+          object
+              .filter(ObjectRecord::isCurrentObject)
+              .ifPresent(found -> dates.checkObject(startTime, key, found, limitMillis.get()));
+        });
   }
 
   void getVersion(GatewayNode gateway, ObjectKey key, VersionId id) {

@@ -10,6 +10,7 @@ import dev.tessera.rpc.Scheduler;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -76,6 +77,10 @@ final class GatewayNode extends Node {
     this.busy = busy;
     crash();
     start();
+  }
+
+  OptionalLong correctTime(long localMillis) {
+    return loops.getFirst().client().correctTime(localMillis);
   }
 
   int getPendingCount() {

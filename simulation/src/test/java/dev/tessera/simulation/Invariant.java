@@ -22,6 +22,12 @@ public enum Invariant {
   CORRECT_RESULT,
   /** Each replica of a group writes the same bytes for a log entry. */
   IDENTICAL_ROWS,
+  /** A date that a read has returned for one content validates no later content of its key. */
+  DISTINCT_DATES,
+  /** No two groups give versions of one key the same nonce. */
+  DISTINCT_VERSION_IDS,
+  /** A gateway takes the time of a write from no single clock that all others contradict. */
+  AGREED_TIME,
   /** A page is ordered, within its limit, and full unless it is the last. */
   WELL_FORMED_PAGE,
   /** A blob that an object or a part references is never deleted. */

@@ -76,7 +76,7 @@ public final class Simulation {
     cluster = new Cluster(simulator, new SimulatedNetwork(simulator, this::observeRequest));
     ReadChecker reads = new ReadChecker(simulator);
     versioning = new VersioningChanges(cluster);
-    writes = new WriteChecker(cluster, reads, versioning);
+    writes = new WriteChecker(cluster, reads);
     messages = new MessageChecker(cluster, writes);
     groups = new GroupChecker(cluster, writes.getModel());
     clients = new Clients(cluster, reads, writes);
@@ -129,6 +129,7 @@ public final class Simulation {
       List.of(groups, versioning, writes, messages, commitFaults).forEach(group::addObserver);
     }
     awaitConvergence();
+    DateChecker.checkAgreedTimes(cluster);
     if (scenario == Scenario.BALANCING) {
       new ReadHotspot(cluster, clients).runUntilSplit();
       workload.multiplyRate(3);

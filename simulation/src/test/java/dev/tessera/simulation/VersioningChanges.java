@@ -6,16 +6,20 @@ import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.protocol.metadata.BucketSettings.Versioning;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.protocol.object.VersionId;
 import dev.tessera.protocol.object.VersionInfo;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -29,6 +33,7 @@ final class VersioningChanges implements SimulatedGroup.Observer {
   /** The state of each committed revision. */
   private final List<Versioning> revisions = new ArrayList<>(List.of(Versioning.NEVER_ENABLED));
 
+  private final Map<List<Object>, Integer> groupIdsByNonce = new HashMap<>();
   private int acknowledgedRevision;
   private boolean stopped;
 
@@ -41,10 +46,6 @@ final class VersioningChanges implements SimulatedGroup.Observer {
     if (simulator.drawBoolean(0.4)) {
       simulator.scheduleWithin(0, 1_500, this::sendRequest);
     }
-  }
-
-  boolean wasEnabled() {
-    return revisions.size() > 1;
   }
 
   void stop() {
@@ -62,7 +63,11 @@ final class VersioningChanges implements SimulatedGroup.Observer {
           for (int position = 0; position < mutations.size(); position++) {
             if (applied.results().get(position).status() == MutationStatus.OK
                 && !WriteChecker.isRetry(batch.requests().get(index), position)) {
-              checkCommit(mutations.get(position), applied.results().get(position).version());
+              checkCommit(
+                  group.getId(),
+                  mutations.get(position),
+                  batch.diskFull(),
+                  applied.results().get(position).version());
             }
           }
         }
@@ -70,7 +75,7 @@ final class VersioningChanges implements SimulatedGroup.Observer {
     }
   }
 
-  private void checkCommit(Mutation mutation, VersionInfo version) {
+  private void checkCommit(int groupId, Mutation mutation, boolean diskFull, VersionInfo version) {
     if (mutation instanceof Mutation.ChangeSettings change) {
       if (change.settings().revision() != revisions.size()) {
         simulator.reportViolation(
@@ -81,11 +86,18 @@ final class VersioningChanges implements SimulatedGroup.Observer {
         && (mutation instanceof Mutation.PutObject
             || mutation instanceof Mutation.CompleteUpload
             || (mutation instanceof Mutation.DeleteObject delete
-                && delete.condition().ifMatch() == null))) {
+                && delete.condition().ifMatch() == null
+                // The WriteChecker decides whether this deletion needed a marker.
+                && !(diskFull && version == null)))) {
       Versioning applied =
           version == null
               ? Versioning.NEVER_ENABLED
               : version.id().isNull() ? Versioning.SUSPENDED : Versioning.ENABLED;
+      if (applied == Versioning.ENABLED && isNonceReused(mutation.key(), version.id(), groupId)) {
+        simulator.reportViolation(
+            Invariant.DISTINCT_VERSION_IDS,
+            mutation + " got another group's nonce in versionId=" + version.id());
+      }
       simulator.countPathIf(applied == Versioning.ENABLED, RarePath.VERSION_ADDED);
       simulator.countPathIf(applied == Versioning.SUSPENDED, RarePath.NULL_VERSION_ADDED);
       List<Versioning> permitted = revisions.subList(acknowledgedRevision, revisions.size());
@@ -95,6 +107,11 @@ final class VersioningChanges implements SimulatedGroup.Observer {
             mutation + " had versioning=" + applied + ", expected one of " + permitted);
       }
     }
+  }
+
+  /** A deletion frees the sequence of an ID, so only its nonce keeps it from being issued again. */
+  private boolean isNonceReused(ObjectKey key, VersionId id, int groupId) {
+    return groupIdsByNonce.computeIfAbsent(List.of(key, id.nonce()), _ -> groupId) != groupId;
   }
 
   private void sendRequest() {

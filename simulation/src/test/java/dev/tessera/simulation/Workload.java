@@ -110,7 +110,7 @@ final class Workload {
     Content content = new Content(new byte[0], createBlobs());
     return new Mutation.PutObject(
         key,
-        new ObjectRecord(createSummary(), content, List.of(), List.of(), null, null),
+        new ObjectRecord(createSummary(key), content, List.of(), List.of(), null, null),
         condition);
   }
 
@@ -185,13 +185,14 @@ final class Workload {
       return new Mutation.PutPart(
           upload.key(),
           uploadId,
-          new PartRecord(simulator.drawInt(1, 2), createSummary(), createBlobs(), null));
+          new PartRecord(
+              simulator.drawInt(1, 2), createSummary(upload.key()), createBlobs(), null));
     }
     List<PartRecord> parts =
         upload.parts().values().stream().limit(simulator.drawInt(1, 2)).toList();
     ObjectRecord object =
         new ObjectRecord(
-            createSummary(),
+            createSummary(upload.key()),
             new Content(
                 new byte[0], parts.stream().flatMap(part -> part.blobs().stream()).toList()),
             List.of(),
@@ -228,8 +229,8 @@ final class Workload {
         drawKey().getBucketId(), simulator.drawElement(List.of("", "", "a", "a/", "a/b", "b/")));
   }
 
-  private ObjectSummary createSummary() {
-    return new ObjectSummary(1, 0, "e" + ++lastId);
+  private ObjectSummary createSummary(ObjectKey key) {
+    return new ObjectSummary(1, DateChecker.getWriteMillis(cluster, key), "e" + ++lastId);
   }
 
   /** Some uploads are slow, and still have the previous generation. */

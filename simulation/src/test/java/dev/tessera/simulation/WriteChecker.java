@@ -47,7 +47,6 @@ final class WriteChecker implements SimulatedGroup.Observer {
   private final Simulator simulator;
   private final Cluster cluster;
   private final ReadChecker reads;
-  private final VersioningChanges versioning;
   private final ReferenceModel model = new ReferenceModel();
   private final Map<ByteBuffer, Requests> requestsByContent = new HashMap<>();
   private final Map<ObjectKey, Integer> minGenerations = new HashMap<>();
@@ -61,8 +60,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
   private final Set<BlobRef> committedBlobs = new LinkedHashSet<>();
   private final Set<BlobRef> deletedBlobs = new HashSet<>();
 
-  WriteChecker(Cluster cluster, ReadChecker reads, VersioningChanges versioning) {
-    this.versioning = versioning;
+  WriteChecker(Cluster cluster, ReadChecker reads) {
     this.simulator = cluster.getSimulator();
     this.cluster = cluster;
     this.reads = reads;
@@ -256,16 +254,11 @@ final class WriteChecker implements SimulatedGroup.Observer {
       simulator.countPath(RarePath.STORAGE_FULL);
       expected = MutationStatus.STORAGE_FULL;
     } else if (diskFull
-        && status == MutationStatus.STORAGE_FULL
+        && result.version() == null
         && mutation instanceof Mutation.DeleteObject delete
-        && delete.key().getBucketId() == KeySpace.PERMANENT_BUCKET_ID
-        && model.getObject(delete.key()) == null
-        && versioning.wasEnabled()) {
-      // This delete marker adds data, and hides no object.
-      expected =
-          model.checkDeletion(delete) == MutationStatus.OK
-              ? status
-              : MutationStatus.PRECONDITION_FAILED;
+        && model.getObject(delete.key()) == null) {
+      // A delete marker would hide no object, so none is added.
+      expected = model.checkDeletion(delete);
     } else {
       expected = model.apply(mutation, result.version());
     }

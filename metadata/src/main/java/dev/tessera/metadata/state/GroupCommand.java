@@ -23,7 +23,8 @@ public sealed interface GroupCommand {
    * @param ordersTimes whether a key's versions get distinct times, and IDs that depend on the
    *     group, and {@link DateConflicts} applies; needs wire version 3
    * @param deletesWhenFull whether {@code diskFull} permits a delete marker that hides an object or
-   *     replaces a version; needs wire version 3
+   *     replaces a version, and lets any other deletion succeed without a marker; needs wire
+   *     version 3
    */
   @Tag(1)
   record Batch(

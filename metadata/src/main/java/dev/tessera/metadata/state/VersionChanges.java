@@ -117,6 +117,12 @@ final class VersionChanges {
             : !condition.permitsReplacing(latest))) {
       return MutationResult.of(MutationStatus.PRECONDITION_FAILED);
     }
+    // The key has no object, as the client wishes, and another marker would only take space.
+    if (batch.diskFull()
+        && batch.deletesWhenFull()
+        && !hasDeletableVersion(mutation.key(), settings)) {
+      return MutationResult.OK;
+    }
     return addMarker(mutation, mutation.timeMillis(), settings);
   }
 
@@ -199,8 +205,7 @@ final class VersionChanges {
   }
 
   private MutationResult addMarker(Mutation mutation, long timeMillis, BucketSettings settings) {
-    if (batch.diskFull()
-        && !(batch.deletesWhenFull() && hasDeletableVersion(mutation.key(), settings))) {
+    if (batch.diskFull() && !batch.deletesWhenFull()) {
       return MutationResult.of(MutationStatus.STORAGE_FULL);
     }
     ObjectRecord marker =

@@ -84,7 +84,11 @@ enum SmallHeapScenario {
   VERSIONED_DELETION_BEFORE_WIRE_VERSION_3 {
     @Override
     void run(TestGroup group, KeyValueStore store) {
-      storeLargeObjects(group);
+      // Even encoded, these rows exceed the heap.
+      long[] blobIds = LongStream.range(Long.MAX_VALUE - 100_000, Long.MAX_VALUE).toArray();
+      for (int index = 0; index < OBJECT_COUNT; index++) {
+        group.write(createPut("key" + index, "etag", blobIds));
+      }
       group.changeSettings(settings -> settings.withVersioning(BucketSettings.Versioning.ENABLED));
       List<Attribute> tags = List.of(new Attribute("name", "value"));
       // The second half reads the rows that the first half has changed.
@@ -107,7 +111,7 @@ enum SmallHeapScenario {
         byte[] row = store.get(RowKeys.getNoncurrentRow(createKey("key" + index), 0));
         ObjectRecord version = ObjectRecord.CODEC.decode(row);
         assertThat(version.tags()).isEqualTo(tags);
-        assertThat(version.content().blobs()).hasSize(40_000);
+        assertThat(version.content().blobs()).hasSize(blobIds.length);
       }
     }
   },

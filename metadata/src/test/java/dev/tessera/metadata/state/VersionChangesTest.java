@@ -5,6 +5,7 @@ import static dev.tessera.metadata.state.TestGroup.createKey;
 import static dev.tessera.metadata.state.TestGroup.createObject;
 import static dev.tessera.metadata.state.TestGroup.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tessera.protocol.KeyHashes;
 import dev.tessera.protocol.KeyRange;
@@ -16,6 +17,7 @@ import dev.tessera.protocol.metadata.BucketSettings.Versioning;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.WriteRequest;
@@ -67,8 +69,15 @@ class VersionChangesTest {
     assertThat(group.write(DELETE)).containsExactly(MutationStatus.STORAGE_FULL);
 
     group.deletesWhenFull = true;
-    assertThat(group.write(DELETE, DELETE))
-        .containsExactly(MutationStatus.OK, MutationStatus.STORAGE_FULL);
+    Mutation missing = new Mutation.DeleteObject(createKey("missing"), Condition.NONE);
+    assertThat(
+            ((WriteResult.Applied) group.applyRequest(group.createRequest(DELETE, DELETE, missing)))
+                .results())
+        .extracting(MutationResult::status, result -> result.version() != null)
+        .containsExactly(
+            tuple(MutationStatus.OK, true),
+            tuple(MutationStatus.OK, false),
+            tuple(MutationStatus.OK, false));
     assertThat(group.listVersions()).containsExactly("marker", "legacy");
 
     setVersioning(Versioning.SUSPENDED);

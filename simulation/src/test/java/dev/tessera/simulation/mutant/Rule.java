@@ -146,7 +146,7 @@ enum Rule {
       replaceValue("CacheGeneration", "hasPages && RowKeys.isObjectRow(row)", "false")),
   CACHED_COMMON_PREFIX_DROPPED(
       replaceValue("EncodedPage", "commonPrefix != null && change.row() == null", "false")),
-  DELETE_ON_FULL_DISK(replaceValue("VersionChanges", "batch.deletesWhenFull()", "false")),
+  DELETE_ON_FULL_DISK(replaceValue("VersionChanges", "!batch.deletesWhenFull()", "true")),
   WRITE_OWNERSHIP_CHECK(
       skipStatement("BatchTransaction", "return MutationResult.of(MutationStatus.WRONG_RANGE);")),
 
@@ -264,6 +264,19 @@ enum Rule {
       replaceValue("MetadataCache", "value.getLong(AS_OF_OFFSET)", "renewedVersion")),
   TABLE_CHECKSUMS(skipStatement("ChecksummedVersions", "corrupt = true;")),
   COPY_SOURCE_CONDITION(replaceValue("VersionChanges", "source.matches(version)", "true")),
+  DATE_CONFLICT_STORED(
+      skipStatement("DateConflicts", "slot.setAdjustedObject(after.withReplacedMillis(")),
+  SENT_DATE_COUNTED(
+      new Patch("DateConflicts", "before.getDateRange().selectMillis(", "$0 $OFF ? 0 : ")),
+  DELETED_DATES_KEPT(skipStatement("DateConflicts", "calls.putDeletedDates(")),
+  DATE_LIMIT_MOVES(skipStatement("StateTransition", "raiseDateLimit(adopt.dateLimitMillis());")),
+  VERSION_ID_NAMES_GROUP(
+      replaceValue("VersionChanges", "batch.requests().getFirst().groupId()", "0")),
+  SLOWEST_CLOCK_OUTVOTED(
+      replaceValue(
+          "StorageClocks",
+          "new Offset(lower[(lower.length - 1) / 2], upper[upper.length / 2])",
+          "new Offset(lower[0], upper[0])")),
   AUDIT_REPORTS_MISMATCH(replaceValue("CacheAudit", "marker <= cachedAsOf", "false")),
   EXCESSIVE_MARKER_REPORTED(
       replaceValue(
