@@ -15,11 +15,12 @@ The state machine refused every delete marker while any replica's disk was full,
 A marker is accepted if it hides an object or replaces the `null` version. Lifecycle expiries take the same path. Old log entries must replay as before, so the leader enables this with
 `Batch.deletesWhenFull`, which belongs to wire version 3.
 
-A marker on a key without a current object deletes nothing, and still gets 507. Clients could add any number of those, and so fill all replicas' disks to the last byte together.
+A marker on a key without a current object deletes nothing. Clients could add any number of those, and so fill all replicas' disks to the last byte together.
+Such a DELETE first still got 507, which failed a repeated cleanup just when the operator needs it. It now succeeds without a marker: the key has no object, and the response names no version.
 
 ## Tests
 
-`VersionChangesTest.deletesObjectsOnAFullDiskButAddsNoOtherMarker`, and the mutant `DELETE_ON_FULL_DISK` of the simulation.
+`VersionChangesTest.deletesObjectsOnAFullDiskButAddsNoOtherMarker`, and the mutant `DELETE_ON_FULL_DISK` of the simulation. Both fail if `deletesWhenFull` is ignored.
 
 ## Cost
 
