@@ -240,6 +240,11 @@ final class SimulatedRaftGroup {
     }
 
     @Override
+    public boolean isDiskVerified() {
+      return true;
+    }
+
+    @Override
     public CompletableFuture<Throwable> getFailure() {
       return new CompletableFuture<>();
     }

@@ -10,12 +10,14 @@ import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.raft.RaftHost;
 import dev.tessera.raft.RaftReplica;
 import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.WireVersions;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,9 @@ public final class GroupHost {
   static final String NAME_PREFIX = "metadata-";
   private static final long CHECK_PERIOD_MILLIS = 1_000;
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 1_000;
+
+  /** A disk that waits for running peers is verified well within this time. */
+  private static final long MAX_VERIFICATION_WAIT_MILLIS = 10_000;
 
   private final MetadataService service;
   private final NodeContext node;
@@ -40,6 +45,9 @@ public final class GroupHost {
 
   /** The closed replicas that await their second confirmation. Confined to {@link #executor}. */
   private final Set<Integer> leavingGroupIds = new HashSet<>();
+
+  /** Since when each replica has had an unverified disk. Written on {@link #executor}. */
+  private final Map<Integer, Long> waitStartMillisByGroupId = new ConcurrentHashMap<>();
 
   /** {@code executor} has one thread, which may block. */
   public GroupHost(MetadataService service, RaftHost raftHost, Executor executor) {
@@ -68,6 +76,13 @@ public final class GroupHost {
           openReplica(group);
         }
       }
+      openReplicas.forEach((groupId, replica) -> {
+        if (replica.isDiskVerified()) {
+          waitStartMillisByGroupId.remove(groupId);
+        } else {
+          waitStartMillisByGroupId.putIfAbsent(groupId, node.scheduler().getMillis());
+        }
+      });
     });
   }
 
@@ -113,10 +128,12 @@ public final class GroupHost {
   /** Returns whether the group's leader confirms this node's removal. Needs the scheduler. */
   private CompletableFuture<Boolean> confirmRemoval(int groupId) {
     GroupPlacement placement = node.findPlacement(groupId);
-    if (placement == null || placement.replicas().contains(node.self())) {
+    boolean isBlocked = isBlockedByVerification(groupId);
+    if (placement == null || (placement.replicas().contains(node.self()) && !isBlocked)) {
       return completedFuture(false);
     }
-    ReplicaRpc.RemovalRequest request = new ReplicaRpc.RemovalRequest(groupId, node.self());
+    ReplicaRpc.RemovalRequest request =
+        new ReplicaRpc.RemovalRequest(groupId, node.self(), isBlocked);
     return Futures.collectSuccesses(
             placement.replicas().stream()
                 .map(replica ->
@@ -136,7 +153,7 @@ public final class GroupHost {
    */
   private void closeRemovedReplica(int groupId) {
     RaftReplica<ApplyResult> raftReplica =
-        isPlacedElsewhere(groupId) ? openReplicas.remove(groupId) : null;
+        isDispensable(groupId) ? openReplicas.remove(groupId) : null;
     if (raftReplica == null) {
       return;
     }
@@ -150,11 +167,27 @@ public final class GroupHost {
   /** The next periodic check opens the replica again, unless it is destroyed here. */
   private void finishRemoval(int groupId, RaftReplica<ApplyResult> closedReplica, boolean removed) {
     leavingGroupIds.remove(groupId);
-    if (removed && isPlacedElsewhere(groupId)) {
+    if (removed && isDispensable(groupId)) {
       LOGGER.info("Destroying the replica of groupId={}, which has moved to other nodes", groupId);
       closedReplica.destroy();
       groupsOnDisk.remove(NAME_PREFIX + groupId);
+      waitStartMillisByGroupId.remove(groupId);
     }
+  }
+
+  private boolean isDispensable(int groupId) {
+    return isPlacedElsewhere(groupId) || isBlockedByVerification(groupId);
+  }
+
+  /**
+   * A removed replica may await a former voter that never returns. If the group is placed here
+   * again, only an empty replica can join it.
+   */
+  private boolean isBlockedByVerification(int groupId) {
+    Long startMillis = waitStartMillisByGroupId.get(groupId);
+    return startMillis != null
+        && node.scheduler().getMillis() - startMillis >= MAX_VERIFICATION_WAIT_MILLIS
+        && node.clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);
   }
 
   private boolean isPlacedElsewhere(int groupId) {

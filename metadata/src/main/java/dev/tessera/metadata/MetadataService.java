@@ -143,7 +143,7 @@ public final class MetadataService {
     server.register(
         ReplicaRpc.CONFIRM_REMOVAL,
         scheduler,
-        request -> getLeader(request.groupId()).confirmRemoval(request.node()));
+        request -> getLeader(request.groupId()).confirmRemoval(request));
     scheduler.scheduleRepeating(
         CHECK_PERIOD_MILLIS,
         () -> {

@@ -11,6 +11,9 @@ public interface RaftReplica<R> extends ReplicatedLog<R>, AutoCloseable {
    */
   CompletableFuture<Throwable> getFailure();
 
+  /** Returns false while the replica rejects all messages, because its disk may be an old copy. */
+  boolean isDiskVerified();
+
   /** Stops the replica and keeps its files. Blocks; never call it from the state machine. */
   @Override
   void close();

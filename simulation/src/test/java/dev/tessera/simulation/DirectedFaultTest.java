@@ -60,6 +60,30 @@ class DirectedFaultTest {
     assertThat(simulator.getPathCount(RarePath.VOTER_REMOVED)).isPositive();
   }
 
+  /** {@link SimulatedReplica#destroy} reports a violation if a voter is destroyed. */
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void destroysAnUnverifiedReplicaThatIsPlacedAgainButNoVoter(long seed) {
+    startCluster(seed);
+    GroupPlacement original = cluster.getPlacement(group);
+    StorageNode returning = getFollowers().getFirst().getNode();
+    NodeRef removed = returning.getSelf();
+    List<NodeRef> replaced = new ArrayList<>(original.replicas());
+    replaced.set(replaced.indexOf(removed), findOtherNode(original.replicas()).getSelf());
+    getFollowers()
+        .forEach(replica -> replica.getNode().getUnverifiedGroupNames().add("metadata-1"));
+    returning.crash();
+    cluster.updatePlacement(group, replaced, original.preferredWitness());
+    runUntil(() ->
+        !group.getVoters().contains(removed) && !group.getRecord().fenceSet().contains(removed));
+
+    cluster.updatePlacement(group, original.replicas(), original.preferredWitness());
+    returning.start();
+    simulator.runFor(TIMEOUT_MILLIS);
+
+    runUntil(() -> group.getVoters().contains(removed));
+  }
+
   @ParameterizedTest
   @MethodSource("generateSeeds")
   void adoptsARangeWhileTheTwoLeadersCannotReachEachOther(long seed) {

@@ -203,7 +203,7 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
 
   @Override
   public CompletableFuture<Empty> addLearner(NodeRef added) {
-    return group.isReachable(added)
+    return (group.isReachable(added) && !hasUnverifiedDisk(added))
         ? changeVoters(UnaryOperator.identity())
             .whenComplete(
                 (_, cause) -> simulator.countPathIf(cause == null, RarePath.LEARNER_ADDED))
@@ -263,6 +263,11 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   }
 
   @Override
+  public boolean isDiskVerified() {
+    return !node.getUnverifiedGroupNames().contains(name);
+  }
+
+  @Override
   public CompletableFuture<Throwable> getFailure() {
     return failure;
   }
@@ -285,6 +290,13 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
     simulator.countPath(RarePath.REPLICA_DESTROYED);
     simulator.trace(() -> node + " destroys " + name);
     node.getDisk().remove(name);
+    node.getUnverifiedGroupNames().remove(name);
+  }
+
+  private boolean hasUnverifiedDisk(NodeRef replica) {
+    return node.cluster.getStorageNodes().stream()
+        .anyMatch(other ->
+            other.getUnverifiedGroupNames().contains(name) && other.getSelf().equals(replica));
   }
 
   private CompletableFuture<Empty> changeVoters(UnaryOperator<List<NodeRef>> change) {

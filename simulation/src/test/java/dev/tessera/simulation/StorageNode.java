@@ -19,7 +19,9 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** A storage node: metadata replicas, the fallback witness, and a recorder of blob deletions. */
 final class StorageNode extends WitnessNode implements RaftHost {
@@ -30,6 +32,9 @@ final class StorageNode extends WitnessNode implements RaftHost {
 
   /** The durable state of each replica, by name. It is usually behind the applied state. */
   private final Map<String, SimulatedReplica.Checkpoint> disk = new TreeMap<>();
+
+  /** The replicas that report an unverified disk, and cannot be added to their groups. */
+  private final Set<String> unverifiedGroupNames = new TreeSet<>();
 
   private MetadataService service;
 
@@ -94,6 +99,10 @@ final class StorageNode extends WitnessNode implements RaftHost {
     disk.clear();
     nodeId = cluster.allocateNodeId();
     start();
+  }
+
+  Set<String> getUnverifiedGroupNames() {
+    return unverifiedGroupNames;
   }
 
   MetadataService getMetadataService() {

@@ -47,7 +47,7 @@ final class ImpairmentAdvice {
               + ". Check the disk and its load, or replace it.";
       case FULL_DISK -> "The disk is full on " + names + ". Add storage nodes or delete objects.";
       case NOT_READY ->
-          "The readiness check fails on "
+          "Requests cannot be served, or a disk awaits confirmation, on "
               + names
               + ". Start the nodes that are down, check the network, and read the log there.";
       case STORAGE_UNREACHABLE ->

@@ -18,7 +18,6 @@ import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.rpc.Empty;
-import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.WireVersions;
 import java.util.List;
@@ -167,8 +166,8 @@ public final class GroupLeader {
     return mover.adoptRange(adoption);
   }
 
-  public CompletableFuture<Empty> confirmRemoval(NodeRef node) {
-    return replicas.confirmRemoval(node);
+  public CompletableFuture<Empty> confirmRemoval(ReplicaRpc.RemovalRequest request) {
+    return replicas.confirmRemoval(request.node(), request.ignoresPlacement());
   }
 
   /** Writes the leader's own mutations. There are no statuses if the request has expired. */

@@ -82,10 +82,10 @@ final class ReplicaReconciler {
    * Implements {@link ReplicaRpc#CONFIRM_REMOVAL}. The ReadIndex shows that no later leader was
    * elected before the call. The removal fails while a change of voters is uncommitted.
    */
-  CompletableFuture<Empty> confirmRemoval(NodeRef node) {
+  CompletableFuture<Empty> confirmRemoval(NodeRef node, boolean ignoresPlacement) {
     return term.completeOnScheduler(term.getLog().awaitReadIndex())
         .thenCompose(_ ->
-            isFormerReplica(node)
+            isFormerReplica(node, ignoresPlacement)
                 ? term.getLog().removeReplica(node)
                 : failedFuture(
                     new RpcException(
@@ -99,12 +99,12 @@ final class ReplicaReconciler {
         term.getMillis());
   }
 
-  private boolean isFormerReplica(NodeRef node) {
+  private boolean isFormerReplica(NodeRef node, boolean ignoresPlacement) {
     GroupPlacement placement = term.getNode().findPlacement(term.getGroupId());
     return term.isActive()
         && placement != null
         && Stream.of(
-                placement.replicas(),
+                ignoresPlacement ? List.<NodeRef>of() : placement.replicas(),
                 term.getState().record().fenceSet(),
                 term.getLog().getVoters())
             .flatMap(List::stream)

@@ -22,6 +22,11 @@ public final class ReplicaRpc {
   /** A node's wall clock. */
   public record ClockReading(long millis) {}
 
-  /** A node that still has a replica of {@code groupId}. */
-  public record RemovalRequest(int groupId, NodeRef node) {}
+  /**
+   * A node that still has a replica of {@code groupId}.
+   *
+   * @param ignoresPlacement whether that replica cannot catch up, so that the placement may name
+   *     the node; false before wire version 3
+   */
+  public record RemovalRequest(int groupId, NodeRef node, boolean ignoresPlacement) {}
 }

@@ -376,6 +376,11 @@ final class JraftReplica<R> implements RaftReplica<R> {
     return failure.getCause().thenApplyAsync(cause -> cause);
   }
 
+  @Override
+  public boolean isDiskVerified() {
+    return guard.isDiskVerified();
+  }
+
   /** Returns null unless the replica is running. */
   @Nullable VoterReset findVoterReset() {
     return isRunning() ? voterReset : null;
@@ -427,6 +432,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
     close();
     try {
       disk.destroy();
+      host.identity().getVerification().removeGroup(node.getGroupId());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

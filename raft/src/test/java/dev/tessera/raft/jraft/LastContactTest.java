@@ -219,7 +219,6 @@ class LastContactTest {
   }
 
   @Test
-  @ExpectedFailure("A disk that outlived its observers awaits the voters of its old configuration")
   void removedReplicaDoesNotWaitForARemovedPeer() throws IOException {
     stopObservers();
     restored.stop();
