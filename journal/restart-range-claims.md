@@ -28,4 +28,4 @@ The destination's `lastImports` alone was rejected as the order: it also records
 ## Cost
 
 The group's state row, `Adopt`, `Replace` and the description of a replica have new components, which need wire version 3.
-A move that was made before `upgrade finalize` has no sequence, so among its two groups the lower ID still wins (`RestartRangesTest.keepsARangeThatItHasAdoptedBeforeWireVersion3`, an expected failure). A restart can wait for that of another group.
+A move that was made before `upgrade finalize` has no sequence, and is [ordered by other evidence](restart-before-finalize.md). A restart can wait for that of another group.

@@ -15,9 +15,8 @@ before it renews the lease, and takes away what they lack. They never grant anyt
 
 ## What remains
 
-The command still exits with 1, because no storage quorum has the change. A gateway that reaches no coordinator keeps the key, and a restore of all
-coordinators loses the revocation. That gateway cannot tell its situation from an outage of the coordinators, through which it must keep serving.
-`DeferredRevocationTest.gatewayThatReachesNoCoordinatorStopsHonoringTheKey` is an expected failure.
+The command still exits with 1, because no storage quorum has the change. A restore of all
+coordinators loses the revocation. A gateway that reaches no coordinator [learns it from storage nodes](revocation-through-storage.md).
 
 ## Cost
 

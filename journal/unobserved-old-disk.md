@@ -39,18 +39,16 @@ Every running node has the same files in both, and no memory. The cluster serves
 a write that A and B acknowledge while C lags has no third trace, so a copy of B from just before it passes in a healthy cluster too. Only acknowledgement by all three replicas, or an operator after each such power loss, excludes that.
 
 A copy used to pass from any time after the observers' failure. It must now be from within about 2 s of the moment at which they stopped observing, or to which they were restored.
-Voters still count by address where all of them accept, so an old B passes beside an *emptied* A. No disk has those writes any more, and waiting would also stop a group whose only loss is A.
+[Two further cases](old-disk-beside-peers.md), in which A runs, were fixed later.
 
 ## Tests
 
 `LastContactTest`. `copyTakenWhileTheOthersWereDownWaitsAcrossRestarts` elects a leader without the fix. `startsWithoutAnOperatorAfterAPowerLoss` is history 1, and
 `rejectsACopyFromTheInstantAtWhichItsObserversFailed`, an expected failure, is history 2.
 
-Older tests add a coordinator that has never seen the nodes. They now accept the disks as an operator would, which leaves exactly the checks that they test.
-
 ## Cost
 
 A node that restarts while a peer stays down needs an operator if it outlived, or was cut off from, its other voters and the coordinators' majority by more than 1 to 2 s.
 With three machines, that includes stopping the two that are left one after the other. A copy from that time would look the same.
 
-The fix had two regressions: [a second restart waited for a dead peer](second-restart-beside-dead-peer.md), which is fixed, and [a returning node waits for a removed peer](wait-for-removed-peer.md), which is open.
+The fix had two regressions: [a second restart waited for a dead peer](second-restart-beside-dead-peer.md), and [a returning node waited for a removed peer](wait-for-removed-peer.md). Both are fixed.

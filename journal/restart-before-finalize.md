@@ -1,0 +1,43 @@
+# `group restart` erased newer objects after a move from before `upgrade finalize`
+
+Left open by [the fix of range claims](restart-range-claims.md), whose sequence numbers need wire version 3.
+
+## How it showed
+
+A range moved from group 1 to group 2 while a replica of group 1 was down, and both groups then lost two disks. Without sequences, the lower group ID kept the range, and group 2 cleared its newer rows.
+
+## Fix
+
+The rule: a survivor gives up a range only to a claim that is provably later. Otherwise both groups wait, and erase nothing. Records that every release writes give these proofs:
+
+| Evidence | Why it orders the claims |
+|---|---|
+| One group has seen a move of the other whose number, a log index, is beyond the other's surviving log | Its state arose after the other's last entry. That holds for an aborted move too. |
+| One group has ended the import of a move that the other is still copying | The same. |
+| A group has never seen an import | It has owned the range from the start. |
+| An intact group is still importing a handoff | No later owner exists yet. |
+
+The end of the surviving log is the first index with a term above the restart's `lastTerm`, because the log grows during a restart. Compaction can only raise that index, which loses evidence but proves nothing false.
+A group that has restarted before gives no evidence: it has repeated its move numbers.
+
+A node of f76dcc0 would still prefer the lower ID, so the command refuses to restart several groups while one runs. A new procedure carries the evidence to upgraded nodes before `upgrade finalize`.
+
+| Rejected | Why |
+|---|---|
+| Wait for `upgrade finalize` | It adds no sequence to earlier moves, and a lost node of the previous release can block it. |
+| The minimum upload generation, which an adoption raises | An earlier restart of a group in between lowers it. |
+| The time of the survivor's last append | A lagging replica receives old entries late. |
+
+## What remains
+
+If the range passed through a third group, or the earlier owner has restarted before, nothing may order the claims. Those groups then stay sealed, their leaders log `The restart erases nothing and waits`,
+and no command chooses between them. `RestartRangesTest.finishesIfARangeHasPassedThroughAThirdGroup` is an expected failure.
+
+## Tests
+
+`RestartHistoryTest` runs 3,000 random histories without sequences. With two groups, every restart finishes with the latest owner. With four, 102 wait and none erases the latest owner; the old rule fails at the fourth seed.
+`RestartRangesTest` has the single cases, `VoterResetTest` the index, and `RestartPlanTest` the refusal. The simulation does not restart groups.
+
+## Cost
+
+The wait above, where the old rule served and was wrong whenever the later owner had the higher ID.
