@@ -13,6 +13,9 @@ record RecreationDates(Store store) {
   /** The error up to which a gateway dates a write by its own clock. */
   private static final long CLOCK_TOLERANCE_MILLIS = 500;
 
+  /** The difference between two clocks of a cluster whose status is healthy. */
+  private static final long MAX_CLOCK_SKEW_MILLIS = 2_000;
+
   Mutation markDateConflict(Bucket bucket, Mutation mutation) {
     if (!store.buckets().isRecreated(bucket)
         || !store.metadata().allowsWireVersion(WireVersions.VERSION_3)) {
@@ -31,7 +34,8 @@ record RecreationDates(Store store) {
   private ObjectRecord markObject(Bucket bucket, ObjectRecord object) {
     // A coordinator whose clock is ahead must not give the object a date in the future.
     long replacedMillis =
-        Math.min(bucket.createdMillis(), store.getCurrentMillis()) + CLOCK_TOLERANCE_MILLIS;
+        Math.min(bucket.createdMillis() + MAX_CLOCK_SKEW_MILLIS, store.getCurrentMillis())
+            + CLOCK_TOLERANCE_MILLIS;
     return replacedMillis / 1_000 >= object.summary().lastModifiedMillis() / 1_000
         ? object.withReplacedMillis(replacedMillis)
         : object;
