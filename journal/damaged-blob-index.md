@@ -14,7 +14,12 @@ the node deletes a damaged index and rebuilds it. Later, it creates the file `bl
 codes for those two errors, so they are recognized by their English messages.
 
 A model that tested this fix found that RocksDB accepts a truncated `MANIFEST`: it forgets a table file but replays the later log, so the counters exceeded the rows, and the node never counted as drained. An
-incomplete last record now counts as damage. A cut between two records is still not detected, so the handover also clears the counters of a volume without rows.
+incomplete last record now counts as damage. The handover also clears the counters of a volume without rows.
+
+A cut exactly between two records leaves a valid `MANIFEST`: 200 blobs counted as 264. So each write now adds a row with its number and deletes that of the write before. A forgotten table file leaves
+an extra row, or lacks the first one, which counts as damage. Writes of earlier releases have no numbers, so a gap among those alone is not found.
+
+The same cut does no harm to a metadata replica. Its store has no log of its own, so it returns to an earlier applied index and replays the Raft log or a snapshot, or it does not open and is rebuilt.
 
 A rebuild loses tombstones, and skips the records behind a corrupt header or salt. The peers supply both.
 
@@ -25,8 +30,8 @@ because nothing reported the skipped records. The [reference check](last-blob-co
 
 ## Tests
 
-`DiskFaultTest`. `CompactorTest.syncsTheIndexBeforeItRemovesASegment` now covers the sync that [no test noticed](blob-repair.md#do-the-tests-notice).
+`DiskFaultTest`, and `LostDiskTest.replicaRecoversFromAManifestThatEndsBetweenTwoRecords`. `CompactorTest.syncsTheIndexBeforeItRemovesASegment` now covers the sync that [no test noticed](blob-repair.md#do-the-tests-notice).
 
 ## Cost
 
-A rebuild reads all segments before the node serves blobs. A power loss in the middle of a write to the `MANIFEST` now causes one too.
+A rebuild reads all segments before the node serves blobs. A power loss in the middle of a write to the `MANIFEST` now causes one too. Each write of the index has one more row and one more tombstone; not measured.

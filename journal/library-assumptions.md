@@ -38,10 +38,10 @@ execution. `keytool` had the same problem with a private key, so the certificate
 | A snapshot is durable before the log is truncated | Holds for its metadata and rename (`LocalSnapshotStorage.close`, with `syncMeta`). We sync the files. |
 | A downloaded snapshot is complete | **No**: `CopySession` ignores errors on close. We verify each table's checksums, the metadata's copy and the applied index. |
 | A snapshot without new entries drops the log below the current one | Holds (`clearBufferedLogs`); idle replicas rely on it. |
-| A truncation never removes an entry that a replicator is reading | **No**: `LogManagerImpl.getEntry` then reports an error, which stops the replica until it is reopened. The leader does not truncate for a responding follower that is behind, up to 4 GiB. |
+| A truncation never removes an entry that a replicator is reading | **No**: `LogManagerImpl.getEntry` then reports an error, which stops the replica until it is reopened. The leader does not truncate for a responding follower that is behind, up to 4 GiB. Beyond that the follower gets a snapshot, and no replica stops (`LogRetentionTest`). Only a read between JRaft's check of the bounds and the segment's removal fails, which costs one failover and was not reproduced. |
 | No timer depends on the wall clock | Nearly. The heartbeat's delay subtracts two readings of `currentTimeMillis` within one callback, so a backward step just then costs an election. Safety uses no clock; lease reads are off. |
 | Timers that JRaft cancels with an interrupt do no file I/O, which would close a channel | Holds for the heartbeat, retry and transfer timers: they only change state or submit a task. |
-| The node's lock is always released | **No**: `handleVoteTimeout` leaks it if `stepDown` throws. Our storage classes return failures instead of throwing I/O errors, and we found no other cause. Nothing detects a leaked lock. |
+| The node's lock is always released | **No**: `handleVoteTimeout` leaks it if `stepDown` throws. That is a candidate's step-down in its own term, which writes no vote, has no replicator and notifies no state machine. It only stops and starts timers, whose executors reject nothing. A second reading found no cause either. Nothing detects a leaked lock. |
 
 ### Extension points
 
@@ -81,7 +81,7 @@ recovers to a prefix of its writes. The power-loss runs in [real-machine-faults.
 
 | Assumption | Verdict |
 |---|---|
-| An exception in a task is noticed | **No**: `safeExecute` only logs it. `NettyScheduler` passes it to the handler that halts the node; a task given directly to an event loop lacks that. |
+| An exception in a task is noticed | **No**: `safeExecute` only logs it. `NettyScheduler` passes it to the handler that halts the node; a task given directly to an event loop lacks that. All such tasks are in the S3 server, its memory budget and the handshake timeout. They flush, close, move or time out a connection, sample the load or complete a future, and a second reading found none that throws. |
 | Queues are bounded | **No**: the task queue is unbounded by default. RPC connections count their own queued bytes and running requests. |
 | Timers use a monotonic clock | Holds (`SystemTicker`). |
 | A task that submits itself again lets I/O run in between | **No**: `SingleThreadIoEventLoop` runs tasks for up to 1 s before it polls. The gateway's chain for pipelined requests ends with the bytes already read. |

@@ -1,13 +1,47 @@
-# Replicas never compare their rows (open)
+# Replicas never compared their rows
 
-Known from [the design of the rebuild](raft-lost-disks.md). No fix was attempted.
+Known from [the design of the rebuild](raft-lost-disks.md). A model that tested the operator's tools showed one cause, [the replay of an old log](upgrade-replay.md).
 
-## How it shows
+## How it showed
 
-A row that differs on one replica although its checksum is valid stays there, and is served if that replica leads. That takes a memory error before the checksum is computed, or a state machine that is not deterministic.
-`DivergenceTest`, an expected failure, plants such a row.
+A row that differed on one replica although its checksum was valid stayed there, and was served whenever that replica led.
 
-## What a fix needs
+## Fix
 
-A log entry at which every replica hashes a snapshot of its store, an exchange of the hashes, and a rebuild of the replica that is outvoted. That is a new command and a new message.
-It must first be shown that intact replicas hold identical bytes, also after an upgrade; otherwise the comparison would discard them.
+The leader appends an entry at which each replica hashes 1 MiB of its rows, from a RocksDB snapshot and on another thread, and reports the SHA-256. Pages follow each other until the store's end.
+A last entry carries the result. This is part of the Raft adapter, so it covers the coordinators too. A wrong verdict would destroy an intact replica, hence these rules:
+
+| Rule | Without it |
+|---|---|
+| Only a whole pass has a result. | Two replicas are wrong in different pages. One is rebuilt from the other, and they outvote the third. |
+| A replica that installed a snapshot has no vote until a pass has found all replicas equal. | A diverged leader and its copy outvote the intact replica. The first version did this on real processes, and lost the object whose row was deleted on the leader. |
+| A pass starts again when a voter changes, reopens or installs a snapshot. The result names a store by a random ID of that period. | A rebuilt replica replays its own verdict, or is judged by its former rows. |
+| A new difference must show in a second hash of the page. | A memory error during the hash counts. |
+| Each voter must report each page. | Silence could pass for a vote. |
+
+The outvoted replica stops when it applies the result, and is rebuilt like a corrupt one. Gateways may have cached its rows, so the group's next epoch invalidates all entries.
+Without a majority, `status` reports the nodes, and [an operator decides](../docs/recovery.md#replicas-that-differ).
+
+## Rows that may differ on intact replicas
+
+| Candidate | Finding |
+|---|---|
+| The store's applied index | Local, and not hashed |
+| Results of recent requests | 0.1.0 stored them without a deadline, and an idle group keeps the last ones. Not hashed. |
+| The garbage queue | Earlier releases queued over 640,000 blobs in one entry. Not hashed. |
+| Expiry, trimming, imports and the clearing of ranges | All are log entries, so they are equal at one index. |
+| The row cache | A real cause, [now fixed](stale-prefetch.md) |
+| Restarts and snapshots | The simulation now compares the bytes that each replica writes for each entry (`IDENTICAL_ROWS`). |
+
+## Tests
+
+`DivergenceTest`, `ComparisonPassTest`, `ImpairedNodesTest`, and `DirectedFaultTest.invalidatesTheCachesOnceAfterAReplicaIsOutvoted`. The system property `tessera.test.scrubPeriodMillis` shortens the period for runs of real processes.
+
+RESULTS
+
+## Cost and limits
+
+Each replica reads its rows once in 6 hours, and a minute after its start, at up to 7 MiB/s. That needs wire version 3 and all voters.
+
+A diverged leader answers wrongly until the pass has ended. What it has passed on meanwhile is not found: a range that it has moved, the result of a copy or a condition, or a cluster state that a coordinator has published.
+Copies that an earlier release made count as independent.

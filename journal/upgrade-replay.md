@@ -14,6 +14,6 @@ a copy's condition leaves it out, and an expiry accepts any time up to half a da
 
 With `upgrade finalize` added after the upgrade, the script lists 0 of 300 expired objects again.
 
-**What remains.** Nothing repairs replicas that f76dcc0 has let diverge: their times, or objects that it expired on only some of them.
+**Replicas that have already diverged** are found by the [comparison of replicas](replica-comparison.md) after `upgrade finalize`. One that differs from two equal ones is rebuilt; three different ones are reported.
 
 **Cost.** `ExpireVersion.maxModifiedMillis`, in wire version 3. A leader of this release expires no version until `upgrade finalize`.
