@@ -23,11 +23,9 @@ public record LocalSweeper(Peers peers, BlobIndex index) implements VolumeSweepe
     MarkSet marks =
         new MarkSet(volumeIds.stream().mapToLong(id -> index.getVolume(id).blobCount()).sum());
     ReferenceScanner scanner = new ReferenceScanner(peers, /* minGeneration= */ 0);
-    for (List<BlobRef> page = scanner.readNextPage(); page != null; page = scanner.readNextPage()) {
-      page.stream()
-          .filter(blob -> volumeIds.contains(blob.volumeId()))
-          .forEach(blob -> marks.addHash(blob.computeHash(seed)));
-    }
+    markReferences(scanner, volumeIds, marks, seed);
+    scanner.startSecondPass();
+    markReferences(scanner, volumeIds, marks, seed);
     for (int volumeId : volumeIds) {
       List<BatchSummary> batches =
           index.listBatches(new BatchKey(volumeId, 0, 0), BATCHES_PER_PAGE);
@@ -41,6 +39,16 @@ public record LocalSweeper(Peers peers, BlobIndex index) implements VolumeSweepe
             _ -> false);
         batches = index.listBatches(batches.getLast().key().getSuccessor(), BATCHES_PER_PAGE);
       }
+    }
+  }
+
+  private static void markReferences(
+      ReferenceScanner scanner, Set<Integer> volumeIds, MarkSet marks, long seed)
+      throws InterruptedException {
+    for (List<BlobRef> page = scanner.readNextPage(); page != null; page = scanner.readNextPage()) {
+      page.stream()
+          .filter(blob -> volumeIds.contains(blob.volumeId()))
+          .forEach(blob -> marks.addHash(blob.computeHash(seed)));
     }
   }
 }

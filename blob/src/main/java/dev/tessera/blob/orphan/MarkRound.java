@@ -41,7 +41,8 @@ final class MarkRound {
     nodes.forEach(node -> hashesByNode.put(node, LongStream.builder()));
   }
 
-  void markBlobs(List<BlobRef> blobs) throws InterruptedException {
+  /** With {@code checksCopies}, a replica also reports each of {@code blobs} that it lacks. */
+  void markBlobs(List<BlobRef> blobs, boolean checksCopies) throws InterruptedException {
     for (BlobRef blob : blobs) {
       Volume volume = volumes.get(blob.volumeId());
       if (volume == null || blob.generation() >= minGeneration) {
@@ -54,11 +55,13 @@ final class MarkRound {
           bufferedCount++;
         }
       }
+      if (checksCopies) {
       // One lookup finds a blob that all replicas lack. The replica changes from round to round.
       NodeRef checker =
           volume.replicas().get(Math.floorMod(roundId + volume.id(), volume.replicas().size()));
       checkedBlobsByNode.computeIfAbsent(checker, _ -> new ArrayList<>()).add(blob);
       bufferedCount += Math.ceilDiv(BlobRef.ENCODED_BYTES, Long.BYTES);
+}
       if (bufferedCount >= MAX_BUFFERED_HASHES) {
         sendMarks();
       }

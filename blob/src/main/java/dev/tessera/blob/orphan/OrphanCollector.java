@@ -66,7 +66,11 @@ public final class OrphanCollector {
     MarkRound round = new MarkRound(peers, nodes, minGeneration);
     ReferenceScanner scanner = new ReferenceScanner(peers, minGeneration);
     for (List<BlobRef> page = scanner.readNextPage(); page != null; page = scanner.readNextPage()) {
-      round.markBlobs(page);
+      round.markBlobs(page, /* checksCopies= */ true);
+    }
+    scanner.startSecondPass();
+    for (List<BlobRef> page = scanner.readNextPage(); page != null; page = scanner.readNextPage()) {
+      round.markBlobs(page, /* checksCopies= */ false);
     }
     long scanMillis = peers.getMillis() - startMillis;
     nextRoundMillis = peers.getMillis() + PAUSE_PER_SCAN_TIME * scanMillis;

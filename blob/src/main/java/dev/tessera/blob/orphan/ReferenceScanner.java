@@ -33,6 +33,8 @@ final class ReferenceScanner {
   private final Set<Integer> fencedGroupIds = new HashSet<>();
   private final Map<Integer, EpochRecord> records = new HashMap<>();
   private final Set<Replica> currentReplicas = new HashSet<>();
+  private final Set<Replica> firstPassReplicas = new HashSet<>();
+  private boolean isSecondPass;
   private ObjectKey position = ObjectKey.MIN;
   private long sequenceLimit;
   private int fencedGeneration = Integer.MAX_VALUE;
@@ -57,7 +59,7 @@ final class ReferenceScanner {
         if (attempt > 1 || records.isEmpty()) {
           describeGroups();
         }
-        ScanPage page = requestPage();
+        ScanPage page = requestPage(attempt);
         fencedGeneration = Math.min(fencedGeneration, page.minGeneration());
         position = page.end();
         sequenceLimit = page.sequenceLimit();
@@ -73,18 +75,30 @@ final class ReferenceScanner {
     }
   }
 
+  /**
+   * Starts again after the last page, with other replicas than those that have been read. A row
+   * that one replica has lost must not free its blobs before a comparison has restored it.
+   */
+  void startSecondPass() {
+    isSecondPass = true;
+    position = ObjectKey.MIN;
+    sequenceLimit = 0;
+    lastPartRow = null;
+  }
+
   /** Returns the generation below which the groups of all pages so far reject new references. */
   int getFencedGeneration() {
     return fencedGeneration;
   }
 
-  private ScanPage requestPage() throws InterruptedException {
+  private ScanPage requestPage(int attempt) throws InterruptedException {
     for (Map.Entry<Integer, EpochRecord> entry : records.entrySet()) {
       for (OwnedRange owned : entry.getValue().ranges()) {
         if (owned.range().contains(position)) {
           return scanGroup(
               entry.getKey(),
               entry.getValue().leader(),
+              selectReplica(entry.getKey(), entry.getValue(), attempt),
               new KeyRange(position, owned.range().end()));
         }
       }
@@ -93,21 +107,40 @@ final class ReferenceScanner {
         RpcException.Code.UNAVAILABLE, "No known group owns position=" + position);
   }
 
-  private ScanPage scanGroup(int groupId, NodeRef leader, KeyRange range)
-      throws InterruptedException {
+  private NodeRef selectReplica(int groupId, EpochRecord record, int attempt) {
+    boolean readsLeader = !isSecondPass || record.fenceSet().size() == 1;
+    List<NodeRef> candidates =
+        readsLeader
+            ? List.of(record.leader())
+            : record.fenceSet().stream()
+                .filter(node -> !firstPassReplicas.contains(new Replica(groupId, node.id())))
+                .toList();
     // A restarted replica serves scans before it has applied the end of its log.
-    if (!currentReplicas.contains(new Replica(groupId, leader.id()))) {
+    List<NodeRef> current =
+        candidates.stream()
+            .filter(node -> currentReplicas.contains(new Replica(groupId, node.id())))
+            .toList();
+    if (current.isEmpty()) {
       throw new RpcException(
           RpcException.Code.UNAVAILABLE,
-          "leader=%s of groupId=%d has not caught up".formatted(leader, groupId));
+          "None of replicas=%s of groupId=%d has caught up".formatted(candidates, groupId));
     }
+    NodeRef selected = current.get(attempt % current.size());
+    if (!isSecondPass) {
+      firstPassReplicas.add(new Replica(groupId, selected.id()));
+    }
+    return selected;
+  }
+
+  private ScanPage scanGroup(int groupId, NodeRef leader, NodeRef replica, KeyRange range)
+      throws InterruptedException {
     if (minGeneration > 0 && fencedGroupIds.add(groupId)) {
       peers.callNode(
           leader, MetadataRpc.RAISE_GENERATION, new RaiseGenerationRequest(groupId, minGeneration));
     }
     ScanPage page =
         peers.callNode(
-            leader,
+            replica,
             MetadataRpc.SCAN_RANGE,
             new ScanRequest(groupId, range, true, sequenceLimit, lastPartRow));
     if (page.minGeneration() < minGeneration

@@ -28,6 +28,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Deleted and orphaned blobs are reclaimed, and nothing else is. */
 class BlobCollectionTest extends BlobClusterFixture {
   private FakeGroup startClusterWithCollector(long graceMillis) throws IOException {
+    return startClusterWithCollector(graceMillis, 1);
+  }
+
+  private FakeGroup startClusterWithCollector(long graceMillis, int replicaCount) throws IOException {
     startCluster(
         3,
         new BlobSettings(
@@ -39,7 +43,7 @@ class BlobCollectionTest extends BlobClusterFixture {
             BlobCluster.NEVER_MILLIS,
             100,
             graceMillis));
-    return new FakeGroup(cluster, client);
+    return new FakeGroup(cluster, client, replicaCount);
   }
 
   @Test
@@ -201,6 +205,21 @@ class BlobCollectionTest extends BlobClusterFixture {
     contents.putAll(group.uploadMix(20));
 
     for (FaultyNode node : cluster.nodes) {
+      waitUntil(() -> node.getLiveBytes() <= sumLengths(contents.keySet()));
+      cluster.assertStoredOn(node, contents);
+    }
+  }
+
+  @Test
+  void keepsBlobsWhoseRowsOnlyTheLeaderHasLost() throws IOException {
+    FakeGroup group = startClusterWithCollector(200, 3);
+    var contents = group.uploadMix(20);
+    group.followerReferences.addAll(contents.keySet());
+    group.references.clear();
+    client.writeMix(20);
+
+    for (FaultyNode node : cluster.nodes) {
+      waitUntil(() -> node.getCount("tessera.blob.orphans") > 0);
       waitUntil(() -> node.getLiveBytes() <= sumLengths(contents.keySet()));
       cluster.assertStoredOn(node, contents);
     }

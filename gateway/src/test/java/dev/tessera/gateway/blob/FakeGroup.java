@@ -18,6 +18,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.netty.NettyRpcServer;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,25 +38,43 @@ final class FakeGroup {
   volatile boolean failing;
   volatile boolean caughtUp = true;
 
+  /** The references that the leader has lost, and the followers have. */
+  final Set<BlobRef> followerReferences = ConcurrentHashMap.newKeySet();
+
   FakeGroup(BlobCluster cluster, BlobCluster.Client client) throws IOException {
+    this(cluster, client, 1);
+  }
+
+  FakeGroup(BlobCluster cluster, BlobCluster.Client client, int replicaCount) throws IOException {
     this.client = client;
-    NettyRpcServer server = cluster.listen("127.0.0.1:0");
-    NodeRef node = new NodeRef(99, server.getAddress());
+    List<NettyRpcServer> servers = new ArrayList<>();
+    List<NodeRef> nodes = new ArrayList<>();
+    for (int index = 0; index < replicaCount; index++) {
+      servers.add(cluster.listen("127.0.0.1:0"));
+      nodes.add(new NodeRef(99 + index, servers.getLast().getAddress()));
+    }
     EpochRecord record =
         new EpochRecord(
             1,
             false,
             1,
-            node,
+            nodes.getFirst(),
             List.of(new OwnedRange(KeyRange.ALL, 0)),
-            new WitnessIdentity(node, 0),
-            List.of(node));
+            new WitnessIdentity(nodes.getFirst(), 0),
+            nodes);
+    for (int index = 0; index < replicaCount; index++) {
+      serveReplica(servers.get(index), record, /* isLeader= */ index == 0);
+    }
+    cluster.setGroups(List.of(new GroupPlacement(1, nodes, List.of(KeyRange.ALL), nodes, 0)));
+  }
+
+  private void serveReplica(NettyRpcServer server, EpochRecord record, boolean isLeader) {
     server.register(
         MetadataRpc.DESCRIBE_GROUPS,
         _ -> {
           describeCount.incrementAndGet();
           GroupStatus status =
-              new GroupStatus(1, record, 0, 0, caughtUp, caughtUp, List.of(node), false, 0, 0, 0);
+              new GroupStatus(1, record, 0, 0, caughtUp && isLeader, caughtUp, record.fenceSet(), false, 0, 0, 0);
           return completedFuture(new GroupStatuses(List.of(status), 0));
         });
     server.register(
@@ -66,12 +85,10 @@ final class FakeGroup {
           }
           return completedFuture(Empty.INSTANCE);
         });
-    server.register(MetadataRpc.SCAN_RANGE, request -> completedFuture(scanPage(request.range())));
-    cluster.setGroups(
-        List.of(new GroupPlacement(1, List.of(node), List.of(KeyRange.ALL), List.of(node), 0)));
+    server.register(MetadataRpc.SCAN_RANGE, request -> completedFuture(scanPage(request.range(), isLeader)));
   }
 
-  private ScanPage scanPage(KeyRange range) {
+  private ScanPage scanPage(KeyRange range, boolean isLeader) {
     if (range.start().isBefore(BOUNDARY)) {
       return new ScanPage(BOUNDARY, minGeneration.get(), 0, 0, List.of(), List.of(), 0);
     }
@@ -79,12 +96,16 @@ final class FakeGroup {
       failedScanCount.incrementAndGet();
       throw new RpcException(RpcException.Code.UNAVAILABLE, "Injected scan failure");
     }
+    List<BlobRef> blobs = new ArrayList<>(references);
+    if (!isLeader) {
+      blobs.addAll(followerReferences);
+    }
     return new ScanPage(
         range.end(),
         minGeneration.get(),
         0,
         0,
-        caughtUp ? List.copyOf(references) : List.of(),
+        caughtUp ? blobs : List.of(),
         List.of(),
         0);
   }
