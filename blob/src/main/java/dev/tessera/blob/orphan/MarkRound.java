@@ -56,12 +56,12 @@ final class MarkRound {
         }
       }
       if (checksCopies) {
-      // One lookup finds a blob that all replicas lack. The replica changes from round to round.
-      NodeRef checker =
-          volume.replicas().get(Math.floorMod(roundId + volume.id(), volume.replicas().size()));
-      checkedBlobsByNode.computeIfAbsent(checker, _ -> new ArrayList<>()).add(blob);
-      bufferedCount += Math.ceilDiv(BlobRef.ENCODED_BYTES, Long.BYTES);
-}
+        // One lookup finds a blob that all replicas lack. The replica changes from round to round.
+        NodeRef checker =
+            volume.replicas().get(Math.floorMod(roundId + volume.id(), volume.replicas().size()));
+        checkedBlobsByNode.computeIfAbsent(checker, _ -> new ArrayList<>()).add(blob);
+        bufferedCount += Math.ceilDiv(BlobRef.ENCODED_BYTES, Long.BYTES);
+      }
       if (bufferedCount >= MAX_BUFFERED_HASHES) {
         sendMarks();
       }

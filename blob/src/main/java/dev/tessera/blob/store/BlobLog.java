@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.blob.store.BlobIndex.NewRecord;
 import dev.tessera.disk.DurableFiles;
+import dev.tessera.disk.ResourceExhaustion;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.Counter;
@@ -228,7 +229,15 @@ public final class BlobLog implements AutoCloseable {
     }
     if (segment == null) {
       segmentId = nextSegmentId.getAndIncrement();
-      segment = new OpenSegment(files, spares, segmentId);
+      try {
+        segment = new OpenSegment(files, spares, segmentId);
+      } catch (IOException failure) {
+        if (!ResourceExhaustion.isCauseOf(failure)) {
+          throw failure;
+        }
+        LOG.warn("Cannot create segmentId={}: {}", segmentId, failure.toString());
+        return false;
+      }
       // The next start can then notice the loss of this file, even if no record was indexed.
       index.addEmptySegment(segmentId);
     }

@@ -48,6 +48,7 @@ abstract class BlobStoreFixture {
     final Queue<FileChannel> readChannels = new ConcurrentLinkedQueue<>();
     volatile boolean failSync;
     volatile boolean fillDuringWrite;
+    volatile boolean lacksInodes;
     volatile long usableBytes = 1L << 40;
     volatile Runnable beforeRemoval = () -> {};
     volatile CompletableFuture<?> syncPermit = CompletableFuture.completedFuture(null);
@@ -58,6 +59,9 @@ abstract class BlobStoreFixture {
 
     @Override
     FileChannel createSegment(int segmentId) throws IOException {
+      if (lacksInodes) {
+        throw new IOException("No space left on device");
+      }
       return trackSegment(segmentId, super.createSegment(segmentId));
     }
 

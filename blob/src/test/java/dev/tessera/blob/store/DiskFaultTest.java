@@ -155,6 +155,15 @@ class DiskFaultTest extends BlobStoreFixture {
   }
 
   @Test
+  void rejectsBlobsWhileNoInodeIsFree() throws IOException {
+    files.lacksInodes = true;
+    assertThat(appendBlobs(createBlobs(1, 10)).join()).isFalse();
+
+    files.lacksInodes = false;
+    assertStatus(writeBlobs(1, 10), ReadStatus.FOUND);
+  }
+
+  @Test
   void reportsACommitThatStalls() {
     CompletableFuture<Void> permit = new CompletableFuture<>();
     files.syncPermit = permit;

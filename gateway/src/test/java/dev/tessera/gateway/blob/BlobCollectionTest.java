@@ -31,7 +31,8 @@ class BlobCollectionTest extends BlobClusterFixture {
     return startClusterWithCollector(graceMillis, 1);
   }
 
-  private FakeGroup startClusterWithCollector(long graceMillis, int replicaCount) throws IOException {
+  private FakeGroup startClusterWithCollector(long graceMillis, int replicaCount)
+      throws IOException {
     startCluster(
         3,
         new BlobSettings(

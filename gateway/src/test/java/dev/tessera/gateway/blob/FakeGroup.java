@@ -74,7 +74,18 @@ final class FakeGroup {
         _ -> {
           describeCount.incrementAndGet();
           GroupStatus status =
-              new GroupStatus(1, record, 0, 0, caughtUp && isLeader, caughtUp, record.fenceSet(), false, 0, 0, 0);
+              new GroupStatus(
+                  1,
+                  record,
+                  0,
+                  0,
+                  caughtUp && isLeader,
+                  caughtUp,
+                  record.fenceSet(),
+                  false,
+                  0,
+                  0,
+                  0);
           return completedFuture(new GroupStatuses(List.of(status), 0));
         });
     server.register(
@@ -85,7 +96,8 @@ final class FakeGroup {
           }
           return completedFuture(Empty.INSTANCE);
         });
-    server.register(MetadataRpc.SCAN_RANGE, request -> completedFuture(scanPage(request.range(), isLeader)));
+    server.register(
+        MetadataRpc.SCAN_RANGE, request -> completedFuture(scanPage(request.range(), isLeader)));
   }
 
   private ScanPage scanPage(KeyRange range, boolean isLeader) {
@@ -101,13 +113,7 @@ final class FakeGroup {
       blobs.addAll(followerReferences);
     }
     return new ScanPage(
-        range.end(),
-        minGeneration.get(),
-        0,
-        0,
-        caughtUp ? blobs : List.of(),
-        List.of(),
-        0);
+        range.end(), minGeneration.get(), 0, 0, caughtUp ? blobs : List.of(), List.of(), 0);
   }
 
   synchronized boolean commitBlobs(Set<BlobRef> blobs) {
