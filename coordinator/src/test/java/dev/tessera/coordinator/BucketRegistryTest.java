@@ -12,8 +12,10 @@ import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.FormerBucketId;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.object.Attribute;
+import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.RpcException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,6 +146,34 @@ class BucketRegistryTest {
 
     network.runFor(39 * 60_000);
     assertThat(second.getFormerIds("photos")).isEmpty();
+  }
+
+  @Test
+  void keepsTheNewestEightFormerIdsForTheRetentionOfCalls() {
+    List<Long> ids = recreateBucketAndWait(9);
+    assertThat(second.getFormerIds("photos"))
+        .extracting(FormerBucketId::id)
+        .containsAll(ids.subList(1, ids.size()));
+  }
+
+  @Test
+  @ExpectedFailure("Each former ID costs every SDK write a check, so a name keeps only eight")
+  void keepsEveryFormerIdForTheRetentionOfCalls() {
+    List<Long> ids = recreateBucketAndWait(9);
+    assertThat(second.getFormerIds("photos")).extracting(FormerBucketId::id).containsAll(ids);
+  }
+
+  private List<Long> recreateBucketAndWait(int count) {
+    List<Long> ids = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      Bucket bucket = network.await(first.createBucket("photos", NO_DEADLINE)).orElseThrow();
+      network.await(
+          first.finishDeletion(
+              network.await(first.startDeletion(bucket, NO_DEADLINE)).orElseThrow(), true));
+      ids.add(bucket.id());
+    }
+    network.runFor(5 * 60_000);
+    return ids;
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteDeadline;
 import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.metadata.state.ApplyResult;
+import dev.tessera.metadata.state.CallHistory;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.metadata.state.GroupStateMachine;
@@ -113,6 +114,15 @@ final class FakeMetadata {
 
   synchronized void applyTick(long dateLimitMillis) {
     applyCommand(new GroupCommand.Tick(0, dateLimitMillis));
+  }
+
+  /** Advances the group's clock, and removes the rows of calls that have expired by then. */
+  synchronized void expireCalls(long clockMillis) {
+    applyCommand(new GroupCommand.Tick(clockMillis));
+    CallHistory.Page page = CallHistory.readPage(machine.getStore(), new byte[0]);
+    if (page != null) {
+      applyCommand(new GroupCommand.ExpireCalls(new byte[0], page.lastRow()));
+    }
   }
 
   MetadataClient createClient(EventLoop loop) {
@@ -243,7 +253,7 @@ final class FakeMetadata {
         new WriteRequest(
             1,
             new WriteRequest.Id(1, logIndex),
-            0,
+            machine.getState().clockMillis(),
             List.of(mutation),
             List.of(
                 new WriteRequest.Origin(

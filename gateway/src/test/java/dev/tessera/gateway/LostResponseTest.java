@@ -347,6 +347,15 @@ class LostResponseTest extends GatewayFixture {
     assertThat(sendAttempt(1, "PUT", "/photos/other", "first")).isEqualTo("503 SlowDown");
   }
 
+  @Test
+  @ExpectedFailure("A gateway sheds a first attempt without looking for its call")
+  void doesNotClaimThatAShedAttemptWasNotAppliedIfItIsSentAgain() throws IOException {
+    String request = signFirstAttempt(0, "PUT", "/photos/key", "first");
+    getOutcome(request);
+    metadata.admitting = false;
+    assertThat(getOutcome(request)).isNotEqualTo("503 SlowDown");
+  }
+
   private String signFirstAttempt(
       int delaySeconds, String method, String target, String body, String... headers) {
     Clock clock = Clock.offset(Clock.systemUTC(), Duration.ofSeconds(delaySeconds));

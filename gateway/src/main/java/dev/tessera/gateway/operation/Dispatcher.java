@@ -25,6 +25,7 @@ public final class Dispatcher implements RequestHandler {
   private final @Nullable String domain;
   private final RequestRecorder recorder;
   private final Store store;
+  private final CallRenewal callRenewal;
   private final Authenticator authenticator;
   private final BucketOperations buckets;
   private final FixedSettings fixedSettings;
@@ -46,8 +47,13 @@ public final class Dispatcher implements RequestHandler {
    * What operations need to know of the gateway's settings.
    *
    * @param domain the host name whose subdomains name buckets, or null
+   * @param callRenewalMillis the period of {@link CallRenewal}
    */
-  public record Settings(String region, @Nullable String domain) {}
+  public record Settings(String region, @Nullable String domain, long callRenewalMillis) {
+    public Settings(String region, @Nullable String domain) {
+      this(region, domain, CallRenewal.DEFAULT_PERIOD_MILLIS);
+    }
+  }
 
   public Dispatcher(
       Settings settings,
@@ -71,6 +77,7 @@ public final class Dispatcher implements RequestHandler {
             transfers,
             admission,
             new ChangeAuditor(backends.appendAuditEvents()));
+    callRenewal = new CallRenewal(store, settings.callRenewalMillis);
     authenticator = new Authenticator(accessKeys, backends.refreshAccessKeys());
     bucketSettings = new BucketSettingsOperations(store);
     locks = new ObjectLocks(store, bucketSettings);
@@ -164,6 +171,9 @@ public final class Dispatcher implements RequestHandler {
           }
           request.checkAuthorization(
               () -> Authorizer.authorizeRequest(request, operation, request.head));
+          if (mayWrite(method)) {
+            callRenewal.startRenewal(request);
+          }
           return executeOperation(request, operation);
         });
   }

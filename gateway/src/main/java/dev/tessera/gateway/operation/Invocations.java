@@ -54,8 +54,7 @@ final class Invocations {
   static @Nullable Invocation findInvocation(
       Request request, Mutation mutation, MetadataClient metadata) {
     HttpHeaders headers = request.head.headers();
-    String invocationId = headers.get(INVOCATION_ID);
-    if (invocationId == null) {
+    if (!headers.contains(INVOCATION_ID)) {
       return null;
     }
     boolean hasCallRows = metadata.allowsWireVersion(WireVersions.VERSION_3);
@@ -75,16 +74,7 @@ final class Invocations {
               create.upload().uploadId();
           default -> "";
         };
-    byte[] call =
-        String.join(
-                "\n",
-                request.getAccessKey().id(),
-                invocationId,
-                request.exchange.getRequest().method().name(),
-                request.head.bucket(),
-                request.exchange.getRequest().uri())
-            .getBytes(UTF_8);
-    long callHash = computeHash(call);
+    long callHash = computeCallHash(request);
     byte[] change = (mutation.getClass().getSimpleName() + "\n" + content + "\n").getBytes(UTF_8);
     byte[] key = mutation.key().getName();
     boolean hasUniqueId = hasUniqueId(headers, metadata);
@@ -102,6 +92,24 @@ final class Invocations {
         hasUniqueId,
         hasCallRows ? findResponseDetails(request, mutation) : null,
         hashSignature(headers, metadata));
+  }
+
+  static boolean hasCallRow(Request request, MetadataClient metadata) {
+    return request.head.headers().contains(INVOCATION_ID)
+        && metadata.allowsWireVersion(WireVersions.VERSION_3);
+  }
+
+  /** {@code request} has an invocation ID. */
+  static long computeCallHash(Request request) {
+    return computeHash(
+        String.join(
+                "\n",
+                request.getAccessKey().id(),
+                request.head.headers().get(INVOCATION_ID),
+                request.exchange.getRequest().method().name(),
+                request.head.bucket(),
+                request.exchange.getRequest().uri())
+            .getBytes(UTF_8));
   }
 
   /**

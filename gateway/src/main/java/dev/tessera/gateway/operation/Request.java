@@ -52,6 +52,9 @@ final class Request implements Requester, ClientConnection {
   /** Set if an earlier attempt of the SDK call has applied, and its response differs. */
   @Nullable ResponseDetails earlierResponse;
 
+  /** Set by {@link CallRenewal} once the row of an earlier attempt may have expired. */
+  boolean hasExceededDuration;
+
   /** Completes when the operation has ended, with or without success. */
   final CompletableFuture<Boolean> responseReady = new CompletableFuture<>();
 
@@ -108,6 +111,9 @@ final class Request implements Requester, ClientConnection {
         .thenAccept(current -> {
           if (!current.secret().equals(previous.secret())) {
             throw S3Error.ACCESS_DENIED.withMessage("The secret key changed during the request.");
+          }
+          if (hasExceededDuration) {
+            throw S3Error.REQUEST_TIMEOUT.withMessage("The request took longer than 4 minutes.");
           }
           checkSessionExpiration();
           accessKey = current;

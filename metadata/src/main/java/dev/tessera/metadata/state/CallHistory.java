@@ -86,6 +86,12 @@ public final class CallHistory {
   @Nullable MutationResult findResult(Mutation mutation, Invocation invocation) {
     byte[] row = selectRow(mutation, invocation);
     Call call = readCall(row);
+    if (invocation.kind() == Invocation.Kind.RENEWAL) {
+      if (!call.equals(NO_CALL)) {
+        putCall(row, call.finalAttemptNumber(), call.mutations());
+      }
+      return MutationResult.OK;
+    }
     byte[] keyRow = RowKeys.getCallRow(mutation.key(), invocation.callHash());
     Call keyCall = Arrays.equals(row, keyRow) ? call : readCall(keyRow);
     int number = invocation.attemptNumber();

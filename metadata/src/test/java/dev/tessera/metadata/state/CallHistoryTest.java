@@ -12,6 +12,7 @@ import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.rpc.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -79,6 +80,26 @@ class CallHistoryTest {
         .containsExactly(MutationStatus.ATTEMPT_ABORTED);
     assertThat(sendAttempt(group, PUT, 3).getStatuses()).containsExactly(MutationStatus.OK);
     assertThat(group.findEtag("key")).isEqualTo("first");
+  }
+
+  @Test
+  @ExpectedFailure("Each deletion of an SDK stores a row, without which its attempts are unordered")
+  void boundsTheRowsOfDeletionsOfMissingKeysOnAFullDisk() {
+    group.diskFull = true;
+    int deletionCount = 10_000;
+    for (int index = 0; index < deletionCount; index++) {
+      sendAttempt(group, new Mutation.DeleteObject(createKey("key" + index), Condition.NONE), 1);
+    }
+    assertThat(group.countCallRows()).isLessThan(deletionCount);
+  }
+
+  @Test
+  void leavesNoRowInTheSourceOfAMove() {
+    sendAttempt(group, PUT, 1);
+    assertThat(group.countCallRows()).isOne();
+    group.apply(new GroupCommand.StartMove(2, KeyRange.ofBucket(TestGroup.BUCKET_ID)));
+    group.changeEpoch(new RangeChange.HandOff(group.getState().moves().outgoing().number()));
+    assertThat(group.countCallRows()).isZero();
   }
 
   @Test

@@ -131,7 +131,7 @@ public final class TestGroup implements GroupStateMachine.Listener {
     return machine.getState();
   }
 
-  ApplyResult apply(GroupCommand command) {
+  public ApplyResult apply(GroupCommand command) {
     return apply(command, TERM);
   }
 
@@ -195,6 +195,16 @@ public final class TestGroup implements GroupStateMachine.Listener {
   /** Applies {@code mutations} in one batch. */
   public List<MutationStatus> write(Mutation... mutations) {
     return ((WriteResult.Applied) applyRequest(createRequest(mutations))).getStatuses();
+  }
+
+  public void writeCalls(List<Mutation> mutations, List<WriteRequest.Origin> origins) {
+    WriteRequest request = createRequest();
+    applyRequest(
+        new WriteRequest(groupId, request.id(), request.deadlineMillis(), mutations, origins));
+  }
+
+  public int countCallRows() {
+    return countRows(RowKeys.CALLS);
   }
 
   /** Applies {@code mutation}, and returns the ID of the version that it names. */

@@ -71,7 +71,9 @@ public record WriteRequest(
       /** Its content differs between attempts if its source changes, but it is still one write. */
       COPY,
       /** A {@link Mutation.CheckAttempt} that stands for a bucket change which has succeeded. */
-      FINISHED_CHANGE
+      FINISHED_CHANGE,
+      /** A {@link Mutation.CheckAttempt} that only postpones the expiry of its call's row. */
+      RENEWAL
     }
 
     public Invocation(long hash, int attemptNumber, long callHash) {
