@@ -37,7 +37,13 @@ Without a majority, `status` reports the nodes, and [an operator decides](../doc
 
 `DivergenceTest`, `ComparisonPassTest`, `ImpairedNodesTest`, and `DirectedFaultTest.invalidatesTheCachesOnceAfterAReplicaIsOutvoted`. The system property `tessera.test.scrubPeriodMillis` shortens the period for runs of real processes.
 
-RESULTS
+| Run of real processes | Result |
+|---|---|
+| Two runs with a pass every second: 404,000 requests, 38 faults, 2,571 range moves and 14 snapshot installations | 8,735 times a replica applied a result, always "equal" |
+| A rolling upgrade from f76dcc0 under load | 459 results, all equal |
+| An upgrade from 0.1.0 | 453 results, all equal |
+| The same by way of f76dcc0, which replayed the log on one node | That node's three replicas had other object rows and were rebuilt. Afterward no object row differed. |
+| One row deleted on one replica; then different rows on two | A rebuild; then a report and no rebuild, until the documented procedure |
 
 ## Cost and limits
 
