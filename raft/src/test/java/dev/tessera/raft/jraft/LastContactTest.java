@@ -137,6 +137,32 @@ class LastContactTest {
   }
 
   @Test
+  @ExpectedFailure("Only a later generation tells a returning peer that its history is abandoned")
+  void keepsAnAcceptedCopyFromThePeersLastGeneration() throws IOException {
+    stopObservers();
+    NodeIdentity identity = restored.identity;
+    synchronized (identity) {
+      copyDisk(restored);
+      group.writeKeys(10, 16);
+      absent.stop();
+    }
+    stopNodes();
+    restoreDisk(restored);
+    lagging.acceptsDisk = true;
+    restored.acceptsDisk = true;
+    restartWithoutAbsentNode();
+    group.writeKeys(10, 16);
+
+    absent.startHost();
+
+    waitUntil(() ->
+        restored.failure.isDone()
+            || !group.initialVoters.contains(absent.self)
+            || absent.identity.getRetirement().isDone());
+    assertThat(restored.failure).isNotDone();
+  }
+
+  @Test
   void operatorEndsTheWaitOfACurrentDisk() throws IOException {
     stopObservers();
     group.writeKeys(10, 16);
