@@ -43,6 +43,7 @@ public final class DiskVerification {
 
   private boolean acceptedByOperator;
   private volatile boolean verifiedForAllGroups;
+  private volatile boolean isEndObserved;
   private boolean disklessObserversAsked;
   private boolean rolledBack;
 
@@ -107,14 +108,16 @@ public final class DiskVerification {
 
   /**
    * Returns whether a replica with {@code voters} may take part in its group. A node with an empty
-   * or old disk accepts anything, so it does not count for the voter whose address it has.
+   * or old disk accepts anything, so it counts for the voter whose address it has only after
+   * {@link #recordObservedEnd}.
    */
   public boolean isVerifiedForVoters(Collection<NodeRef> voters) {
     return verifiedForAllGroups || voters.stream().allMatch(this::hasAccepted);
   }
 
   private boolean hasAccepted(NodeRef voter) {
-    return voter.address().equals(ownAddress) || acceptingIntactIds.contains(voter.id());
+    return voter.address().equals(ownAddress) || acceptingIntactIds.contains(voter.id())
+ || (isEndObserved && acceptingAddresses.contains(voter.address()));
   }
 
   /** Returns whether the disk is verified, or some node at each of {@code addresses} accepts it. */
@@ -184,6 +187,12 @@ public final class DiskVerification {
   /** Notes that one diskless observer has responded, and each other one responded or failed. */
   synchronized void recordDisklessObserversAsked() {
     disklessObserversAsked = true;
+    checkObservers();
+  }
+
+  /** Notes that a diskless observer has seen this disk's last generation, and no later one. */
+  synchronized void recordObservedEnd() {
+    isEndObserved = !rolledBack;
     checkObservers();
   }
 

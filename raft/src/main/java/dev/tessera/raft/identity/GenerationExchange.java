@@ -77,9 +77,14 @@ final class GenerationExchange {
         EXCHANGE,
         report -> {
           ledger.recordProgress(report.sender(), PeerLedger.NODE_SCOPE, report.progress());
+          Report responder = ownReport.get();
+          Progress progress = report.progress();
+          if (responder == null && progress.current().sequence() > progress.start().sequence()) {
+            ledger.recordProgress(report.sender(), PeerLedger.VERIFIED_RUN_SCOPE, progress);
+          }
           return completedFuture(
               new Response(
-                  ownReport.get(),
+                  responder,
                   ledger.getObservation(report.sender().id(), PeerLedger.NODE_SCOPE)));
         });
   }
@@ -182,7 +187,7 @@ final class GenerationExchange {
   }
 
   private CompletableFuture<History> readHistory(String address, Report report, Response response) {
-    return (response.responder() == null || report.progress().isRolledBackFrom(response.ofCaller()))
+    return report.progress().isRolledBackFrom(response.ofCaller())
         ? completedFuture(History.NONE)
         : histories.readHistory(address, report.sender(), TIMEOUT_MILLIS);
   }
@@ -212,6 +217,9 @@ final class GenerationExchange {
       return ExchangeResult.ROLLED_BACK;
     }
     if (responder == null) {
+      if (histories.hasSeenLastGeneration(address, history, report.progress())) {
+        verification.recordObservedEnd();
+      }
       return ExchangeResult.NO_RESPONSE; // A restarted diskless observer accepts any generation.
     }
     if (AcceptedGenerations.isAbandoned(response.ofCaller(), report.progress().current())) {

@@ -73,6 +73,20 @@ final class HistoryExchange {
     readAddresses.add(address);
   }
 
+  /**
+   * Returns whether the {@link DisklessObserver} at {@code address} was in contact with the run that
+   * stored the generation at which this one started, and does not ask it again.
+   */
+  boolean hasSeenLastGeneration(String address, History history, Progress own) {
+    readAddresses.add(address);
+    return history.replicas().stream()
+        .filter(entry -> entry.scope().equals(PeerLedger.VERIFIED_RUN_SCOPE))
+        .map(PeerLedger.Entry::observation)
+        .anyMatch(seen ->
+            seen.incarnation() != own.incarnation()
+                && seen.position().sequence() >= own.start().sequence() - 1);
+  }
+
   /** Returns what the other nodes have seen of this node's replica, by their IDs. */
   Map<Integer, PeerLedger.Entry> getEntries(String groupName) {
     return entriesByGroup.getOrDefault(groupName, Map.of());

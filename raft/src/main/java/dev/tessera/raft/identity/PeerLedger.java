@@ -23,6 +23,9 @@ public final class PeerLedger {
    */
   private static final String LAST_CONTACT_SCOPE = "/last-contact";
 
+  /** In a {@link DisklessObserver}, the scope of the last generation that a verified run stored. */
+  static final String VERIFIED_RUN_SCOPE = "/verified-run";
+
   static final int MAX_ENTRIES = 16_384;
   private static final Observation REVOKED = new Observation(0, new Position(Long.MAX_VALUE, 0));
 

@@ -3,6 +3,7 @@ package dev.tessera.raft.jraft;
 import static dev.tessera.raft.jraft.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.raft.identity.DiskVerification;
 import dev.tessera.raft.identity.Position;
 import dev.tessera.rpc.NodeRef;
 import java.io.File;
@@ -175,6 +176,32 @@ class DisklessObserverTest {
     observer.startObserver();
     waitUntil(() -> restored.identity.getVerification().isVerifiedFor(List.of(absentAddress)));
     restarted.stopNetwork();
+  }
+
+  @ParameterizedTest(name = "restartsObserver={0}")
+  @ValueSource(booleans = {false, true})
+  void emptiedPeerCountsOnlyIfAnObserverHasSeenTheLastGeneration(boolean restartsObserver)
+      throws Exception {
+    restored.stop();
+    group.close();
+    FileUtils.deleteDirectory(lagging.directory.toFile());
+    if (restartsObserver) {
+      observer.stopNetwork();
+      observer.startObserver();
+    }
+    for (TestNode node : group.getOthers(restored)) {
+      group.restartNode(node);
+    }
+    group.restartNode(restored);
+    group.restartNode(restored);
+
+    DiskVerification verification = restored.identity.getVerification();
+    if (restartsObserver) {
+      Thread.sleep(2_000); // Two periodic reports.
+      assertThat(verification.getAwaitedAddresses()).contains(lagging.address);
+    } else {
+      waitUntil(() -> verification.getAwaitedAddresses().isEmpty());
+    }
   }
 
   @Test
