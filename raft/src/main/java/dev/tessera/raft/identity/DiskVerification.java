@@ -108,16 +108,17 @@ public final class DiskVerification {
 
   /**
    * Returns whether a replica with {@code voters} may take part in its group. A node with an empty
-   * or old disk accepts anything, so it counts for the voter whose address it has only after
-   * {@link #recordObservedEnd}.
+   * or old disk accepts anything, so it counts for the voter whose address it has only after {@link
+   * #recordObservedEnd}.
    */
   public boolean isVerifiedForVoters(Collection<NodeRef> voters) {
     return verifiedForAllGroups || voters.stream().allMatch(this::hasAccepted);
   }
 
   private boolean hasAccepted(NodeRef voter) {
-    return voter.address().equals(ownAddress) || acceptingIntactIds.contains(voter.id())
- || (isEndObserved && acceptingAddresses.contains(voter.address()));
+    return voter.address().equals(ownAddress)
+        || acceptingIntactIds.contains(voter.id())
+        || (isEndObserved && acceptingAddresses.contains(voter.address()));
   }
 
   /** Returns whether the disk is verified, or some node at each of {@code addresses} accepts it. */

@@ -84,8 +84,7 @@ final class GenerationExchange {
           }
           return completedFuture(
               new Response(
-                  responder,
-                  ledger.getObservation(report.sender().id(), PeerLedger.NODE_SCOPE)));
+                  responder, ledger.getObservation(report.sender().id(), PeerLedger.NODE_SCOPE)));
         });
   }
 

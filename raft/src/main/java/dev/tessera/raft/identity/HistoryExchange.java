@@ -74,8 +74,8 @@ final class HistoryExchange {
   }
 
   /**
-   * Returns whether the {@link DisklessObserver} at {@code address} was in contact with the run that
-   * stored the generation at which this one started, and does not ask it again.
+   * Returns whether the {@link DisklessObserver} at {@code address} was in contact with the run
+   * that stored the generation at which this one started, and does not ask it again.
    */
   boolean hasSeenLastGeneration(String address, History history, Progress own) {
     readAddresses.add(address);
