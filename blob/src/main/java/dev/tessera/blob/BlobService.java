@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.node.Workers;
+import dev.tessera.blob.orphan.DanglingReferenceChecker;
 import dev.tessera.blob.orphan.LocalSweeper;
 import dev.tessera.blob.orphan.OrphanCollector;
 import dev.tessera.blob.orphan.OrphanRpc;
@@ -177,6 +178,11 @@ public final class BlobService implements AutoCloseable {
     workers.startPeriodic("orphans", intervalMillis, intervalMillis, collector::collectOrphans);
     workers.startPeriodic(
         "references", 0, REFERENCE_POLL_MILLIS, new ReferenceChecker(peers, repair)::checkVolumes);
+    workers.startPeriodic(
+        "dangling",
+        0,
+        REFERENCE_POLL_MILLIS,
+        new DanglingReferenceChecker(peers, repair, store.getCorruptRecords())::checkReferences);
     workers.startPeriodic(
         "gossip", 0, GOSSIP_INTERVAL_MILLIS, () -> generation.gossipGeneration(peers));
   }

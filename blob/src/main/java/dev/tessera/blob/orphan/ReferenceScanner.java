@@ -1,5 +1,7 @@
 package dev.tessera.blob.orphan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tessera.blob.node.Peers;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
@@ -134,6 +136,7 @@ final class ReferenceScanner {
 
   private ScanPage scanGroup(int groupId, NodeRef leader, NodeRef replica, KeyRange range)
       throws InterruptedException {
+    checkEpoch(groupId);
     if (minGeneration > 0 && fencedGroupIds.add(groupId)) {
       peers.callNode(
           leader, MetadataRpc.RAISE_GENERATION, new RaiseGenerationRequest(groupId, minGeneration));
@@ -154,6 +157,22 @@ final class ReferenceScanner {
               .formatted(groupId, range, minGeneration, page.end(), page.minGeneration()));
     }
     return page;
+  }
+
+  /** Rejects an epoch that a restart replaces, or whose leader may have been deposed unnoticed. */
+  private void checkEpoch(int groupId) {
+    EpochRecord record = requireNonNull(records.get(groupId));
+    long replicaCount =
+        currentReplicas.stream().filter(replica -> replica.groupId() == groupId).count();
+    boolean restarting =
+        peers.getMap().groups().stream()
+            .anyMatch(group -> group.id() == groupId && group.isRestarting(record.epoch()));
+    if (restarting || replicaCount < record.getMajority()) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE,
+          "epoch=%d of groupId=%d may be outdated: restarting=%b, current replicaCount=%d"
+              .formatted(record.epoch(), groupId, restarting, replicaCount));
+    }
   }
 
   private void describeGroups() throws InterruptedException {

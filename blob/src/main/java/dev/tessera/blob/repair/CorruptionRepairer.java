@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,15 +38,17 @@ final class CorruptionRepairer {
   private final Leases leases;
   private final SyncSchedule schedule;
   private final BlobCopier copier;
+  private final DanglingReferences danglingReferences;
   private long nextLostRetryMillis = Long.MIN_VALUE;
 
   CorruptionRepairer(
-      Peers peers, BlobStore store, Leases leases, SyncSchedule schedule, BlobCopier copier) {
+      Peers peers, BlobStore store, Leases leases, SyncSchedule schedule, BlobCopier copier, DanglingReferences danglingReferences) {
     this.peers = peers;
     this.store = store;
     this.leases = leases;
     this.schedule = schedule;
     this.copier = copier;
+    this.danglingReferences = danglingReferences;
     records = store.getCorruptRecords();
   }
 
@@ -126,8 +129,21 @@ final class CorruptionRepairer {
     BatchKey start =
         request.after() == null ? BatchKey.MIN : BatchKey.of(request.after()).getSuccessor();
     List<CorruptRecords.Entry> page = records.listRecords(start, BATCHES_PER_PAGE);
+    List<BlobRef> danglingBlobs = danglingReferences.listLostBlobs(start, BATCHES_PER_PAGE);
+    Comparator<BlobRef> batchOrder = Comparator.comparing(BatchKey::of);
+    // Each list is complete up to its last batch, so the page ends with the earlier of the two.
+    BlobRef last =
+        Stream.of(page.stream().map(CorruptRecords.Entry::blob).toList(), danglingBlobs)
+            .filter(blobs -> !blobs.isEmpty())
+            .map(List::getLast)
+            .min(batchOrder)
+            .orElse(null);
     return new LostBlobPage(
-        page.stream().filter(CorruptRecords.Entry::lost).map(CorruptRecords.Entry::blob).toList(),
-        page.isEmpty() ? null : page.getLast().blob());
+        Stream.concat(
+                page.stream().filter(CorruptRecords.Entry::lost).map(CorruptRecords.Entry::blob),
+                danglingBlobs.stream())
+            .filter(blob -> batchOrder.compare(blob, requireNonNull(last)) <= 0)
+            .toList(),
+        last);
   }
 }

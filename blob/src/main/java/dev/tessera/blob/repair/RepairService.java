@@ -32,6 +32,7 @@ public final class RepairService {
   private final SyncSchedule schedule;
   private final BlobCopier copier;
   private final VolumeSynchronizer synchronizer;
+  private final DanglingReferences danglingReferences;
   private final CorruptionRepairer repairer;
   private final SegmentChecker checker;
   private final VolumeHandover handover;
@@ -51,7 +52,8 @@ public final class RepairService {
     schedule = new SyncSchedule(peers);
     copier = new BlobCopier(peers, store, bytesPerSecond, metrics);
     synchronizer = new VolumeSynchronizer(peers, store.getIndex(), leases, copier);
-    repairer = new CorruptionRepairer(peers, store, leases, schedule, copier);
+    danglingReferences = new DanglingReferences(peers, store.getIndex());
+    repairer = new CorruptionRepairer(peers, store, leases, schedule, copier, danglingReferences);
     checker = new SegmentChecker(store);
     handover = new VolumeHandover(peers, store, checker, copier, sweeper);
     follower = new MembershipFollower(peers, store.getIndex(), leases, schedule, missedWrites);
@@ -116,6 +118,7 @@ public final class RepairService {
     }
     List<VolumeReport> reports =
         new ArrayList<>(schedule.describeVolumes(store.getIndex(), checker.getUnverifiedCount()));
+    reports.replaceAll(danglingReferences::extendReport);
     reports.addAll(handover.describeVolumes());
     return reports;
   }
@@ -123,12 +126,13 @@ public final class RepairService {
   public int countCorruptBlobs() {
     // In this order, a segment that is verified meanwhile is counted at least once.
     long count = checker.getUnverifiedCount() + store.getCorruptRecords().countCorrupt();
-    return Math.clamp(count, 0, Integer.MAX_VALUE);
+    return Math.clamp(count + danglingReferences.countLost(), 0, Integer.MAX_VALUE);
   }
 
   /**
    * Queues those of {@code referencedBlobs} for repair that this node lacks although it has merged
-   * the indexes of its peers. Returns the IDs of the volumes for which it has.
+   * the indexes of its peers. Returns the IDs of the volumes for which it has. A blob with a
+   * tombstone is left to {@link DanglingReferences}.
    */
   public Set<Integer> checkReferences(List<BlobRef> referencedBlobs) {
     Set<Integer> volumeIds = schedule.collectSyncedVolumeIds();
@@ -136,7 +140,14 @@ public final class RepairService {
         .getCorruptRecords()
         .markAbsent(
             referencedBlobs.stream().filter(blob -> volumeIds.contains(blob.volumeId())).toList());
+    if (!store.getCorruptRecords().findDeleted(referencedBlobs).isEmpty()) {
+      danglingReferences.requestScan();
+    }
     return volumeIds;
+  }
+
+  public DanglingReferences getDanglingReferences() {
+    return danglingReferences;
   }
 
   /** Returns a new set with the volumes that have merged the indexes of their peers. */

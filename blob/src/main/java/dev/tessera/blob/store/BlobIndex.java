@@ -43,7 +43,9 @@ public final class BlobIndex implements AutoCloseable {
     FORMAT_VERSION(0),
     UPLOAD_GENERATION(1),
     /** The ID of the segment that the scrubber verified last in its current pass. */
-    SCRUBBED_SEGMENT_ID(2);
+    SCRUBBED_SEGMENT_ID(2),
+    /** Identifies the group restarts after which no reference to a deleted blob was found. */
+    CHECKED_RESTART_HASH(3);
 
     private final int number;
 

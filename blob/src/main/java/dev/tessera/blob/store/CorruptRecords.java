@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,15 @@ public final class CorruptRecords {
       }
     }
     return missing;
+  }
+
+  /** Returns those of {@code blobs} that have a tombstone, except in removed volumes. */
+  public List<BlobRef> findDeleted(List<BlobRef> blobs) {
+    Set<Integer> volumeIds = streamHostedVolumes().map(VolumeState::id).collect(Collectors.toSet());
+    return blobs.stream()
+        .filter(blob -> volumeIds.contains(blob.volumeId()))
+        .filter(blob -> index.readStoredRow(BatchKey.of(blob)).isDeleted(blob.getSlot()))
+        .toList();
   }
 
   /** Returns the corrupt records of up to {@code batchCount} batches, from {@code start} on. */

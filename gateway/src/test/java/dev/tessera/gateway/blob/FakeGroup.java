@@ -6,6 +6,7 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc;
@@ -24,12 +25,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /** The one metadata group of a test. It has its references in the second of two pages. */
 final class FakeGroup {
   private static final ObjectKey BOUNDARY = ObjectKey.of(1, "m");
 
+  private static final int RESTART_EPOCH = 1 + GroupRestart.SKIPPED_EPOCH_COUNT;
+
+  private final BlobCluster cluster;
   private final BlobCluster.Client client;
+  private final List<NodeRef> nodes = new ArrayList<>();
+  private volatile int epoch = 1;
 
   final Set<BlobRef> references = ConcurrentHashMap.newKeySet();
   final AtomicInteger minGeneration = new AtomicInteger();
@@ -37,6 +44,10 @@ final class FakeGroup {
   final AtomicInteger describeCount = new AtomicInteger();
   volatile boolean failing;
   volatile boolean caughtUp = true;
+  volatile boolean followersCaughtUp = true;
+
+  /** Called for each page with references, to add some that have been removed since. */
+  volatile Supplier<Set<BlobRef>> staleReferenceSupplier = Set::of;
 
   /** The references that the leader has lost, and the followers have. */
   final Set<BlobRef> followerReferences = ConcurrentHashMap.newKeySet();
@@ -46,33 +57,33 @@ final class FakeGroup {
   }
 
   FakeGroup(BlobCluster cluster, BlobCluster.Client client, int replicaCount) throws IOException {
+    this.cluster = cluster;
     this.client = client;
     List<NettyRpcServer> servers = new ArrayList<>();
-    List<NodeRef> nodes = new ArrayList<>();
     for (int index = 0; index < replicaCount; index++) {
       servers.add(cluster.listen("127.0.0.1:0"));
       nodes.add(new NodeRef(99 + index, servers.getLast().getAddress()));
     }
+    for (int index = 0; index < replicaCount; index++) {
+      serveReplica(servers.get(index), /* isLeader= */ index == 0);
+    }
+    cluster.setGroups(List.of(new GroupPlacement(1, nodes, List.of(KeyRange.ALL), nodes, 0)));
+  }
+
+  private void serveReplica(NettyRpcServer server, boolean isLeader) {
+    server.register(
+        MetadataRpc.DESCRIBE_GROUPS,
+        _ -> {
+          describeCount.incrementAndGet();
     EpochRecord record =
         new EpochRecord(
-            1,
+            epoch,
             false,
             1,
             nodes.getFirst(),
             List.of(new OwnedRange(KeyRange.ALL, 0)),
             new WitnessIdentity(nodes.getFirst(), 0),
             nodes);
-    for (int index = 0; index < replicaCount; index++) {
-      serveReplica(servers.get(index), record, /* isLeader= */ index == 0);
-    }
-    cluster.setGroups(List.of(new GroupPlacement(1, nodes, List.of(KeyRange.ALL), nodes, 0)));
-  }
-
-  private void serveReplica(NettyRpcServer server, EpochRecord record, boolean isLeader) {
-    server.register(
-        MetadataRpc.DESCRIBE_GROUPS,
-        _ -> {
-          describeCount.incrementAndGet();
           GroupStatus status =
               new GroupStatus(
                   1,
@@ -80,7 +91,7 @@ final class FakeGroup {
                   0,
                   0,
                   caughtUp && isLeader,
-                  caughtUp,
+                  caughtUp && (isLeader || followersCaughtUp),
                   record.fenceSet(),
                   false,
                   0,
@@ -100,6 +111,15 @@ final class FakeGroup {
         MetadataRpc.SCAN_RANGE, request -> completedFuture(scanPage(request.range(), isLeader)));
   }
 
+  void publishRestart() {
+    GroupRestart restart = new GroupRestart(RESTART_EPOCH, 1, nodes, List.of());
+    cluster.setGroups(List.of(cluster.getMap().groups().getFirst().withRestart(restart)));
+  }
+
+  void openRestartEpoch() {
+    epoch = RESTART_EPOCH;
+  }
+
   private ScanPage scanPage(KeyRange range, boolean isLeader) {
     if (range.start().isBefore(BOUNDARY)) {
       return new ScanPage(BOUNDARY, minGeneration.get(), 0, 0, List.of(), List.of(), 0);
@@ -109,6 +129,7 @@ final class FakeGroup {
       throw new RpcException(RpcException.Code.UNAVAILABLE, "Injected scan failure");
     }
     List<BlobRef> blobs = new ArrayList<>(references);
+    blobs.addAll(staleReferenceSupplier.get());
     if (!isLeader) {
       blobs.addAll(followerReferences);
     }

@@ -25,8 +25,10 @@ public record BlobReport(
    * @param unsyncedPeers the node IDs of the other replicas of {@code membershipVersion} that may
    *     hold acknowledged blobs which this node has not copied yet
    * @param corruptCount like {@link BlobReport#corruptBlobCount}, for this volume. It is one higher
-   *     until the node has ruled out that an outgoing replica holds a blob that it has lost itself
-   * @param lostCount the corrupt blobs of which no live replica has an intact copy
+   *     until the node has ruled out that an outgoing replica holds a blob that it has lost itself,
+   *     and until it has checked the references after a group restart
+   * @param lostCount the corrupt blobs of which no live replica has an intact copy, and the deleted
+   *     blobs that are still referenced
    */
   public record VolumeReport(
       int volumeId,
