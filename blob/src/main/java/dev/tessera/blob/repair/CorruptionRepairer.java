@@ -42,7 +42,12 @@ final class CorruptionRepairer {
   private long nextLostRetryMillis = Long.MIN_VALUE;
 
   CorruptionRepairer(
-      Peers peers, BlobStore store, Leases leases, SyncSchedule schedule, BlobCopier copier, DanglingReferences danglingReferences) {
+      Peers peers,
+      BlobStore store,
+      Leases leases,
+      SyncSchedule schedule,
+      BlobCopier copier,
+      DanglingReferences danglingReferences) {
     this.peers = peers;
     this.store = store;
     this.leases = leases;

@@ -107,7 +107,9 @@ public final class DanglingReferences {
         deletedBlobs.stream().collect(Collectors.partitioningBy(previousSuspects::contains));
     List<BlobRef> lostBlobs = blobsByConfirmation.getOrDefault(true, List.of());
     Set<Integer> volumeIds = new HashSet<>(syncedVolumeIds);
-    blobsByConfirmation.getOrDefault(false, List.of()).forEach(blob -> volumeIds.remove(blob.volumeId()));
+    blobsByConfirmation
+        .getOrDefault(false, List.of())
+        .forEach(blob -> volumeIds.remove(blob.volumeId()));
     NavigableMap<BatchKey, List<BlobRef>> blobsByBatch =
         lostBlobs.stream()
             .collect(Collectors.groupingBy(BatchKey::of, TreeMap::new, Collectors.toList()));

@@ -102,7 +102,9 @@ class DanglingReferenceTest extends BlobClusterFixture {
     FakeGroup group = new FakeGroup(cluster, client);
     Set<BlobRef> deleted = uploadAndSelectBlobs(group);
     client.deleteBlobs(deleted, 1, 2, 3);
-    waitUntil(() -> cluster.nodes.stream().anyMatch(node -> Set.copyOf(client.listLostBlobs(node)).equals(deleted)));
+    waitUntil(() ->
+        cluster.nodes.stream()
+            .anyMatch(node -> Set.copyOf(client.listLostBlobs(node)).equals(deleted)));
 
     group.references.removeAll(deleted);
     waitUntil(() -> cluster.nodes.stream().allMatch(DanglingReferenceTest::isHealthy));

@@ -75,15 +75,15 @@ final class FakeGroup {
         MetadataRpc.DESCRIBE_GROUPS,
         _ -> {
           describeCount.incrementAndGet();
-    EpochRecord record =
-        new EpochRecord(
-            epoch,
-            false,
-            1,
-            nodes.getFirst(),
-            List.of(new OwnedRange(KeyRange.ALL, 0)),
-            new WitnessIdentity(nodes.getFirst(), 0),
-            nodes);
+          EpochRecord record =
+              new EpochRecord(
+                  epoch,
+                  false,
+                  1,
+                  nodes.getFirst(),
+                  List.of(new OwnedRange(KeyRange.ALL, 0)),
+                  new WitnessIdentity(nodes.getFirst(), 0),
+                  nodes);
           GroupStatus status =
               new GroupStatus(
                   1,
