@@ -7,6 +7,8 @@ import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import dev.tessera.rpc.RawPayload;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.Unpooled;
+import dev.tessera.disk.ResourceExhaustion;
+import dev.tessera.rpc.RpcException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -180,8 +182,16 @@ public final class BlobStore implements AutoCloseable {
       }
       return range.verify(output);
     } catch (IOException failure) {
+      throwIfExhausted(failure);
       LOG.debug("Cannot read location={}", location, failure);
       return false;
+    }
+  }
+
+  /** Ends an operation that lacks a file descriptor, which says nothing about the records. */
+  static void throwIfExhausted(IOException failure) {
+    if (ResourceExhaustion.isCauseOf(failure)) {
+      throw new RpcException(RpcException.Code.UNAVAILABLE, "Cannot read a segment: " + failure);
     }
   }
 

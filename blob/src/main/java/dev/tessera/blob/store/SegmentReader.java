@@ -101,6 +101,7 @@ final class SegmentReader {
       if (Thread.interrupted()) {
         throw new InterruptedException("Interrupted while reading segmentId=" + segmentId);
       }
+      BlobStore.throwIfExhausted(failure);
       LOG.debug("Cannot read segmentId={} from offset={}", segmentId, start, failure);
     }
   }

@@ -49,6 +49,7 @@ abstract class BlobStoreFixture {
     volatile boolean failSync;
     volatile boolean fillDuringWrite;
     volatile boolean lacksInodes;
+    volatile boolean lacksDescriptors;
     volatile long usableBytes = 1L << 40;
     volatile Runnable beforeRemoval = () -> {};
     volatile CompletableFuture<?> syncPermit = CompletableFuture.completedFuture(null);
@@ -88,8 +89,21 @@ abstract class BlobStoreFixture {
       return segment;
     }
 
+    private void checkDescriptors() throws IOException {
+      if (lacksDescriptors) {
+        throw new IOException("Too many open files");
+      }
+    }
+
+    @Override
+    FileChannel openUncached(int segmentId) throws IOException {
+      checkDescriptors();
+      return super.openUncached(segmentId);
+    }
+
     @Override
     protected FileChannel openCached(int segmentId) throws IOException {
+      checkDescriptors();
       FileChannel segment = super.openCached(segmentId);
       readChannels.add(segment);
       return segment;

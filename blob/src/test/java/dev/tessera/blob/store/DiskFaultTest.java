@@ -8,6 +8,7 @@ import dev.tessera.disk.DurableFiles;
 import dev.tessera.disk.FileDamage;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
+import dev.tessera.rpc.RpcException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -161,6 +162,18 @@ class DiskFaultTest extends BlobStoreFixture {
 
     files.lacksInodes = false;
     assertStatus(writeBlobs(1, 10), ReadStatus.FOUND);
+  }
+
+  @Test
+  void marksNoRecordCorruptWhileNoFileDescriptorIsFree() throws IOException {
+    List<BlobRef> blobs = writeBlobs(1, 10);
+    int segmentId = store.getIndex().findLocation(blobs.getFirst()).segmentId();
+    files.lacksDescriptors = true;
+
+    assertThatThrownBy(() -> new SegmentReader(store).readSegment(segmentId, (_, _) -> true))
+        .isInstanceOf(RpcException.class);
+    assertThatThrownBy(() -> readBlob(blobs.getFirst())).isInstanceOf(RpcException.class);
+    assertThat(store.getCorruptRecords().countCorrupt()).isZero();
   }
 
   @Test
