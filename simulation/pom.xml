@@ -37,6 +37,11 @@
       <artifactId>tessera-disk</artifactId>
       <type>test-jar</type>
     </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-rpc</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 
   <build>
