@@ -39,6 +39,9 @@ public interface StateMachine<R> {
     return true;
   }
 
-  /** Another replica had wrong rows, which it may have served. It applies no later entry. */
-  default void onReplicaOutvoted() {}
+  /**
+   * Applies the entry at {@code index}, which says that another replica had wrong rows. That one
+   * may have served them, and applies no later entry. Like {@link #apply}, this may write once.
+   */
+  default void onReplicaOutvoted(long index) {}
 }

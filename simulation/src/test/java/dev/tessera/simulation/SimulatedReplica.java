@@ -123,7 +123,7 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
 
   /** Applies the result of a comparison that has outvoted another replica. */
   void reportOutvotedPeer() {
-    applyThread.execute(stateMachine::onReplicaOutvoted);
+    applyThread.execute(() -> stateMachine.onReplicaOutvoted(appliedIndex));
   }
 
   /** Stops the replica as a storage error would. */

@@ -1,14 +1,14 @@
 package dev.tessera.blob.store;
 
 import dev.tessera.blob.store.BlobLog.Purpose;
+import dev.tessera.disk.ResourceExhaustion;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import dev.tessera.rpc.RawPayload;
+import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.Unpooled;
-import dev.tessera.disk.ResourceExhaustion;
-import dev.tessera.rpc.RpcException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -5,6 +5,7 @@ import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
 import dev.tessera.raft.StateMachine;
 import dev.tessera.rpc.RpcException;
+import java.nio.ByteBuffer;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,8 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     store = newStore;
     history.restore(newStore);
     retries.restore(newStore);
+    byte[] outvotedRow = newStore.get(RowKeys.OUTVOTED_VERSION);
+    outvotedVersion = outvotedRow == null ? 0 : ByteBuffer.wrap(outvotedRow).getLong();
     GroupState restored = GroupState.readFrom(newStore);
     cachedRows = rowCache.startGeneration(restored.version());
     publishState(restored);
@@ -136,7 +139,11 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   }
 
   @Override
-  public void onReplicaOutvoted() {
+  public void onReplicaOutvoted(long index) {
+    WriteSet changes = new WriteSet();
+    changes.put(
+        RowKeys.OUTVOTED_VERSION, ByteBuffer.allocate(Long.BYTES).putLong(state.version()).array());
+    getStore().write(changes, index);
     outvotedVersion = state.version();
   }
 

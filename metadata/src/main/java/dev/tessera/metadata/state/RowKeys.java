@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowKeys {
   static final byte[] STATE = {'S'};
+
+  /** Its value is {@link GroupStateMachine#getOutvotedVersion}. */
+  static final byte[] OUTVOTED_VERSION = {'X'};
+
   static final byte BUCKET_FENCES = 'B';
   static final byte CHANGE_LOG = 'C';
   static final byte GARBAGE = 'G';

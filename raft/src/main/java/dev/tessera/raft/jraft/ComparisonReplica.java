@@ -86,10 +86,10 @@ final class ComparisonReplica implements AutoCloseable {
   }
 
   /** Needs the apply thread, and a store that holds exactly the entries before {@code entry}. */
-  void applyEntry(ComparisonEntry entry) throws IOException {
+  void applyEntry(long index, ComparisonEntry entry) throws IOException {
     switch (entry) {
       case HashPage request -> startHash(request, storeId);
-      case PassResult result -> applyResult(result);
+      case PassResult result -> applyResult(index, result);
     }
   }
 
@@ -121,7 +121,7 @@ final class ComparisonReplica implements AutoCloseable {
                 .call(request.leader().address(), PageReport.SEND, report, REPORT_TIMEOUT_MILLIS));
   }
 
-  private void applyResult(PassResult result) throws IOException {
+  private void applyResult(long index, PassResult result) throws IOException {
     host.meters().counter("tessera.raft.comparisons").increment();
     lacksMajority = result.lacksMajority();
     if (!result.hasDifference()) {
@@ -141,7 +141,7 @@ final class ComparisonReplica implements AutoCloseable {
           "The rows of group=" + groupName + " differ from those of a majority of its replicas");
     } else {
       LOG.warn("Another replica of group={} has different rows, and is rebuilt", groupName);
-      stateMachine.onReplicaOutvoted();
+      stateMachine.onReplicaOutvoted(index);
     }
   }
 

@@ -111,7 +111,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
     if (entries.getIndex() > store.getAppliedIndex() && data.hasRemaining()) {
       byte[] entry = ByteBufUtil.getBytes(Unpooled.wrappedBuffer(data));
       if (entry[0] == ComparisonEntry.PREFIX) {
-        comparison.applyEntry(ComparisonEntry.decodeEntry(entry));
+        comparison.applyEntry(entries.getIndex(), ComparisonEntry.decodeEntry(entry));
         return;
       }
       R result = stateMachine.apply(entries.getIndex(), entries.getTerm(), entry);

@@ -72,7 +72,7 @@ final class RowStateMachine implements StateMachine<Long> {
   }
 
   @Override
-  public void onReplicaOutvoted() {
+  public void onReplicaOutvoted(long index) {
     hasOutvotedPeer = true;
   }
 
