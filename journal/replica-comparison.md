@@ -19,7 +19,7 @@ A last entry carries the result. This is part of the Raft adapter, so it covers 
 | A new difference must show in a second hash of the page. | A memory error during the hash counts. |
 | Each voter must report each page. | Silence could pass for a vote. |
 
-The outvoted replica stops when it applies the result, and is rebuilt like a corrupt one. Gateways may have cached its rows, so the group's next epoch invalidates all entries.
+The outvoted replica stops when it applies the result, and is rebuilt like a corrupt one. Gateways may have cached its rows, so the group stores that version, and its next epoch invalidates all entries.
 Without a majority, `status` reports the nodes, and [an operator decides](../docs/recovery.md#replicas-that-differ).
 
 ## Rows that may differ on intact replicas
@@ -51,3 +51,5 @@ Each replica reads its rows once in 6 hours, and a minute after its start, at up
 
 A diverged leader answers wrongly until the pass has ended. What it has passed on meanwhile is not found: a range that it has moved, the result of a copy or a condition, or a cluster state that a coordinator has published.
 Copies that an earlier release made count as independent.
+
+The move is open, as the expected failure of `DivergedLeaderTest`. No fix was implemented. A comparison of the range before each handoff would delay the split of a hot range by minutes, and stop all moves while one voter is down.
