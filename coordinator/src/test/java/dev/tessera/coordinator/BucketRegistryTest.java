@@ -75,7 +75,11 @@ class BucketRegistryTest {
         .contains(deleted);
     assertThat(network.await(second.listBuckets())).isEmpty();
 
-    Bucket recreated = network.await(second.createBucket("photos", NO_DEADLINE)).orElseThrow();
+    long deadlineMillis = network.await(second.fetchDeadline());
+    assertThat(network.await(createAttempt(3, retryNumber).fetchEarlierResult("photos")))
+        .contains(deleting);
+    assertThat(network.await(createAttempt(4, retryNumber).fetchEarlierResult("photos"))).isEmpty();
+    Bucket recreated = network.await(second.createBucket("photos", deadlineMillis)).orElseThrow();
     assertThat(network.await(createAttempt(3, retryNumber).startDeletion(recreated, NO_DEADLINE)))
         .contains(deleting);
     assertThat(network.await(first.finishDeletion(deleting, true))).isEmpty();

@@ -28,14 +28,15 @@ final class FakeRegistry implements BucketRegistry {
   volatile LongSupplier deadlineSupplier = () -> 0;
   private final Map<String, Bucket> cached = new ConcurrentHashMap<>();
   private final Map<String, List<FormerBucketId>> formerIds = new ConcurrentHashMap<>();
+  volatile Runnable beforeDeletion = () -> {};
   volatile Runnable beforeCreation = () -> {};
   final AtomicLong missingBucketCommandCount = new AtomicLong();
   final List<BucketCall> calls = new CopyOnWriteArrayList<>();
-  private final Map<Long, Creation> creationsByCallHash = new ConcurrentHashMap<>();
+  private final Map<Long, Change> changesByCallHash = new ConcurrentHashMap<>();
   private volatile BucketCall nextCall;
   private final AtomicLong nextId = new AtomicLong();
 
-  private record Creation(BucketCall call, Bucket bucket) {}
+  private record Change(BucketCall call, Bucket bucket) {}
 
   @Override
   public BucketRegistry withActor(String actor) {
@@ -48,6 +49,15 @@ final class FakeRegistry implements BucketRegistry {
     calls.add(call);
     nextCall = call;
     return this;
+  }
+
+  @Override
+  public CompletableFuture<Optional<Bucket>> fetchEarlierResult(String name) {
+    BucketCall call = nextCall;
+    return completedFuture(
+        Optional.ofNullable(call == null ? null : changesByCallHash.get(call.hash()))
+            .filter(earlier -> call.isRetryOf(earlier.call()))
+            .map(Change::bucket));
   }
 
   @Override
@@ -79,7 +89,7 @@ final class FakeRegistry implements BucketRegistry {
     changeDeadlines.add(deadlineMillis);
     BucketCall call = nextCall;
     nextCall = null;
-    Creation earlier = call == null ? null : creationsByCallHash.get(call.hash());
+    Change earlier = call == null ? null : changesByCallHash.get(call.hash());
     if (earlier != null && call.isRetryOf(earlier.call())) {
       return completedFuture(Optional.of(earlier.bucket()));
     }
@@ -92,7 +102,7 @@ final class FakeRegistry implements BucketRegistry {
       return completedFuture(Optional.empty());
     }
     if (call != null) {
-      creationsByCallHash.put(call.hash(), new Creation(call, bucket));
+      changesByCallHash.put(call.hash(), new Change(call, bucket));
     }
     return fetchBucket(name);
   }
@@ -122,6 +132,10 @@ final class FakeRegistry implements BucketRegistry {
 
   @Override
   public CompletableFuture<Optional<Bucket>> startDeletion(Bucket bucket, long deadlineMillis) {
+    BucketCall call = nextCall;
+    if (call != null) {
+      changesByCallHash.put(call.hash(), new Change(call, bucket));
+    }
     changeDeadlines.add(deadlineMillis);
     return update(
         bucket, old -> old.deleting() ? old : withDeletion(old, old.deletionAttempt() + 1, true));
@@ -129,6 +143,7 @@ final class FakeRegistry implements BucketRegistry {
 
   @Override
   public CompletableFuture<Optional<Bucket>> finishDeletion(Bucket bucket, boolean delete) {
+    beforeDeletion.run();
     if (delete) {
       getFormerIds(bucket.name()).add(new FormerBucketId(bucket.id(), Long.MAX_VALUE));
     }

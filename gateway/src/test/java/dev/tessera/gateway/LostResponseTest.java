@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
 
 /** The first attempt of an SDK call succeeds, but its response is lost, and the SDK retries. */
@@ -226,7 +227,7 @@ class LostResponseTest extends GatewayFixture {
   void appliesACallOnceIfItsSdkDoesNotCountAttempts(String userAgent, String attempt)
       throws IOException {
     String[] headers = {
-      "amz-sdk-invocation-id", "id", "amz-sdk-request", attempt, "User-Agent", userAgent
+      "amz-sdk-invocation-id", CALL_UUID, "amz-sdk-request", attempt, "User-Agent", userAgent
     };
     List<String> requests =
         List.of(
@@ -332,10 +333,54 @@ class LostResponseTest extends GatewayFixture {
   }
 
   @Test
+  void appliesEachCallOfForkedProcessesOfTheSdkForCpp() throws IOException {
+    assertThat(sendTwiceAroundAnOverwrite("aws-sdk-cpp/1.11 CRTS3NativeClient")).isEqualTo("first");
+  }
+
+  @Test
+  @ExpectedFailure("Its forked processes reuse IDs, so a repeated attempt equals a new call")
+  void appliesAnAttemptOnceThatTheSdkForCppSendsAgain() throws IOException {
+    assertThat(sendTwiceAroundAnOverwrite("aws-sdk-cpp/1.11")).isEqualTo("later");
+  }
+
+  private String sendTwiceAroundAnOverwrite(String userAgent) throws IOException {
+    String request = signFirstAttempt(0, "PUT", "/photos/key", "first", "User-Agent", userAgent);
+    getOutcome(request);
+    put("key", "later");
+    getOutcome(request);
+    return getText("key");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CRTS3NativeClient", "Mozilla/5.0"})
+  void doesNotApplyADelayedAttemptWhoseRepetitionFailedItsCondition(String userAgent)
+      throws IOException {
+    put("key", "old");
+    String request =
+        signFirstAttempt(
+            0, "PUT", "/photos/key", "first", "If-None-Match", "*", "User-Agent", userAgent);
+    assertThat(getOutcome(request)).isEqualTo("412 PreconditionFailed");
+    s3.deleteObject(deletion -> deletion.bucket(BUCKET).key("key"));
+
+    assertThat(getOutcome(request)).isEqualTo("412 PreconditionFailed");
+    assertThat(metadata.objects).isEmpty();
+  }
+
+  @Test
+  void doesNotRejectABucketDeletionThatItsGatewayCouldNotRecord() throws IOException {
+    registry.beforeDeletion = () -> metadata.deadlinesExpired = true;
+    sendAttempt(1, "DELETE", "/photos", "");
+    metadata.deadlinesExpired = false;
+    assertThat(sendAttempt(2, "DELETE", "/photos", "")).isEqualTo("204");
+    assertThat(sendAttempt(2, "DELETE", "/albums", "")).isEqualTo("404 NoSuchBucket");
+  }
+
+  @Test
   void createsOneUpload() throws IOException {
-    String expectedBody = send(signAttempt(1, "POST", "/photos/key?uploads", "")).body();
-    assertThat(send(signAttempt(2, "POST", "/photos/key?uploads", "")).body())
-        .isEqualTo(expectedBody);
+    String target = "/photos/key?uploads";
+    String expectedBody = send(signFirstAttempt(0, "POST", target, "")).body();
+    String[] retry = {"amz-sdk-invocation-id", CALL_UUID, "amz-sdk-request", "attempt=2"};
+    assertThat(send(sign("POST", target, "", retry)).body()).isEqualTo(expectedBody);
     assertThat(s3.listMultipartUploads(request -> request.bucket(BUCKET)).uploads()).hasSize(1);
   }
 

@@ -41,6 +41,16 @@ final class RemoteBucketRegistry implements BucketRegistry {
     return new RemoteBucketRegistry(client, loop, actor, newCall);
   }
 
+  /** No bucket has this ID, and no leader issues this deadline, so it aborts no other change. */
+  @Override
+  public CompletableFuture<Optional<Bucket>> fetchEarlierResult(String name) {
+    return call == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : executeCommand(
+            new Command.StartDeletion(
+                name, FormerBucketId.MISSING_BUCKET_ID, Long.MAX_VALUE - 1, call));
+  }
+
   @Override
   public @Nullable Bucket getCachedBucket(String name) {
     return client.getState().buckets().get(name);

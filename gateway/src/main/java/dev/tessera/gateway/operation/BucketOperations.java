@@ -175,7 +175,15 @@ record BucketOperations(
                               empty ? MutationStatus.OK : MutationStatus.BUCKET_NOT_EMPTY);
                           return PartialChanges.mapOverload(buckets.deleteBucket(request, bucket))
                               .thenApply(_ -> new S3Response(204));
-                        })));
+                        })))
+        .exceptionallyCompose(failure ->
+            Failures.hasError(failure, S3Error.NO_SUCH_BUCKET)
+                    || Failures.hasError(failure, S3Error.BUCKET_NOT_EMPTY)
+                ? buckets
+                    .hasEarlierDeletion(request)
+                    .thenCompose(isDeleted ->
+                        isDeleted ? completedFuture(new S3Response(204)) : failedFuture(failure))
+                : failedFuture(failure));
   }
 
   /** A registered bucket has its lock, which any later request stores if this one cannot. */

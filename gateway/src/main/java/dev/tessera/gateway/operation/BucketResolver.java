@@ -179,6 +179,20 @@ final class BucketResolver {
         .thenAccept(Failures::checkStatus);
   }
 
+  /** Returns whether an earlier attempt has started the deletion of a bucket that is now gone. */
+  CompletableFuture<Boolean> hasEarlierDeletion(Request request) {
+    String name = request.head.bucket();
+    return getRegistry(request)
+        .fetchEarlierResult(name)
+        .thenCompose(earlier ->
+            earlier.isEmpty()
+                ? completedFuture(false)
+                : registry
+                    .fetchBucket(name)
+                    .thenApply(
+                        current -> current.isEmpty() || current.get().id() != earlier.get().id()));
+  }
+
   /** Returns whether {@code name} is taken, after deciding any deletion in progress. */
   CompletableFuture<Boolean> existsAfterDeletion(String name) {
     return registry

@@ -23,7 +23,7 @@ final class Invocations {
   private static final Pattern ATTEMPT = Pattern.compile("attempt=([0-9]{1,6})");
 
   private static final Pattern UUID_FORM =
-      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+      Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
   private Invocations() {}
 
@@ -69,8 +69,7 @@ final class Invocations {
           case Mutation.SetLegalHold set -> set.legalHold().name();
           case Mutation.ChangeSettings change -> Long.toString(change.settings().revision());
           // Each attempt has its own upload ID, which only the rows of calls can replace.
-          case Mutation.CreateUpload create
-              when !hasCallRows || !canIdentifyRetries(request, metadata) ->
+          case Mutation.CreateUpload create when !hasCallRows || !hasRandomId(headers) ->
               create.upload().uploadId();
           default -> "";
         };
@@ -121,7 +120,7 @@ final class Invocations {
     return authorization != null
             && metadata.allowsWireVersion(WireVersions.VERSION_3)
             && parseAttemptNumber(headers) > 0
-            && UUID_FORM.matcher(headers.get(INVOCATION_ID)).matches()
+            && hasRandomId(headers)
         ? computeHash(authorization.getBytes(UTF_8))
         : 0;
   }
@@ -132,10 +131,19 @@ final class Invocations {
    */
   private static boolean hasUniqueId(HttpHeaders headers, MetadataClient metadata) {
     String userAgent = headers.get(HttpHeaderNames.USER_AGENT, "");
-    return headers.contains(INVOCATION_ID)
+    return hasRandomId(headers)
         && metadata.allowsWireVersion(WireVersions.VERSION_3)
         && (userAgent.contains("CRTS3NativeClient")
             || (userAgent.contains("aws-sdk-") && parseAttemptNumber(headers) == 0));
+  }
+
+  /**
+   * The SDK for C++, whose IDs are in upper case, repeats them in forked processes. Those calls
+   * equal its repeated attempts, and must not be dropped.
+   */
+  private static boolean hasRandomId(HttpHeaders headers) {
+    return UUID_FORM.matcher(headers.get(INVOCATION_ID, "")).matches()
+        && !headers.get(HttpHeaderNames.USER_AGENT, "").contains("aws-sdk-cpp");
   }
 
   private static @Nullable ResponseDetails findResponseDetails(Request request, Mutation mutation) {

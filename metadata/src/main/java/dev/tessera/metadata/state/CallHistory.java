@@ -43,7 +43,8 @@ public final class CallHistory {
    *
    * @param expiryMillis on the group's clock; relative to that clock in a range move
    * @param finalAttemptNumber the last attempt that has got a final result
-   * @param mutations at most two: DeleteObjects may name a key and its null version
+   * @param mutations at most two: DeleteObjects may name a key and its null version, and one may be
+   *     rejected
    * @param deletedDates the dates of the key's last deleted object, or null
    */
   record Call(
@@ -53,19 +54,35 @@ public final class CallHistory {
       @Nullable DateRange deletedDates) {}
 
   /**
-   * A mutation whose result was {@code OK}.
+   * A mutation whose result was {@code OK}, unless it has a {@code rejection}.
    *
    * @param attemptNumber 0 if it is unknown, or says nothing about later requests
+   * @param rejection the status of a failed condition, for repetitions with the same attempt number
    */
   record AppliedMutation(
       long hash,
       int attemptNumber,
       @Nullable VersionInfo version,
       @Nullable ResponseDetails response,
-      long signatureHash) {
+      long signatureHash,
+      @Nullable MutationStatus rejection) {
+    static AppliedMutation of(Invocation invocation, MutationResult result) {
+      return new AppliedMutation(
+          invocation.hash(),
+          invocation.attemptNumber(),
+          result.version(),
+          invocation.response(),
+          invocation.signatureHash(),
+          result.status() == MutationStatus.OK ? null : result.status());
+    }
+
     boolean isRetriedBy(Invocation invocation) {
+      return isRepeatedBy(invocation)
+          || (attemptNumber != 0 && attemptNumber < invocation.attemptNumber());
+    }
+
+    boolean isRepeatedBy(Invocation invocation) {
       return invocation.hasUniqueId()
-          || (attemptNumber != 0 && attemptNumber < invocation.attemptNumber())
           || (signatureHash != 0 && signatureHash == invocation.signatureHash());
     }
   }
@@ -111,20 +128,21 @@ public final class CallHistory {
 
   /**
    * Handles a request that has the attempt number of an applied one, but is not the same request.
-   * Its own retries must not get that result. If the ID is no UUID, it is a new call. Otherwise it
-   * may also be a retry that was signed again, so all of them are refused.
+   * Its own retries must not get that result. If its client may reuse IDs, it is a new call.
+   * Otherwise it may also be a retry that was signed again, so all of them are refused.
    */
   private static List<AppliedMutation> resolveReusedNumber(
       Mutation mutation, Invocation invocation, List<AppliedMutation> mutations) {
     List<AppliedMutation> resolved = new ArrayList<>(mutations.size());
     for (AppliedMutation applied : mutations) {
       if (invocation.attemptNumber() == 0
+          || applied.rejection() != null
           || applied.attemptNumber() != invocation.attemptNumber()
           || applied.isRetriedBy(invocation)
           || (applied.hash() != invocation.hash() && !hasVaryingContent(mutation, invocation))) {
         resolved.add(applied);
       } else if (invocation.signatureHash() != 0) {
-        resolved.add(new AppliedMutation(applied.hash(), 0, null, null, 0));
+        resolved.add(new AppliedMutation(applied.hash(), 0, null, null, 0, null));
       }
     }
     return resolved;
@@ -135,7 +153,13 @@ public final class CallHistory {
     boolean isCheck = mutation instanceof Mutation.CheckAttempt;
     for (AppliedMutation applied : mutations) {
       boolean hasSameContent = applied.hash() == invocation.hash();
-      if (applied.isRetriedBy(invocation)) {
+      MutationStatus rejection = applied.rejection();
+      if (rejection != null) {
+        if (applied.isRepeatedBy(invocation)
+            && (hasSameContent || hasVaryingContent(mutation, invocation))) {
+          return MutationResult.of(rejection);
+        }
+      } else if (applied.isRetriedBy(invocation)) {
         if (hasSameContent && !isCheck) {
           return new MutationResult(MutationStatus.OK, applied.version(), applied.response());
         } else if (isCheck || hasVaryingContent(mutation, invocation)) {
@@ -163,7 +187,13 @@ public final class CallHistory {
         result.status() == MutationStatus.OK
             && (!(mutation instanceof Mutation.CheckAttempt)
                 || invocation.kind() == Invocation.Kind.FINISHED_CHANGE);
-    if (!isApplied && invocation.attemptNumber() <= 1) {
+    // Attempt numbers cannot keep a delayed repetition from applying after this rejection.
+    boolean storesRejection =
+        !isApplied
+            && (mutation instanceof Mutation.PutObject
+                || mutation instanceof Mutation.CompleteUpload)
+            && (invocation.hasUniqueId() || invocation.signatureHash() != 0);
+    if (!isApplied && !storesRejection && invocation.attemptNumber() <= 1) {
       return;
     }
     byte[] row = selectRow(mutation, invocation);
@@ -174,13 +204,10 @@ public final class CallHistory {
           mutation instanceof Mutation.DeleteObject || mutation instanceof Mutation.DeleteVersion;
       // Other content has replaced the earlier one, so a further request for that must apply.
       mutations.removeIf(applied -> !isDeletion || applied.hash() == invocation.hash());
-      mutations.add(
-          new AppliedMutation(
-              invocation.hash(),
-              invocation.attemptNumber(),
-              result.version(),
-              invocation.response(),
-              invocation.signatureHash()));
+      mutations.add(AppliedMutation.of(invocation, result));
+    } else if (storesRejection) {
+      mutations.removeIf(applied -> applied.rejection() != null);
+      mutations.add(AppliedMutation.of(invocation, result));
     }
     putCall(row, Math.max(call.finalAttemptNumber(), invocation.attemptNumber()), mutations);
   }

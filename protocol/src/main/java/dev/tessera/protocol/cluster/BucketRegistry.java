@@ -20,6 +20,9 @@ public interface BucketRegistry {
    */
   BucketRegistry withCall(BucketCall call);
 
+  /** Returns the result of the change that an earlier attempt of this view's call has made. */
+  CompletableFuture<Optional<Bucket>> fetchEarlierResult(String name);
+
   /** Returns the locally known bucket, which may have been deleted since. Null proves nothing. */
   @Nullable Bucket getCachedBucket(String name);
 

@@ -47,7 +47,7 @@ public record WriteRequest(
    *     attemptNumber} is 0; needs a {@code kind}
    * @param response what this attempt will report; needs a {@code kind}
    * @param signatureHash equal if an HTTP client or a proxy sends this attempt again; 0 without a
-   *     {@code kind}, or if the ID is no UUID
+   *     {@code kind}, or if the client may reuse its IDs
    */
   public record Invocation(
       long hash,
