@@ -37,7 +37,7 @@ final class AcceptedGenerations {
     return Integer.toUnsignedLong((int) generation.sequence());
   }
 
-  private static long getFirstAbandonedCount(Position generation) {
+  static long getFirstAbandonedCount(Position generation) {
     return generation.sequence() >>> COUNT_BITS;
   }
 }

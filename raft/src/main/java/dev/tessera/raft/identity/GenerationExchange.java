@@ -192,11 +192,8 @@ final class GenerationExchange {
   }
 
   private boolean detectFork(Report responder, History history) {
-    boolean isForked = ledger.detectFork(responder.sender().id(), responder.progress().current());
-    for (PeerLedger.Entry accepted : history.acceptedNodes()) {
-      isForked |= ledger.detectFork(accepted.node().id(), accepted.observation().position());
-    }
-    return isForked;
+    boolean isForked = ledger.detectAnyFork(history.acceptedNodes());
+    return ledger.detectFork(responder.sender().id(), responder.progress().current()) || isForked;
   }
 
   private ExchangeResult evaluateResponse(

@@ -103,6 +103,7 @@ public final class NodeIdentity implements AutoCloseable {
 
   private volatile @Nullable DiskVerification verification;
   private volatile @Nullable GenerationExchange generationExchange;
+  private volatile @Nullable ForkChecks forkChecks;
 
   private NodeIdentity(
       Path directory, FileChannel lockFile, Stored stored, boolean createdInThisRun) {
@@ -203,6 +204,16 @@ public final class NodeIdentity implements AutoCloseable {
     if (createdInThisRun || result == ExchangeResult.ROLLED_BACK) {
       getVerification().recordNewId();
     }
+    ForkChecks checks = new ForkChecks(ledger, scheduler, client);
+    checks.registerHandler(
+        server,
+        isForked -> {
+          if (isForked) {
+            retireId(LATER_GENERATION_SEEN);
+          }
+          return retiring.get();
+        });
+    forkChecks = checks;
     DurableFiles.createDirectories(getDataDirectory());
     // The data includes users' objects and the secrets of access keys.
     Files.setPosixFilePermissions(getDataDirectory(), PosixFilePermissions.fromString("rwx------"));
@@ -342,7 +353,8 @@ public final class NodeIdentity implements AutoCloseable {
       retireId(LATER_GENERATION_SEEN);
     }
     return !retiring.get()
-        && ledger.recordProgress(sender, PeerLedger.NODE_SCOPE, report.progress());
+        && ledger.recordProgress(sender, PeerLedger.NODE_SCOPE, report.progress())
+ && requireNonNull(forkChecks).admitPeer(sender);
   }
 
   /**

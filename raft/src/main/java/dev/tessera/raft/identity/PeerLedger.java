@@ -41,12 +41,14 @@ public final class PeerLedger {
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
   private final Map<Key, Long> storedSeenAtGenerations = new HashMap<>();
   private final Set<Integer> forkedNodeIds = ConcurrentHashMap.newKeySet();
+  private final Set<List<Long>> acceptances = ConcurrentHashMap.newKeySet();
   private final LongSupplier ownGeneration;
 
   PeerLedger(List<Entry> stored, LongSupplier ownGeneration) {
     this.ownGeneration = ownGeneration;
     stored.forEach(entry -> entries.put(new Key(entry.node().id(), entry.scope()), entry));
     entries.forEach((key, entry) -> storedSeenAtGenerations.put(key, entry.seenAtGeneration()));
+    listAcceptedNodes().forEach(this::recordAcceptance);
   }
 
   /**
@@ -125,7 +127,32 @@ public final class PeerLedger {
               Observation observation = new Observation(progress.incarnation(), progress.current());
               return new Entry(node, scope, observation, ownGeneration.getAsLong());
             });
+    if (scope.equals(NODE_SCOPE)) {
+      recordAcceptance(result);
+    }
     return !progress.isRolledBackFrom(result.observation());
+  }
+
+  private void recordAcceptance(Entry entry) {
+    Position generation = entry.observation().position();
+    if (AcceptedGenerations.followsAcceptance(generation) && !entry.observation().equals(REVOKED)) {
+      acceptances.add(
+          List.of((long) entry.node().id(), AcceptedGenerations.getFirstAbandonedCount(generation)));
+    }
+  }
+
+  /** Returns the number of acceptances of other nodes' disks that this run knows. It only grows. */
+  int getAcceptanceCount() {
+    return acceptances.size();
+  }
+
+  /** Applies {@link #detectFork} to each of {@code acceptedNodes}. */
+  boolean detectAnyFork(List<Entry> acceptedNodes) {
+    boolean isForked = false;
+    for (Entry accepted : acceptedNodes) {
+      isForked |= detectFork(accepted.node().id(), accepted.observation().position());
+    }
+    return isForked;
   }
 
   /**

@@ -163,6 +163,36 @@ class LastContactTest {
   }
 
   @Test
+  void peerThatWasCutOffDuringAnAcceptanceRetiresWhileTheAcceptedNodeIsDown() throws IOException {
+    stopObservers();
+    copyDisk(restored);
+    long copiedGeneration = restored.identity.getGeneration();
+    group.writeKeys(10, 16);
+    waitUntil(() ->
+        absent.identity.getLedger().getObservation(restored.self.id(), "").position().sequence()
+            > copiedGeneration);
+    absent.isUnreachable = _ -> true;
+    restored.stop();
+    waitUntil(() -> !absent.isLeader());
+    restoreDisk(restored);
+    group.clearAcknowledgedKeys();
+    for (TestNode node : List.of(lagging, restored)) {
+      node.acceptsDisk = true;
+      node.isUnreachable = absent.address::equals;
+    }
+    restartWithoutAbsentNode();
+    group.writeKeys(10, 16);
+    restored.stop();
+
+    lagging.isUnreachable = _ -> false;
+    absent.isUnreachable = _ -> false;
+
+    waitUntil(() -> absent.identity.getRetirement().isDone());
+    group.restartNode(restored);
+    group.assertComplete(lagging);
+  }
+
+  @Test
   void operatorEndsTheWaitOfACurrentDisk() throws IOException {
     stopObservers();
     group.writeKeys(10, 16);

@@ -61,6 +61,9 @@ final class TestNode {
   /** Selects the outgoing append requests that fail. */
   volatile Predicate<AppendEntriesRequest> dropsAppend = _ -> false;
 
+  /** Selects the addresses to which calls fail, except for heartbeats. */
+  volatile Predicate<String> isUnreachable = _ -> false;
+
   List<String> coordinatorAddresses = List.of();
 
   /** Whether an operator accepts the disk at each start. */
@@ -231,6 +234,10 @@ final class TestNode {
     @Override
     public <Q, R> CompletableFuture<R> call(
         String peerAddress, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+      if (isUnreachable.test(peerAddress)) {
+        return CompletableFuture.failedFuture(
+            new RpcException(RpcException.Code.DISCONNECTED, "Injected failure"));
+      }
       return request instanceof Envelope envelope
               && envelope.payload().parseMessage() instanceof AppendEntriesRequest append
               && dropsAppend.test(append)
