@@ -115,9 +115,10 @@ class DeferredRevocationTest {
     assertRightsAreRevoked();
   }
 
-  @Test
-  void gatewayThatReachesNoCoordinatorHonorsALaterGrant() {
-    gatewayThatReachesNoCoordinatorStopsHonoringTheKey(false);
+  @ParameterizedTest(name = "replacesLeader={0}")
+  @ValueSource(booleans = {false, true})
+  void gatewayThatReachesNoCoordinatorHonorsALaterGrant(boolean replacesLeader) {
+    gatewayThatReachesNoCoordinatorStopsHonoringTheKey(replacesLeader);
     stoppedAddresses.forEach(this::restartNode);
     network.runFor(10_000);
 

@@ -51,10 +51,13 @@ final class StateCopyService {
   private CompletableFuture<PendingRevocations> readRevocations(StateVersion caller) {
     ClusterState state = published.getState();
     caller.checkSameCluster(state);
+    PendingRevocations pending = published.getPendingRevocations();
+    // A deferred revocation has no version yet, and is in the next state that is published.
+    long version = pending.version() == Long.MAX_VALUE ? state.version() + 1 : pending.version();
     return completedFuture(
         state.version() < caller.version()
             ? PendingRevocations.NONE
-            : published.getPendingRevocations());
+            : new PendingRevocations(version, pending.deletedKeyIds(), pending.narrowedKeys()));
   }
 
   private CompletableFuture<CommitMark> raiseMark(CommitMark mark) {
