@@ -2,6 +2,7 @@ package dev.tessera.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.CommitMark;
@@ -42,6 +43,8 @@ final class StateRecovery {
 
   /** Exceeds the membership changes of one volume in any lost history. */
   private static final int RESUME_MEMBERSHIP_GAP = 1 << 16;
+
+  private static final int RESUME_DELETION_ATTEMPT_GAP = 1_000_000;
 
   /**
    * One node's response.
@@ -252,10 +255,22 @@ final class StateRecovery {
       // A node that returns with a later, abandoned version must get a snapshot.
       return writer.advanceVersion(
           Math.max(state.version(), highestMark.version()) + RESUME_VERSION_GAP,
-          state.map().volumes().stream().map(StateRecovery::skipMembershipVersions).toList(),
+          Stream.concat(
+                  state.map().volumes().stream().map(StateRecovery::skipMembershipVersions),
+                  state.buckets().values().stream().map(StateRecovery::skipDeletionAttempts))
+              .toList(),
           !lossRecorded);
     }
     return completedFuture(false);
+  }
+
+  /** The groups may have closed the bucket in a lost attempt, and reopen it only in a later one. */
+  private static StateChange skipDeletionAttempts(Bucket bucket) {
+    return new StateChange.PutBucket(
+        bucket.withDeletion(
+            bucket.deletionAttempt() + RESUME_DELETION_ATTEMPT_GAP,
+            bucket.deleting(),
+            bucket.deletionDeadlineMillis()));
   }
 
   /** A replica rejects writes and repairs below the highest version that it has seen. */

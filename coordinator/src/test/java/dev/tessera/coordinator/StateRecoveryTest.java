@@ -134,6 +134,21 @@ class StateRecoveryTest {
   }
 
   @Test
+  void resumeSkipsTheDeletionAttemptsThatTheBackupMayLack() {
+    loseNewestCopies();
+
+    network.await(cluster.admin.restoreState(newSnapshot));
+    network.await(cluster.admin.resumeWithoutQuorum(true));
+
+    assertThat(network.await(cluster.admin.fetchState()).buckets().values())
+        .singleElement()
+        .satisfies(bucket -> {
+          assertThat(bucket.deletionAttempt()).isGreaterThan(1_000);
+          assertThat(bucket.deleting()).isFalse();
+        });
+  }
+
+  @Test
   void backupNeverReplacesANewerStateOrAnotherCluster() {
     restoreCoordinators();
     assertRecovered();

@@ -56,7 +56,8 @@ final class ForkChecks {
   /** Returns whether {@code peer} has passed the check, and otherwise starts it. */
   boolean admitPeer(NodeRef peer) {
     int acceptanceCount = ledger.getAcceptanceCount();
-    if (acceptanceCount == 0 || checkedCountsByNodeId.getOrDefault(peer.id(), 0) >= acceptanceCount) {
+    if (acceptanceCount == 0
+        || checkedCountsByNodeId.getOrDefault(peer.id(), 0) >= acceptanceCount) {
       return true;
     }
     if (pendingNodeIds.add(peer.id())) {

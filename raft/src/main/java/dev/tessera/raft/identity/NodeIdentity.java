@@ -354,7 +354,7 @@ public final class NodeIdentity implements AutoCloseable {
     }
     return !retiring.get()
         && ledger.recordProgress(sender, PeerLedger.NODE_SCOPE, report.progress())
- && requireNonNull(forkChecks).admitPeer(sender);
+        && requireNonNull(forkChecks).admitPeer(sender);
   }
 
   /**

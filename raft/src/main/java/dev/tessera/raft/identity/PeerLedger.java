@@ -137,7 +137,8 @@ public final class PeerLedger {
     Position generation = entry.observation().position();
     if (AcceptedGenerations.followsAcceptance(generation) && !entry.observation().equals(REVOKED)) {
       acceptances.add(
-          List.of((long) entry.node().id(), AcceptedGenerations.getFirstAbandonedCount(generation)));
+          List.of(
+              (long) entry.node().id(), AcceptedGenerations.getFirstAbandonedCount(generation)));
     }
   }
 
