@@ -376,6 +376,19 @@ class LostResponseTest extends GatewayFixture {
   }
 
   @Test
+  @ExpectedFailure("A gateway records a rejection only for an attempt number above 1")
+  void doesNotApplyADelayedAttemptWhoseRepetitionFoundNoSource() throws IOException {
+    String copy =
+        signFirstAttempt(0, "PUT", "/photos/key", "", "x-amz-copy-source", "/photos/source");
+    getOutcome(copy);
+    put("source", "first");
+    put("key", "later");
+
+    getOutcome(copy);
+    assertThat(getText("key")).isEqualTo("later");
+  }
+
+  @Test
   void createsOneUpload() throws IOException {
     String target = "/photos/key?uploads";
     String expectedBody = send(signFirstAttempt(0, "POST", target, "")).body();
