@@ -10,6 +10,6 @@
 | A write that was only held back spent a probe on each round. | It repeats its stamp, and probes after 0, 100, 400 and 1,200 ms. The ninth byte of the prefix is a fifth probe. |
 
 **Tests.** `WriteFenceTest` and `GroupWriterTest.needsAtMostFiveProbesWhileTheLeaderHoldsAWriteBack`. On real processes, 400 writers of one key got no 503 in 62,935 PUTs, the longest of which took 0.62 s.
-The batch deletions got none in 2,280 calls; f76dcc0 got 106 in 128, on a machine that was busier then. With 96 connections that each delete 1,000 keys on one gateway, 101 of 770 calls still got 503; that was not traced.
+The batch deletions got none in 2,280 calls; f76dcc0 got 106 in 128, on a machine that was busier then. With 96 connections that each delete 1,000 keys on one gateway, 101 of 770 calls still got 503; that had [another cause](queued-batch-deletions.md).
 
 **Cost.** The fence takes 1.7 MB instead of 0.5 MB for each group that a node leads.

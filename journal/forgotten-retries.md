@@ -11,4 +11,4 @@ The coordinators keep a name's former IDs as long. What [denied retries](denied-
 
 **Cost.** For 35 to 70 minutes after a bucket's name was reused, each SDK write to it takes one more commit for each former ID.
 
-**What remains.** To bound that cost, only a name's newest 8 former IDs outlast 70 s, and only while at most 10,000 names have any. A relay that trickles an attempt's body for longer than the retention also outlasts its retry.
+**What remains.** To bound that cost, only a name's newest 8 former IDs outlast 70 s, and only while at most 10,000 names have any; `BucketRegistryTest` has an expected failure. [Slow attempts](slow-attempts.md) were fixed later.

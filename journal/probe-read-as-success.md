@@ -45,4 +45,5 @@ The table above is of that fix. With the two bytes, and without the scheme, thos
 
 **Cost.** LWP has one probe and a same-origin page two, so they get 503 on a contended key: in the run above, over 99% of LWP's writes. A page's POST or DELETE on port 80 gets 503 whenever it needs a probe.
 
-**What remains.** The gateway recognizes these clients by their headers. LWP with both headers changed, or a client with the fallback that ignores CORS behind a TCP relay, would still accept a partial line; `ClientProbeTest` has an expected failure for the first. An HTTP proxy excludes that.
+**What remains.** The gateway recognizes these clients by their headers. A client with the fallback that ignores CORS behind a TCP relay would still accept a partial line; an HTTP proxy excludes that.
+[LWP with other headers](unrecognized-lwp.md) and [pages on port 80](pages-on-port-80.md) were fixed later.

@@ -1,14 +1,11 @@
-# The retry of a copy answers with wrong fields (open)
+# The retry of a copy answered with wrong fields
 
-## Symptom
-A model that tested the stored results of SDK calls saw a retried copy return the retry's time. A retried copy onto its own key named its own new
-version as the source.
+**Found by** a model that tested the stored results of SDK calls. A retried copy returned the retry's time, and a copy onto its own key named its new version as the source.
 
-## Cause
-The gateway builds those fields from what the retry has read, because the stored result lacks them.
+**Cause.** The gateway built those fields from what the retry had read, because the stored result lacked them.
 
-## Fix
-Not attempted yet.
+**Fix.** The row of the call stores them as `ResponseDetails`, and the group returns them to a retry.
 
-## Test
-`LostResponseTest.repeatsTheSourceVersionOfACopy` is expected to fail.
+**Tests.** `LostResponseTest.repeatsTheSourceVersionOfACopy` and `repeatsTheTimeOfACopy`.
+
+**Cost.** A larger row for each copy of an SDK, from wire version 3.

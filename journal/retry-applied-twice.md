@@ -18,4 +18,4 @@ Keeping the results in memory was not built: 40,000 writes a second are 84 milli
 
 **Cost.** Each write of an SDK reads one more row, and stores one for 35 minutes. The leader scans these rows every 2 minutes. The rows, `ExpireCalls` and `CALL_APPLIED` need wire version 3, so the bug remains until `upgrade finalize`.
 
-**What remains.** A bucket change is repeated if its first attempt has committed but not yet been recorded, as when its gateway dies in between. Closing that needs the call's ID in the coordinators' state. `LostResponseTest` has an expected failure for it.
+**Later fixes.** [Repeated attempt numbers](reused-invocation-id.md), and [a bucket change whose gateway fails before it is recorded](unrecorded-bucket-change.md).
