@@ -45,6 +45,18 @@ class MembershipTest {
   }
 
   @Test
+  void createsNoGroupOnTheFormerIdsOfEmptiedNodes() {
+    cluster.startCluster(4);
+    int groupCount = cluster.getStatus().map().groups().size();
+
+    cluster.startNode("storage2");
+    cluster.startNode("storage3");
+    network.runFor(10_000);
+
+    assertThat(cluster.getStatus().map().groups()).hasSize(groupCount);
+  }
+
+  @Test
   void dividesKeySpaceAmongAllExpectedStorageNodes() {
     cluster.expectedStorageCount = 6;
     ADDRESSES.forEach(cluster::startNode);

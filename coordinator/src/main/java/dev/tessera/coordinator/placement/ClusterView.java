@@ -126,9 +126,17 @@ public final class ClusterView {
         < REPLICA_COUNT;
   }
 
-  /** Returns whether every node that is believed to be running has reported to this leader. */
+  /**
+   * Returns whether every node that is believed to be running has reported to this leader, and no
+   * emptied storage node still counts as live under its former ID.
+   */
   public boolean isComplete() {
-    return nodes.values().stream().noneMatch(node -> node.health() == NodeHealth.UNKNOWN);
+    List<String> hostAddresses =
+        getNodes(ObservedNode::acceptsGroups).stream()
+            .map(node -> node.info().ref().address())
+            .toList();
+    return nodes.values().stream().noneMatch(node -> node.health() == NodeHealth.UNKNOWN)
+        && hostAddresses.stream().distinct().count() == hostAddresses.size();
   }
 
   /** Returns the report of the group's live leader. */
