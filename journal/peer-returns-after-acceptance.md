@@ -19,6 +19,9 @@ The acceptance is part of the generation (`AcceptedGenerations`): its high 32 bi
 stores it with the next report. A starting node reads these generations from each node that it asks, so it learns of the acceptance also while B is down, and normally before it opens a replica.
 B drops the messages of a node that last saw an abandoned run, and revokes it, for releases that do not retire by themselves.
 
+A model that tested this fix found that a peer which was only paused had read those generations before the acceptance. It led with its own log while B was down, and 20 to 30 writes were lost again.
+So a node that knows of an acceptance admits a Raft peer only after that peer has compared its history with it (`ForkChecks`). That drops the first messages of each peer in each run.
+
 | Rejected | Why |
 |---|---|
 | Revoke every awaited peer | Most accepted disks are current. Two peers that are only down would both rejoin empty, and their other groups would lose a majority. |
@@ -27,12 +30,14 @@ B drops the messages of a node that last saw an abandoned run, and revokes it, f
 
 ## What remains
 
-A peer that saw later writes but no later generation, because the copy is from the last second or two before that peer stopped, still rejects the accepted disk.
-`LastContactTest.keepsAnAcceptedCopyFromThePeersLastGeneration` is an expected failure. So the manual says to empty a lost peer's directory. A peer, witness or gateway that was only cut off must be stopped before the acceptance.
+A peer that saw later writes but no later generation, still rejects the accepted disk. The copy is then from the last second or two before that peer stopped,
+or from a run that was verified for only some groups and so counted only minor generations. The same model showed the latter on real processes: the groups answered 503.
+Counting any minor generation as abandoned would also empty peers of a current disk, possibly two of one group.
+`LastContactTest.keepsAnAcceptedCopyFromThePeersLastGeneration` is an expected failure. So the manual says to empty a lost peer's directory. A witness or gateway that was only cut off must be stopped before the acceptance.
 
 ## Tests
 
-`LastContactTest.peerThatReturnsAfterAnOldCopyWasAcceptedRejoinsEmpty`. `operatorEndsTheWaitOfACurrentDisk` shows that the peer of a current disk keeps its ID. On real processes, none of the 30 writes is lost, in both forms of the fault.
+`LastContactTest.peerThatReturnsAfterAnOldCopyWasAcceptedRejoinsEmpty` and `peerThatWasCutOffDuringAnAcceptanceRetiresWhileTheAcceptedNodeIsDown`. `operatorEndsTheWaitOfACurrentDisk` shows that the peer of a current disk keeps its ID. On real processes, none of the 30 writes is lost, in both forms of the fault.
 
 ## Cost
 

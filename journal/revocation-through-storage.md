@@ -23,4 +23,6 @@ and the bound of 10 s starts only at its success. `DeferredRevocationTest.gatewa
 
 ## Cost
 
-A procedure at wire version 3, and a second round trip for each renewal without coordinators. If a new leader had deferred the revocation, a gateway honors a later grant of the same right only once it reaches a coordinator.
+A procedure at wire version 3, and a second round trip for each renewal without coordinators.
+
+A model that tested the fix found that a deferred revocation, which has no version, outlived a later grant. A storage node now gives it the version after its own state's.
