@@ -37,6 +37,7 @@ final class ModeledBlobNode {
 
     int fenceVersion;
     List<Integer> peerIds = List.of();
+    List<Integer> targetIds = List.of();
 
     boolean needsReferenceCheck() {
       return !referencesChecked && !mergedPeerIds.containsAll(outgoingIds);
@@ -51,6 +52,9 @@ final class ModeledBlobNode {
   final Map<Integer, Replica> replicas = new TreeMap<>();
   boolean running = true;
   boolean servesBlobs = true;
+
+  /** Whether the node reports no free space, and copies no blob. */
+  boolean diskFull;
 
   ModeledBlobNode(int id, String address, String zone) {
     info =
@@ -88,6 +92,7 @@ final class ModeledBlobNode {
         replica.fenceVersion = Math.max(replica.fenceVersion, replica.version);
         replica.peerIds =
             volume.replicas().stream().map(NodeRef::id).filter(id -> id != getId()).toList();
+        replica.targetIds = volume.listTarget().stream().map(NodeRef::id).toList();
         replica.outgoingIds.clear();
         if (!volume.incomingIds().contains(getId())) {
           volume.listOutgoing().forEach(node -> replica.outgoingIds.add(node.id()));
@@ -113,13 +118,18 @@ final class ModeledBlobNode {
       if (!peer.running || source == null || source.fenceVersion > replica.version) {
         return;
       }
-      replica.corruptBlobIds.removeIf(source::hasIntactCopy);
+      if (!diskFull) {
+        replica.corruptBlobIds.removeIf(source::hasIntactCopy);
+      } else if (!replica.targetIds.contains(getId()) && replica.targetIds.contains(peer.getId())) {
+        // An outgoing replica without room discards the corrupt records that the target has.
+        replica.blobIds.removeIf(id -> source.hasIntactCopy(id) && replica.corruptBlobIds.remove(id));
+      }
       if (replica.unsyncedPeerIds.contains(peer.getId())) {
         source.fenceVersion = replica.version;
         replica.blobIds.addAll(
             source.blobIds.stream()
                 .filter(id -> source.hasIntactCopy(id) && !replica.blobIds.contains(id))
-                .limit(MAX_BLOBS_PER_PASS)
+                .limit(diskFull ? 0 : MAX_BLOBS_PER_PASS)
                 .toList());
         if (replica.blobIds.containsAll(source.blobIds)) {
           replica.unsyncedPeerIds.remove(peer.getId());
@@ -135,7 +145,8 @@ final class ModeledBlobNode {
     replicas.forEach((volumeId, replica) -> {
       if (replica.version > 0
           && replica.needsReferenceCheck()
-          && replica.unsyncedPeerIds.stream().noneMatch(id -> nodes.get(id).running)) {
+          && (diskFull
+              || replica.unsyncedPeerIds.stream().noneMatch(id -> nodes.get(id).running))) {
         volumeIdsByBlobId.forEach((blobId, blobVolumeId) -> {
           if (blobVolumeId.equals(volumeId) && replica.blobIds.add(blobId)) {
             replica.corruptBlobIds.add(blobId);
@@ -166,7 +177,7 @@ final class ModeledBlobNode {
                 lostCount));
       }
     });
-    return new BlobReport(CAPACITY_BYTES, CAPACITY_BYTES, 0, 0, 0, volumes);
+    return new BlobReport(CAPACITY_BYTES, diskFull ? 0 : CAPACITY_BYTES, 0, 0, 0, volumes);
   }
 
   boolean canRead(int volumeId, int blobId) {
