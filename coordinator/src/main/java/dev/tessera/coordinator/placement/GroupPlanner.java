@@ -52,6 +52,7 @@ final class GroupPlanner {
   List<GroupPlacement> planGroups(int groupsPerReplicaSet) {
     List.copyOf(groups.values()).forEach(this::replaceLeavingReplica);
     if (view.isComplete()) {
+      List.copyOf(groups.values()).forEach(this::replaceFullReplica);
       Cells cells = new Cells(hosts, groups.values());
       createGroups(
           cells, Math.min(MAX_GROUP_COUNT, groupsPerReplicaSet * cells.listCells().size()));
@@ -97,25 +98,11 @@ final class GroupPlanner {
   }
 
   private void replaceLeavingReplica(GroupPlacement group) {
-    GroupStatus status = view.findLeaderReport(group.id());
-    if (status == null) {
-      return;
-    }
-    boolean converged = isConverged(group);
     List<ObservedNode> replicas = view.getNodes(group.replicas());
     for (ObservedNode outgoing : replicas) {
       List<ObservedNode> others = NodePool.copyWithout(replicas, outgoing);
       if ((!outgoing.isLeaving() && NodePool.isInOtherZone(outgoing, others))
-          || !others.stream().allMatch(ObservedNode::isLive)) {
-        continue;
-      }
-      // Before the last change has finished, only its own destination may be exchanged.
-      boolean allowed =
-          converged
-              ? hasChangeCapacity(others)
-              : status.voters().containsAll(NodePool.toRefs(others))
-                  && !status.voters().contains(outgoing.info().ref());
-      if (!allowed) {
+          || !canReplace(group, outgoing, others)) {
         continue;
       }
       ObservedNode incoming =
@@ -129,6 +116,34 @@ final class GroupPlanner {
         return;
       }
     }
+  }
+
+  /** A group refuses writes while the disk of any of its replicas is full. */
+  private void replaceFullReplica(GroupPlacement group) {
+    List<ObservedNode> replicas = view.getNodes(group.replicas());
+    for (ObservedNode outgoing : replicas) {
+      List<ObservedNode> others = NodePool.copyWithout(replicas, outgoing);
+      if (outgoing.isLive() && outgoing.isFull() && canReplace(group, outgoing, others)) {
+        ObservedNode incoming =
+            pool.findLeastLoaded(node -> canJoin(node, outgoing, others) && hasRoom(node, group));
+        if (incoming != null) {
+          replaceReplica(group, outgoing, incoming);
+          return;
+        }
+      }
+    }
+  }
+
+  private boolean canReplace(GroupPlacement group, ObservedNode outgoing, List<ObservedNode> others) {
+    GroupStatus status = view.findLeaderReport(group.id());
+    if (status == null || !others.stream().allMatch(ObservedNode::isLive)) {
+      return false;
+    }
+    // Before the last change has finished, only its own destination may be exchanged.
+    return isConverged(group)
+        ? hasChangeCapacity(others)
+        : status.voters().containsAll(NodePool.toRefs(others))
+            && !status.voters().contains(outgoing.info().ref());
   }
 
   private void moveReplicaToCell(int groupId, List<NodeRef> cell) {
