@@ -75,8 +75,8 @@ final class VolumePlanner {
     for (VolumeView volume : view.getVolumes()) {
       volume.getTarget().forEach(node -> loads.merge(node.getId(), getWeight(volume), Double::sum));
       volume.getTarget().forEach(node -> counts.merge(node.getId(), 1.0, Double::sum));
-      // A move that waits for a lost blob or a reference check must not delay other repairs.
-      if (volume.hasOutgoing() && !volume.isTargetSynced() && volume.getLostBlobCount() == 0) {
+      // A move that waits for a lost blob, a reference check or space must not delay others.
+      if (volume.hasOutgoing() && volume.isCopying() && volume.getLostBlobCount() == 0) {
         countCopy(volume, volume.getMembers());
       }
     }
@@ -135,6 +135,7 @@ final class VolumePlanner {
     for (ObservedNode node : volume.getTarget()) {
       if (!node.isLeaving()
           && !volume.isFullDestination(node)
+          && !volume.isFullAndIncomplete(node)
           && NodePool.isInOtherZone(node, kept)) {
         kept.add(node);
       }
@@ -166,8 +167,10 @@ final class VolumePlanner {
       target.add(incoming);
     }
     if (target.size() > keptCount) {
-      // Replicas for which there is no substitute stay in the target.
-      for (ObservedNode node : volume.getTarget()) {
+      // Replicas for which there is no substitute stay in the target, leaving ones last.
+      List<ObservedNode> previous = new ArrayList<>(volume.getTarget());
+      previous.sort(Comparator.comparing(ObservedNode::isLeaving));
+      for (ObservedNode node : previous) {
         if (target.size() < ClusterView.REPLICA_COUNT && NodePool.isInOtherZone(node, target)) {
           target.add(node);
         }

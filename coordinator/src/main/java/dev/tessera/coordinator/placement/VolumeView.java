@@ -67,15 +67,23 @@ final class VolumeView {
 
   /** Returns whether each target replica is live, and has merged every reachable member's index. */
   boolean isTargetSynced() {
-    for (int index = getOutgoingCount(); index < reports.length; index++) {
-      VolumeReport report = reports[index];
-      if (report == null || report.membershipVersion() != volume.membershipVersion()) {
+    return IntStream.range(getOutgoingCount(), reports.length).allMatch(this::isSynced);
+  }
+
+  /** Returns whether a target replica is not synced, other than for lack of space. */
+  boolean isCopying() {
+    return IntStream.range(getOutgoingCount(), reports.length)
+        .anyMatch(index -> !isSynced(index) && !isFullAndIncomplete(members.get(index)));
+  }
+
+  private boolean isSynced(int memberIndex) {
+    VolumeReport report = reports[memberIndex];
+    if (report == null || report.membershipVersion() != volume.membershipVersion()) {
+      return false;
+    }
+    for (int peerId : report.unsyncedPeers()) {
+      if (getOutgoing().stream().noneMatch(node -> node.getId() == peerId && !node.isLive())) {
         return false;
-      }
-      for (int peerId : report.unsyncedPeers()) {
-        if (getOutgoing().stream().noneMatch(node -> node.getId() == peerId && !node.isLive())) {
-          return false;
-        }
       }
     }
     return true;
@@ -168,6 +176,19 @@ final class VolumeView {
         && hasOutgoing()
         && node.getId() == members.getLast().getId()
         && !isTargetComplete();
+  }
+
+  /**
+   * Returns whether the member {@code node} is full, and lacks blobs that a live replica may have.
+   * Every membership change makes peers unsynced, so those count only if {@code node} holds less.
+   */
+  boolean isFullAndIncomplete(ObservedNode node) {
+    VolumeReport report = node.isFull() ? reports[members.indexOf(node)] : null;
+    return report != null
+        && (report.corruptCount() > report.lostCount()
+            || (report.liveBytes() < liveBytes
+                && members.stream()
+                    .anyMatch(peer -> peer.isLive() && report.unsyncedPeers().contains(peer.getId()))));
   }
 
   long getBytesToCopy() {
