@@ -50,6 +50,8 @@ final class FakeS3 implements AutoCloseable {
     NON_MONOTONIC_READ,
     LIST_OMISSION,
     LIST_DUPLICATE,
+    LIST_WRONG_END_TAG,
+    LIST_WITHOUT_ROOT_END_TAG,
     /** Permitted by S3, but of no use to a client. */
     EMPTY_TRUNCATED_LIST,
     CORRUPT_BODY,
@@ -331,7 +333,8 @@ final class FakeS3 implements AutoCloseable {
           entry,
           shouldInject(Defect.LIST_OMISSION) ? 0 : shouldInject(Defect.LIST_DUPLICATE) ? 2 : 1);
     }
-    return Reply.of(200, xml + "</ListBucketResult>");
+    String body = xml + (shouldInject(Defect.LIST_WITHOUT_ROOT_END_TAG) ? "" : "</ListBucketResult>");
+    return Reply.of(200, shouldInject(Defect.LIST_WRONG_END_TAG) ? body.replace("</Key>", "</Kez>") : body);
   }
 
   private Reply executePost(String key, Map<String, String> query, String xml) {

@@ -25,6 +25,7 @@ final class FakeVersions {
     REMOVED_VERSION_LISTED,
     LIST_OMISSION,
     LIST_DUPLICATE,
+    LIST_WRONG_END_TAG,
     LIST_OLDEST_FIRST,
     LIST_WRONG_LATEST,
     LIST_WRONG_SIZE,
@@ -145,7 +146,7 @@ final class FakeVersions {
           formatEntry(version),
           shouldInject(Defect.LIST_OMISSION) ? 0 : shouldInject(Defect.LIST_DUPLICATE) ? 2 : 1);
     }
-    return Reply.of(200, "<ListVersionsResult>" + xml + "</ListVersionsResult>");
+    return Reply.of(200, "<ListVersionsResult>" + xml + (shouldInject(Defect.LIST_WRONG_END_TAG) ? "</ListBucketResult>" : "</ListVersionsResult>"));
   }
 
   private String formatEntry(Version version) {

@@ -1,5 +1,6 @@
 package dev.tessera.loadtest.workload;
 
+import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.check.Checker;
 import dev.tessera.loadtest.check.ListedVersion;
 import dev.tessera.loadtest.client.ByteText;
@@ -18,9 +19,18 @@ final class ListCursor {
   private int etagStart;
   private int sizeStart;
 
-  ListCursor(DataSet dataSet, ByteText xml) {
+  private ListCursor(DataSet dataSet, ByteText xml) {
     this.dataSet = dataSet;
     this.xml = xml;
+  }
+
+  /** Returns a cursor, and reports an anomaly of {@code firstKey} if {@code xml} is malformed. */
+  static ListCursor openListing(DataSet dataSet, ByteText xml, int firstKey) {
+    if (!XmlTags.isBalanced(xml)) {
+      dataSet.checker.reportAnomaly(
+          Anomaly.INVALID_RESPONSE, firstKey, "LIST response has an unbalanced XML tag");
+    }
+    return new ListCursor(dataSet, xml);
   }
 
   /** Moves to the next entry, and returns whether there is one. */

@@ -52,7 +52,7 @@ final class ListRequest implements Request {
       return false;
     }
     int nextKey = firstKey;
-    for (ListCursor cursor = new ListCursor(dataSet, response.getBodyView());
+    for (ListCursor cursor = ListCursor.openListing(dataSet, response.getBodyView(), firstKey);
         cursor.moveToNextEntry(); ) {
       int key = cursor.parseKey();
       if (key < nextKey || key >= prefixEndKey || ++entryCount > pageSize) {

@@ -60,7 +60,7 @@ public final class RecursiveListSource implements RequestSource {
         return false;
       }
       continuationToken = null;
-      for (ListCursor cursor = new ListCursor(dataSet, response.getBodyView());
+      for (ListCursor cursor = ListCursor.openListing(dataSet, response.getBodyView(), 0);
           cursor.moveToNextEntry();
           entryCount++) {
         int key = cursor.parseKey();

@@ -73,7 +73,7 @@ final class VersionListRequest implements Request {
     }
     int key = start.key;
     List<ListedVersion> entries = new ArrayList<>();
-    for (ListCursor cursor = new ListCursor(dataSet, response.getBodyView());
+    for (ListCursor cursor = ListCursor.openListing(dataSet, response.getBodyView(), start.key);
         cursor.moveToNextVersion(); ) {
       int entryKey = cursor.parseKey();
       if (entryKey < key || entryKey >= prefixEndKey || ++entryCount > pageSize) {
