@@ -57,7 +57,12 @@ class FullReplicaTest {
   void keepsFailedNodeThatHasTheLastIntactCopy() {
     ModeledBlobCluster cluster = createClusterWithFullNode(1, Defect.CORRUPT_RECORD);
     cluster.readsBlobs = false;
-    cluster.nodes.get(3).replicas.values().forEach(replica -> replica.blobIds.remove(getLastBlobId(replica)));
+    cluster
+        .nodes
+        .get(3)
+        .replicas
+        .values()
+        .forEach(replica -> replica.blobIds.remove(getLastBlobId(replica)));
     cluster.nodes.get(1).kill();
     cluster.addNode("host4", "zone4");
     cluster.addNode("host5", "zone5");

@@ -122,7 +122,8 @@ final class ModeledBlobNode {
         replica.corruptBlobIds.removeIf(source::hasIntactCopy);
       } else if (!replica.targetIds.contains(getId()) && replica.targetIds.contains(peer.getId())) {
         // An outgoing replica without room discards the corrupt records that the target has.
-        replica.blobIds.removeIf(id -> source.hasIntactCopy(id) && replica.corruptBlobIds.remove(id));
+        replica.blobIds.removeIf(
+            id -> source.hasIntactCopy(id) && replica.corruptBlobIds.remove(id));
       }
       if (replica.unsyncedPeerIds.contains(peer.getId())) {
         source.fenceVersion = replica.version;

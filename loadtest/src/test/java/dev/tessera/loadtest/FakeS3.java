@@ -333,8 +333,10 @@ final class FakeS3 implements AutoCloseable {
           entry,
           shouldInject(Defect.LIST_OMISSION) ? 0 : shouldInject(Defect.LIST_DUPLICATE) ? 2 : 1);
     }
-    String body = xml + (shouldInject(Defect.LIST_WITHOUT_ROOT_END_TAG) ? "" : "</ListBucketResult>");
-    return Reply.of(200, shouldInject(Defect.LIST_WRONG_END_TAG) ? body.replace("</Key>", "</Kez>") : body);
+    String body =
+        xml + (shouldInject(Defect.LIST_WITHOUT_ROOT_END_TAG) ? "" : "</ListBucketResult>");
+    return Reply.of(
+        200, shouldInject(Defect.LIST_WRONG_END_TAG) ? body.replace("</Key>", "</Kez>") : body);
   }
 
   private Reply executePost(String key, Map<String, String> query, String xml) {

@@ -146,7 +146,13 @@ final class FakeVersions {
           formatEntry(version),
           shouldInject(Defect.LIST_OMISSION) ? 0 : shouldInject(Defect.LIST_DUPLICATE) ? 2 : 1);
     }
-    return Reply.of(200, "<ListVersionsResult>" + xml + (shouldInject(Defect.LIST_WRONG_END_TAG) ? "</ListBucketResult>" : "</ListVersionsResult>"));
+    return Reply.of(
+        200,
+        "<ListVersionsResult>"
+            + xml
+            + (shouldInject(Defect.LIST_WRONG_END_TAG)
+                ? "</ListBucketResult>"
+                : "</ListVersionsResult>"));
   }
 
   private String formatEntry(Version version) {

@@ -134,7 +134,8 @@ final class GroupPlanner {
     }
   }
 
-  private boolean canReplace(GroupPlacement group, ObservedNode outgoing, List<ObservedNode> others) {
+  private boolean canReplace(
+      GroupPlacement group, ObservedNode outgoing, List<ObservedNode> others) {
     GroupStatus status = view.findLeaderReport(group.id());
     if (status == null || !others.stream().allMatch(ObservedNode::isLive)) {
       return false;

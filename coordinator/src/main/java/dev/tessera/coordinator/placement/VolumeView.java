@@ -188,7 +188,8 @@ final class VolumeView {
         && (report.corruptCount() > report.lostCount()
             || (report.liveBytes() < liveBytes
                 && members.stream()
-                    .anyMatch(peer -> peer.isLive() && report.unsyncedPeers().contains(peer.getId()))));
+                    .anyMatch(
+                        peer -> peer.isLive() && report.unsyncedPeers().contains(peer.getId()))));
   }
 
   long getBytesToCopy() {
