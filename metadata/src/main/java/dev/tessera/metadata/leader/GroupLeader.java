@@ -201,10 +201,15 @@ public final class GroupLeader {
     long clockMillis = term.readGroupClock();
     boolean allowsVersion3 =
         term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);
-    return clockMillis - term.getState().clockMillis() > TICK_PERIOD_MILLIS * 3 / 2
-        ? term.propose(
-            new GroupCommand.Tick(
-                clockMillis, allowsVersion3 ? term.getWallClock().getMinMillis() : 0))
+    long dateLimitMillis = allowsVersion3 ? term.getWallClock().getDateLimitMillis() : 0;
+    // Batches raise the date limit only to the majority's time, which a slow clock can stop.
+    boolean isDateLimitBehind =
+        dateLimitMillis
+            > Math.max(term.getState().dateLimitMillis(), term.getWallClock().getMinMillis())
+                + TICK_PERIOD_MILLIS;
+    return isDateLimitBehind
+            || clockMillis - term.getState().clockMillis() > TICK_PERIOD_MILLIS * 3 / 2
+        ? term.propose(new GroupCommand.Tick(clockMillis, dateLimitMillis))
         : completedFuture(Empty.INSTANCE);
   }
 

@@ -38,7 +38,7 @@ public final class LeaderTerm {
   private final NodeContext node;
   private final ReplicatedLog<ApplyResult> log;
   private final GroupStateMachine stateMachine;
-  private final MajorityClock wallClock = new MajorityClock(this);
+  private final MajorityClock wallClock;
   private boolean active = true;
   private long groupClockMillis;
   private long localClockMillis;
@@ -56,6 +56,7 @@ public final class LeaderTerm {
     this.stateMachine = stateMachine;
     this.groupClockMillis = stateMachine.getState().clockMillis();
     this.localClockMillis = node.scheduler().getMillis();
+    this.wallClock = new MajorityClock(this);
   }
 
   int getGroupId() {

@@ -31,8 +31,22 @@ final class MajorityClock {
   /** The start of the last poll whose readings agreed, on the scheduler's clock. */
   private long agreedPollMillis = Long.MIN_VALUE;
 
+  /** The last agreed time, or the date limit at the term's start, minus the scheduler's clock. */
+  private long dateLimitOffsetMillis;
+
   MajorityClock(LeaderTerm term) {
     this.term = term;
+    this.dateLimitOffsetMillis = term.getState().dateLimitMillis() - term.getMillis();
+  }
+
+  /**
+   * Returns the time for the group's date limit. While no majority agrees, the monotonic clock
+   * continues it, as it continues the time with which gateways date writes.
+   */
+  long getDateLimitMillis() {
+    return isAgreed()
+        ? getMinMillis()
+        : Math.max(getMinMillis(), term.getMillis() + dateLimitOffsetMillis);
   }
 
   /**
@@ -100,6 +114,7 @@ final class MajorityClock {
     boolean agreed = notAheadCount > replicaCount / 2;
     if (agreed) {
       agreedPollMillis = pollMillis;
+      dateLimitOffsetMillis = reachedMillis - term.getMillis();
     }
     if (agreed || reachedMillis > majorityMillis) {
       majorityMillis = reachedMillis;

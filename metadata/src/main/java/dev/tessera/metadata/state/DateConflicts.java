@@ -66,16 +66,24 @@ final class DateConflicts {
     // The versions between an uncovered one and the removed one may have been removed before.
     boolean uncovers = mutation instanceof Mutation.DeleteVersion;
     if (before != null) {
-      return !uncovers && before.summary().etag().equals(after.summary().etag())
+      // A new null version also succeeds a noncurrent one, whose content may differ. The date range
+      // of the current object covers that version's.
+      boolean mayReplaceOtherVersion =
+          after.getVersion().id().isNull() && !before.getVersion().id().isNull();
+      return !uncovers
+              && !mayReplaceOtherVersion
+              && before.summary().etag().equals(after.summary().etag())
           ? before.replacedMillis()
           : before.getDateRange().selectMillis(dateLimitMillis);
     }
     long baseMillis = uncovers ? dateLimitMillis : 0;
     DateRange deletedDates = calls.findDeletedDates(mutation.key());
-    // A date that is far ahead stems from wrong clocks, and a deletion is the way to drop it.
+    // A date that is far ahead stems from wrong clocks, and a write after a deletion drops it. An
+    // uncovered version has no current time to compare it with, and the date limit may be behind.
     return deletedDates == null
-            || deletedDates.minMillis()
-                > Math.max(dateLimitMillis, after.summary().lastModifiedMillis()) + RECENT_MILLIS
+            || (!uncovers
+                && deletedDates.minMillis()
+                    > Math.max(dateLimitMillis, after.summary().lastModifiedMillis()) + RECENT_MILLIS)
         ? baseMillis
         : Math.max(baseMillis, deletedDates.selectMillis(dateLimitMillis));
   }

@@ -5,6 +5,7 @@ import static dev.tessera.metadata.state.TestGroup.createObject;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.ObjectRowCache;
 import dev.tessera.metadata.state.ReadLimits;
 import dev.tessera.metadata.state.TestGroup;
@@ -93,6 +94,28 @@ class LifecycleLeaderTest implements RpcClient {
     scheduler.advanceClock(20_000);
     assertThat(group.listVersions()).containsExactly("marker", "etag");
     assertThat(batchTimes).allMatch(millis -> millis >= START_MILLIS);
+  }
+
+  @Test
+  void continuesTheDateLimitWhileNoTwoClocksAgree() {
+    scheduler.advanceClock(5_000);
+    downAddresses.add("third");
+    scheduler.advanceClock(60_000);
+
+    long nowMillis = readWallClock("second");
+    assertThat(term.getWallClock().getMinMillis()).isLessThan(nowMillis - 50_000);
+    assertThat(term.getWallClock().getDateLimitMillis()).isBetween(nowMillis - 500, nowMillis);
+  }
+
+  @Test
+  void continuesTheDateLimitOfTheLogInANewTerm() {
+    downAddresses.add("third");
+    group.apply(new GroupCommand.Tick(0, START_MILLIS));
+    LeaderTerm nextTerm = new LeaderTerm(1, 2, term.getNode(), null, group.getMachine());
+    nextTerm.getWallClock().pollReplicas();
+    scheduler.advanceClock(60_000);
+
+    assertThat(nextTerm.getWallClock().getDateLimitMillis()).isEqualTo(START_MILLIS + 60_000);
   }
 
   @Test
