@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
 import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
 import dev.tessera.protocol.cluster.Command;
+import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.protocol.cluster.NodeHealth;
@@ -100,7 +101,10 @@ class DecommissionTest {
     rebuildCoordinatorsAfter(
         new Command.RestartGroups(List.of(new Command.RestartGroups.Request(group.id(), restart))));
 
-    assertThat(cluster.getStatus().map().groups().getFirst().restart()).isEqualTo(restart);
+    ClusterMap map = cluster.getStatus().map();
+    assertThat(map.findLastRestartMillis()).isPositive();
+    assertThat(map.groups().getFirst().restart())
+        .isEqualTo(restart.withDecisionMillis(map.findLastRestartMillis()));
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.s3.Timestamps;
 import java.io.IOException;
 import java.time.Instant;
@@ -175,6 +176,94 @@ class DateConditionTest extends GatewayFixture {
     metadata.applyTick(SECOND_MILLIS);
     assertThat(readOffsetMillis()).isNegative();
     assertThat(readWithDate(readOffsetMillis())).isEqualTo(UNMODIFIED);
+  }
+
+  @Test
+  void distrustsTheDateOfARemovedVersionWhileTheDateLimitIsBehind() throws IOException {
+    enableVersioning();
+    putAt(first, 0);
+    String secondId = putAt(second, 100_000);
+    deleteAt(102_000);
+    String markerId =
+        s3.listObjectVersions(request -> request.bucket(BUCKET))
+            .deleteMarkers()
+            .getFirst()
+            .versionId();
+    for (String id : List.of(secondId, markerId)) {
+      s3.deleteObject(request -> request.bucket(BUCKET).key("key").versionId(id));
+    }
+
+    assertThat(readWithDate(100_000)).isEqualTo(MODIFIED);
+  }
+
+  @Test
+  void distrustsTheDateOfAReplacedNoncurrentNullVersion() throws IOException {
+    String nullTarget = "/photos/key?versionId=null";
+    putAt(second, 100);
+    putAt(first, 200);
+    enableVersioning();
+    putAt(second, 300);
+    s3.putBucketVersioning(request ->
+        request.bucket(BUCKET).versioningConfiguration(versioning -> versioning.status("Suspended")));
+    metadata.applyTick(SECOND_MILLIS + 1_800);
+    assertThat(readWithDate(nullTarget, 1_000)).isEqualTo(UNMODIFIED);
+
+    putAt(second, 1_900);
+
+    assertThat(readWithDate(nullTarget, 1_000)).isEqualTo(MODIFIED);
+  }
+
+  @Test
+  void distrustsADateThatAWriteLostInAGroupRestartMayHaveHad() throws IOException {
+    putAt(first, 100);
+    metadata.lastRestartMillis = SECOND_MILLIS + 20_500;
+
+    assertThat(readWithDate(1_000)).isEqualTo(MODIFIED);
+    assertThat(readWithDate(20_000)).isEqualTo(MODIFIED);
+    assertThat(readWithDate(0)).isEqualTo(UNMODIFIED);
+    // If-Range needs the exact date.
+    assertThat(readWithDate(21_000)).isEqualTo("304 200 200");
+  }
+
+  @Test
+  @ExpectedFailure("The surviving object has the same date, and no record of the lost write")
+  void distrustsTheDateOfAWriteLostInTheSecondOfTheSurvivingOne() throws IOException {
+    // A write of other content at offset 900 was read, and then lost.
+    putAt(first, 100);
+    metadata.lastRestartMillis = SECOND_MILLIS + 20_500;
+
+    assertThat(readWithDate(0)).isEqualTo(MODIFIED);
+  }
+
+  @Test
+  @ExpectedFailure("A deletion keeps only the dates of the last minute")
+  void distrustsTheDateOfADeletedObjectAfterTheClocksAreSetBack() throws IOException {
+    putAt(first, 0);
+    metadata.clockOffsetMillis = SECOND_MILLIS + 120_000 - System.currentTimeMillis();
+    deleteAt(120_000);
+    metadata.clockOffsetMillis -= 120_000;
+    putAt(second, 500);
+
+    assertThat(readWithDate(0)).isEqualTo(MODIFIED);
+  }
+
+  @Test
+  @ExpectedFailure("The time of a bucket's creation is that of the coordinator's clock")
+  void distrustsADateOfADeletedBucketIfTheCoordinatorClockIsSlow() throws IOException {
+    s3.deleteObject(request -> request.bucket(BUCKET).key("a"));
+    s3.deleteObject(request -> request.bucket(BUCKET).key("b"));
+    s3.deleteBucket(request -> request.bucket(BUCKET));
+    s3.createBucket(request -> request.bucket(BUCKET));
+    long createdMillis = System.currentTimeMillis() - 10_000;
+    registry.current.compute(
+        BUCKET,
+        (name, bucket) -> new Bucket(name, bucket.id(), createdMillis, 0, false, List.of(), 0));
+    registry.fetchBucket(BUCKET).join();
+    put("key", "BBBB");
+    Instant writeTime =
+        s3.listObjectsV2(request -> request.bucket(BUCKET)).contents().getFirst().lastModified();
+
+    assertThat(readWithDate(writeTime.toEpochMilli() - SECOND_MILLIS)).isEqualTo(MODIFIED);
   }
 
   @Test

@@ -76,6 +76,7 @@ final class FakeMetadata {
   volatile int wireVersion = WireVersions.VERSION_3;
   volatile boolean deadlinesExpired;
   volatile long localClockMillis;
+  volatile long lastRestartMillis;
   volatile boolean hasGroupPerBucket;
   volatile RuntimeException failure;
   volatile Runnable afterNextRead;
@@ -154,6 +155,11 @@ final class FakeMetadata {
       @Override
       public OptionalLong correctTime(long localMillis) {
         return clocksAgree ? OptionalLong.of(localMillis) : OptionalLong.empty();
+      }
+
+      @Override
+      public long getLastRestartMillis() {
+        return lastRestartMillis;
       }
 
       @Override

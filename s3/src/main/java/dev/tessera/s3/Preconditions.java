@@ -1,6 +1,7 @@
 package dev.tessera.s3;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The four conditional headers of a read, evaluated in the order of RFC 9110. */
@@ -35,16 +36,19 @@ public record Preconditions(
     return date;
   }
 
-  /** Returns false if the client's copy is current. Throws if a required match fails. */
-  public boolean checkModified(String etag, long lastModifiedMillis) {
-    long modifiedSeconds = Math.floorDiv(lastModifiedMillis, 1000);
+  /**
+   * Returns false if the client's copy is current. Throws if a required match fails.
+   *
+   * @param lossMillis supplies the time up to which later writes of the object may have been lost
+   */
+  public boolean checkModified(String etag, long lastModifiedMillis, LongSupplier lossMillis) {
     if (ifMatch != null) {
       if (!containsTag(ifMatch, etag, false)) {
         throw createFailure();
       }
     } else if (ifUnmodifiedSince != null) {
       long limit = Timestamps.parseHttpSeconds(ifUnmodifiedSince);
-      if (limit != Timestamps.INVALID && modifiedSeconds > limit) {
+      if (limit != Timestamps.INVALID && isModifiedSince(limit, lastModifiedMillis, lossMillis)) {
         throw createFailure();
       }
     }
@@ -52,7 +56,15 @@ public record Preconditions(
       return !containsTag(ifNoneMatch, etag, true);
     }
     return ifModifiedSince == null
-        || modifiedSeconds > Timestamps.parseHttpSeconds(ifModifiedSince);
+        || isModifiedSince(Timestamps.parseHttpSeconds(ifModifiedSince), lastModifiedMillis, lossMillis);
+  }
+
+  /** A date between the object's and {@code lossMillis} may be that of a lost write. */
+  private static boolean isModifiedSince(
+      long dateSeconds, long lastModifiedMillis, LongSupplier lossMillis) {
+    long modifiedSeconds = Math.floorDiv(lastModifiedMillis, 1000);
+    return dateSeconds < modifiedSeconds
+        || (dateSeconds > modifiedSeconds && dateSeconds <= lossMillis.getAsLong() / 1000);
   }
 
   public static S3Exception createFailure() {

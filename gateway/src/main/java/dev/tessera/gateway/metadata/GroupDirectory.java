@@ -124,6 +124,10 @@ public final class GroupDirectory {
     return dateLimits;
   }
 
+  long getLastRestartMillis() {
+    return clusterMap.get().findLastRestartMillis();
+  }
+
   StorageClocks getWallClocks() {
     return wallClocks;
   }

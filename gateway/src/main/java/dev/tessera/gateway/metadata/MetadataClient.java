@@ -90,6 +90,9 @@ public interface MetadataClient {
   /** Returns the limits for the dates of the objects that reads return if they start afterwards. */
   DateLimits getDateLimits();
 
+  /** Returns the time up to which a group restart may have lost writes, or 0. */
+  long getLastRestartMillis();
+
   /**
    * Fixes a write's deadline. Call it as soon as the request's last byte has been read, and once.
    */

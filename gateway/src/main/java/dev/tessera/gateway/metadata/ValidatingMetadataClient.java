@@ -58,6 +58,11 @@ public final class ValidatingMetadataClient implements MetadataClient {
   }
 
   @Override
+  public long getLastRestartMillis() {
+    return directory.getLastRestartMillis();
+  }
+
+  @Override
   public WriteDeadline createDeadline() {
     return directory.getClocks();
   }

@@ -154,9 +154,7 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
                                     "The source of a copy must not be a delete marker.")
                                 : failure))
                     .thenCompose(object -> {
-                      ObjectSummary summary = object.summary();
-                      if (!Preconditions.ofCopySource(request.head)
-                          .checkModified(summary.etag(), object.getChangedMillis())) {
+                      if (!store.objects().checkModified(Preconditions.ofCopySource(request.head), object)) {
                         throw Preconditions.createFailure();
                       }
                       // The response must not keep the blob references of the whole source.

@@ -7,6 +7,7 @@ import dev.tessera.gateway.metadata.VersionClient;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.VersionId;
+import dev.tessera.s3.Preconditions;
 import dev.tessera.s3.S3Request;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Optional;
@@ -45,6 +46,12 @@ record ObjectLookup(MetadataClient metadata, BucketResolver buckets, Admission a
           return read.thenApply(
               found -> selectDate(VersionHeaders.requireObject(found, id), key, limits));
         });
+  }
+
+  /** Returns false if the client's copy of {@code object} is current. Throws if a match fails. */
+  boolean checkModified(Preconditions preconditions, ObjectRecord object) {
+    return preconditions.checkModified(
+        object.summary().etag(), object.getChangedMillis(), metadata::getLastRestartMillis);
   }
 
   private static ObjectRecord selectDate(ObjectRecord object, ObjectKey key, DateLimits limits) {
