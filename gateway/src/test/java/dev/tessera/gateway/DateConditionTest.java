@@ -159,15 +159,8 @@ class DateConditionTest extends GatewayFixture {
 
   @Test
   void distrustsADateThatAnObjectOfADeletedBucketMayHaveHad() throws IOException {
-    s3.deleteObject(request -> request.bucket(BUCKET).key("a"));
-    s3.deleteObject(request -> request.bucket(BUCKET).key("b"));
-    s3.deleteBucket(request -> request.bucket(BUCKET));
-    s3.createBucket(request -> request.bucket(BUCKET));
     // The coordinator's clock is ahead, so the write is in the second of the creation.
-    registry.current.compute(
-        BUCKET,
-        (name, bucket) -> new Bucket(name, bucket.id(), SECOND_MILLIS, 0, false, List.of(), 0));
-    registry.fetchBucket(BUCKET).join();
+    recreateBucket(SECOND_MILLIS);
     put("key", "BBBB");
     Instant writeTime =
         s3.listObjectsV2(request -> request.bucket(BUCKET)).contents().getFirst().lastModified();
@@ -176,6 +169,16 @@ class DateConditionTest extends GatewayFixture {
     metadata.applyTick(SECOND_MILLIS);
     assertThat(readOffsetMillis()).isNegative();
     assertThat(readWithDate(readOffsetMillis())).isEqualTo(UNMODIFIED);
+  }
+
+  @Test
+  void allowsForTheClockErrorsOfTwoGatewaysInARecreatedBucket() {
+    recreateBucket(SECOND_MILLIS);
+    put("key", "BBBB");
+    ObjectRecord object = metadata.objects.firstEntry().getValue();
+
+    assertThat(object.replacedMillis())
+        .isGreaterThanOrEqualTo(object.summary().lastModifiedMillis() + 1_000);
   }
 
   @Test
@@ -204,7 +207,9 @@ class DateConditionTest extends GatewayFixture {
     enableVersioning();
     putAt(second, 300);
     s3.putBucketVersioning(request ->
-        request.bucket(BUCKET).versioningConfiguration(versioning -> versioning.status("Suspended")));
+        request
+            .bucket(BUCKET)
+            .versioningConfiguration(versioning -> versioning.status("Suspended")));
     metadata.applyTick(SECOND_MILLIS + 1_800);
     assertThat(readWithDate(nullTarget, 1_000)).isEqualTo(UNMODIFIED);
 
@@ -241,7 +246,7 @@ class DateConditionTest extends GatewayFixture {
     putAt(first, 0);
     metadata.clockOffsetMillis = SECOND_MILLIS + 120_000 - System.currentTimeMillis();
     deleteAt(120_000);
-    metadata.clockOffsetMillis -= 120_000;
+    metadata.clockOffsetMillis = SECOND_MILLIS - System.currentTimeMillis();
     putAt(second, 500);
 
     assertThat(readWithDate(0)).isEqualTo(MODIFIED);
@@ -250,15 +255,7 @@ class DateConditionTest extends GatewayFixture {
   @Test
   @ExpectedFailure("The time of a bucket's creation is that of the coordinator's clock")
   void distrustsADateOfADeletedBucketIfTheCoordinatorClockIsSlow() throws IOException {
-    s3.deleteObject(request -> request.bucket(BUCKET).key("a"));
-    s3.deleteObject(request -> request.bucket(BUCKET).key("b"));
-    s3.deleteBucket(request -> request.bucket(BUCKET));
-    s3.createBucket(request -> request.bucket(BUCKET));
-    long createdMillis = System.currentTimeMillis() - 10_000;
-    registry.current.compute(
-        BUCKET,
-        (name, bucket) -> new Bucket(name, bucket.id(), createdMillis, 0, false, List.of(), 0));
-    registry.fetchBucket(BUCKET).join();
+    recreateBucket(System.currentTimeMillis() - 10_000);
     put("key", "BBBB");
     Instant writeTime =
         s3.listObjectsV2(request -> request.bucket(BUCKET)).contents().getFirst().lastModified();
@@ -278,6 +275,17 @@ class DateConditionTest extends GatewayFixture {
     assertThat(listing.versions())
         .extracting(ObjectVersion::lastModified)
         .containsExactly(Instant.ofEpochMilli(SECOND_MILLIS + 201));
+  }
+
+  private void recreateBucket(long createdMillis) {
+    s3.deleteObject(request -> request.bucket(BUCKET).key("a"));
+    s3.deleteObject(request -> request.bucket(BUCKET).key("b"));
+    s3.deleteBucket(request -> request.bucket(BUCKET));
+    s3.createBucket(request -> request.bucket(BUCKET));
+    registry.current.compute(
+        BUCKET,
+        (name, bucket) -> new Bucket(name, bucket.id(), createdMillis, 0, false, List.of(), 0));
+    registry.fetchBucket(BUCKET).join();
   }
 
   /** Returns the version ID. */

@@ -56,7 +56,8 @@ public record Preconditions(
       return !containsTag(ifNoneMatch, etag, true);
     }
     return ifModifiedSince == null
-        || isModifiedSince(Timestamps.parseHttpSeconds(ifModifiedSince), lastModifiedMillis, lossMillis);
+        || isModifiedSince(
+            Timestamps.parseHttpSeconds(ifModifiedSince), lastModifiedMillis, lossMillis);
   }
 
   /** A date between the object's and {@code lossMillis} may be that of a lost write. */

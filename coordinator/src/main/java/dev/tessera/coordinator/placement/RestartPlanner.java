@@ -33,7 +33,10 @@ public final class RestartPlanner {
     for (RestartGroups.Request request : command.requests()) {
       GroupPlacement group = groups.get(request.groupId());
       GroupRestart restart =
-          request.restart().withDecisionMillis(view.getMap().allowsWireVersion(WireVersions.VERSION_3) ? nowMillis : 0);
+          request
+              .restart()
+              .withDecisionMillis(
+                  view.getMap().allowsWireVersion(WireVersions.VERSION_3) ? nowMillis : 0);
       if (group == null
           || (group.restart() != null && group.restart().firstEpoch() >= restart.firstEpoch())
           || !restart.survivors().stream().allMatch(view::isLive)) {

@@ -154,7 +154,9 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
                                     "The source of a copy must not be a delete marker.")
                                 : failure))
                     .thenCompose(object -> {
-                      if (!store.objects().checkModified(Preconditions.ofCopySource(request.head), object)) {
+                      if (!store
+                          .objects()
+                          .checkModified(Preconditions.ofCopySource(request.head), object)) {
                         throw Preconditions.createFailure();
                       }
                       // The response must not keep the blob references of the whole source.

@@ -32,9 +32,12 @@ record RecreationDates(Store store) {
   }
 
   private ObjectRecord markObject(Bucket bucket, ObjectRecord object) {
-    // A coordinator whose clock is ahead must not give the object a date in the future.
+    // A coordinator whose clock is ahead must not give the object a date far in the future. The
+    // tolerance applies to this gateway's clock, and to the one that dated the earlier object.
     long replacedMillis =
-        Math.min(bucket.createdMillis() + MAX_CLOCK_SKEW_MILLIS, store.getCurrentMillis())
+        Math.min(
+                bucket.createdMillis() + MAX_CLOCK_SKEW_MILLIS,
+                store.getCurrentMillis() + CLOCK_TOLERANCE_MILLIS)
             + CLOCK_TOLERANCE_MILLIS;
     return replacedMillis / 1_000 >= object.summary().lastModifiedMillis() / 1_000
         ? object.withReplacedMillis(replacedMillis)

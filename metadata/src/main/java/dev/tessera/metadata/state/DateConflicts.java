@@ -83,7 +83,8 @@ final class DateConflicts {
     return deletedDates == null
             || (!uncovers
                 && deletedDates.minMillis()
-                    > Math.max(dateLimitMillis, after.summary().lastModifiedMillis()) + RECENT_MILLIS)
+                    > Math.max(dateLimitMillis, after.summary().lastModifiedMillis())
+                        + RECENT_MILLIS)
         ? baseMillis
         : Math.max(baseMillis, deletedDates.selectMillis(dateLimitMillis));
   }

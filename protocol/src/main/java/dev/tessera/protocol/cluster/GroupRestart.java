@@ -14,7 +14,11 @@ import java.util.List;
  * @param decisionMillis the coordinator's time of the decision; 0 before wire version 3
  */
 public record GroupRestart(
-    int firstEpoch, long lastTerm, List<NodeRef> survivors, List<NodeRef> lostNodes, long decisionMillis) {
+    int firstEpoch,
+    long lastTerm,
+    List<NodeRef> survivors,
+    List<NodeRef> lostNodes,
+    long decisionMillis) {
   /** More epoch changes than a group makes in hours of continuous failures. */
   public static final int SKIPPED_EPOCH_COUNT = 1 << 20;
 
