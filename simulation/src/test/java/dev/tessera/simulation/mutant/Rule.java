@@ -195,7 +195,8 @@ enum Rule {
       replaceValue("WriteFence", "batch.firstVersionsByHash().getOrDefault(hash, 0L)", "0L")),
   FINISHED_BATCH_FENCES(
       skipStatement("WriteFence", "firstVersions.raiseVersion(hash, write.firstVersion());")),
-  UNIQUE_ID_PROVES_RETRY(replaceValue("CallHistory", "invocation.hasUniqueId()", "false")),
+  UNIQUE_ID_PROVES_RETRY(
+      new Patch("CallHistory", "return invocation.hasUniqueId()", "$0 && !$OFF")),
   CALLS_SAVED(skipStatement("StateTransition", "calls.saveTo(changes);")),
   CALLS_MOVE_WITH_RANGE(skipStatement("RangeRows", "page.addRows(RowKeys.getCallRows(range)")),
   DIRTY_CALL_COPY(skipStatement("StateTransition", "versionRows.addAll(calls.listChangedRows());")),
