@@ -75,6 +75,7 @@ final class FakeMetadata {
   volatile boolean clocksAgree = true;
   volatile int wireVersion = WireVersions.VERSION_3;
   volatile boolean deadlinesExpired;
+  volatile boolean allowsFailedProbes;
   volatile long localClockMillis;
   volatile long lastRestartMillis;
   volatile boolean hasGroupPerBucket;
@@ -197,11 +198,13 @@ final class FakeMetadata {
           duringNextDeletion = null;
           return CompletableFuture.runAsync(delay)
               .thenComposeAsync(_ -> source.connection().probeClient(), loop)
-              .thenCompose(acknowledged ->
-                  acknowledged
-                      ? writeMutation(mutation, source)
-                      : CompletableFuture.failedFuture(
-                          new RpcException(RpcException.Code.UNAVAILABLE, "The probe failed")));
+              .thenCompose(acknowledged -> {
+                if (!acknowledged && allowsFailedProbes) {
+                  throw new RpcException(RpcException.Code.UNAVAILABLE, "The probe failed");
+                }
+                assertThat(acknowledged).isTrue();
+                return writeMutation(mutation, source);
+              });
         }
         writeDeadlines.add(source.deadline());
         lastWriteNeededRecentProof =

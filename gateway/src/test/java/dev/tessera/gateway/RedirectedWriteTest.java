@@ -1,8 +1,8 @@
 package dev.tessera.gateway;
 
-import dev.tessera.rpc.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.rpc.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +46,7 @@ class RedirectedWriteTest extends GatewayFixture {
   }
 
   private String sendBatchDeletion() throws IOException {
+    metadata.allowsFailedProbes = true;
     String body = "<Delete><Object><Key>key</Key></Object></Delete>";
     return getOutcome(signAsPage("POST", ORIGIN + "/photos?delete", body));
   }
