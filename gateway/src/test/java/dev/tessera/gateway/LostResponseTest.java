@@ -343,6 +343,17 @@ class LostResponseTest extends GatewayFixture {
     assertThat(sendTwiceAroundAnOverwrite("aws-sdk-cpp/1.11")).isEqualTo("later");
   }
 
+  @Test
+  @ExpectedFailure("The retry of a forked process equals that of the process whose ID it has")
+  void dropsNoCallOfAForkedProcessWhoseFirstAttemptWasLost() throws IOException {
+    String[] userAgent = {"User-Agent", "aws-sdk-cpp/1.11"};
+    sendAttempt(1, "PUT", "/photos/key", "first", userAgent);
+    put("key", "later");
+
+    assertThat(sendAttempt(2, "PUT", "/photos/key", "first", userAgent) + " " + getText("key"))
+        .isNotEqualTo("200 later");
+  }
+
   private String sendTwiceAroundAnOverwrite(String userAgent) throws IOException {
     String request = signFirstAttempt(0, "PUT", "/photos/key", "first", "User-Agent", userAgent);
     getOutcome(request);
