@@ -28,9 +28,10 @@ Taking every match for a retry would drop those for 35 minutes.
 2. A has exited, and a process that was forked from the same parent makes its own call. It must apply.
 
 For the SDK for C++ the request applies, as on f76dcc0, because the second history needs no fault. For all other random IDs it does not.
-Such a forked call is still dropped if its first attempt is lost before its group sees it.
+Such a forked call is still dropped if its first attempt is lost before its group sees it (2 of 2 PUTs), because its retry equals a true one.
+Answering every matching retry of that SDK with 503 would be safe, and would fail each of its calls whose response was lost. That was not built.
 
 **Tests.** `LostResponseTest`, `CallHistoryTest` and the mutant `UNIQUE_ID_PROVES_RETRY`. On real processes: constant ID 0 of 15 dropped, the CRT 0 of 12 repeated, pyarrow 56 of 56 correct.
-`LostResponseTest` has expected failures for both histories, for a shed repetition, and for a delayed request whose repetition got a 404.
+`LostResponseTest` has expected failures for both histories, for that forked retry, for a shed repetition, and for a delayed request whose repetition got a 404.
 
 **Cost.** An SDK's write that ends in 404 or 409 takes one more commit, and a failed conditional PUT stores a row. A client without numbers that is no AWS SDK gets 503 for 35 minutes if it repeats a write under one ID. All of this needs wire version 3.
