@@ -21,4 +21,6 @@ That exposed no defect. The simulation runs none of the identity code and has no
 ## Cost
 
 Unless a witness or gateway has seen the disk's end, an emptied or rolled-back peer now counts like one that is down. A node that restarts beside it needs the coordinators, and needs an operator if it had outlived its last contacts: its disk looks like the old copy.
-Four tests that recovered without coordinators now start one or accept a disk. Each pair of nodes makes one more call per run; a node of f76dcc0 rejects it, and then counts as before.
+Four tests that recovered without coordinators now start one or accept a disk. That recovery was unsafe: the node that recovered had the same evidence as B in the first case,
+namely a lagging peer and one that has lost its disk. `LostDiskTest.currentDisksWaitBesideAnEmptyOneWhileNothingElseConfirmsThem` and `LastContactTest.copyTakenWhileTheOthersWereDownWaitsAcrossRestarts` assert the wait.
+Each pair of nodes makes one more call per run; a node of f76dcc0 rejects it, and then counts as before.

@@ -37,6 +37,7 @@ and no command chooses between them. `RestartRangesTest.finishesIfARangeHasPasse
 
 `RestartHistoryTest` runs 3,000 random histories without sequences. With two groups, every restart finishes with the latest owner. With four, 102 wait and none erases the latest owner; the old rule fails at the fourth seed.
 `RestartRangesTest` has the single cases, `VoterResetTest` the index, and `RestartPlanTest` the refusal. The simulation does not restart groups.
+The former expected failure `keepsARangeThatItHasAdoptedBeforeWireVersion3` has the same assertion, but the other group now reports the end of its surviving log. With its former input, which lacks that, the restart waits.
 
 ## Cost
 

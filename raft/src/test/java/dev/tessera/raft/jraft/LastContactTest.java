@@ -64,6 +64,9 @@ class LastContactTest {
     group.restartNode(absent);
     waitUntil(() -> restored.identity.getRetirement().isDone());
     // The disk of this node has outlived its observers too, and no intact peer has seen its end.
+    group.assertNoLeaderIsElected();
+    assertThat(absent.identity.getVerification().getAwaitedAddresses())
+        .containsExactly(restored.address);
     Files.createFile(absent.directory.resolve(NodeIdentity.ACCEPTANCE_FILE_NAME));
     group.assertComplete(lagging);
   }

@@ -62,6 +62,23 @@ class LostDiskTest {
     group.nodes.forEach(group::assertComplete);
   }
 
+  /**
+   * Without coordinators and observers, the two other disks look like an old copy and a lagging
+   * one.
+   */
+  @Test
+  void currentDisksWaitBesideAnEmptyOneWhileNothingElseConfirmsThem() throws IOException {
+    commitWithoutLaggingReplica();
+    FileUtils.deleteDirectory(damaged.directory.toFile());
+    for (TestNode node : List.of(lagging, damaged, leader)) {
+      group.restartNode(node);
+    }
+
+    group.assertNoLeaderIsElected();
+    assertThat(leader.identity.getVerification().getAwaitedAddresses())
+        .containsExactly(damaged.address);
+  }
+
   @Test
   void oldDiskThatAPeerRecognizesGetsANewIdAndKeepsItsFiles() throws IOException {
     TestNode coordinator = group.addCoordinator();
