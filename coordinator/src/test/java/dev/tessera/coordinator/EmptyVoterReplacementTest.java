@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.coordinator.EmptyVoterReplacement.Description;
 import dev.tessera.raft.LogRecovery.LogSummary;
+import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -47,6 +48,16 @@ class EmptyVoterReplacementTest {
     LogSummary log = createLog(new NodeRef(4, "d"), new NodeRef(5, "e"), SURVIVOR);
 
     assertThat(selectVoters(SURVIVOR, EMPTY, EMPTY, log)).isEmpty();
+  }
+
+  /** Each log names only its own coordinator of the three that run, so none has a majority. */
+  @Test
+  @ExpectedFailure("A rebuild revokes no ID, so the disks of earlier groups keep their logs")
+  void oneCoordinatorActsIfTheLogsAreFromDifferentRebuilds() {
+    LogSummary first = createLog(NODES.getFirst(), new NodeRef(22, "b"), new NodeRef(23, "c"));
+    LogSummary second = createLog(new NodeRef(31, "a"), NODES.get(1), new NodeRef(33, "c"));
+
+    assertThat(NODES).anyMatch(node -> !selectVoters(node, first, second, INTACT).isEmpty());
   }
 
   private static LogSummary createLog(NodeRef... voters) {

@@ -1,6 +1,7 @@
 package dev.tessera.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
@@ -9,6 +10,7 @@ import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.raft.LogRecovery.LogSummary;
+import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
 import java.util.Set;
@@ -58,6 +60,18 @@ class RestartPlanTest {
   @Test
   void rejectsAGroupWithoutAReplica() {
     assertThatThrownBy(() -> createPlan(Set.of())).hasMessageContaining("no running replica");
+  }
+
+  @Test
+  @ExpectedFailure("A group that has never had a leader has no intact log, which refuses the plan")
+  void restartsAGroupBesideOneThatLostTwoReplicasBeforeItsFirstElection() {
+    List<GroupPlacement> placements =
+        List.of(GROUP, new GroupPlacement(2, VOTERS, List.of(), VOTERS, 0));
+    LogSummary empty = new LogSummary(0, 0, VOTERS, false, -1);
+    List<ReplicaState> replicas =
+        List.of(SURVIVOR, new ReplicaState(FIRST, 2, false, EpochRecord.INITIAL, null, empty));
+
+    assertThatNoException().isThrownBy(() -> RestartPlan.of(placements, Set.of(FIRST), replicas));
   }
 
   @Test

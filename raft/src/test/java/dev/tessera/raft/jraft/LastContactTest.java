@@ -195,6 +195,40 @@ class LastContactTest {
     group.assertComplete(lagging);
   }
 
+  /** The accepted disk has no majority, so it has acknowledged nothing that the two lack. */
+  @Test
+  @ExpectedFailure("Every peer that saw the abandoned run gives up its ID, also a majority")
+  void keepsTwoPeersThatWereDownWhenAnOldCopyWasAccepted() throws IOException {
+    coordinator.stop();
+    long generation = restored.identity.getGeneration();
+    waitUntil(() -> restored.identity.getGeneration() >= generation + 3);
+    copyDisk(restored);
+    long copiedGeneration = restored.identity.getGeneration();
+    group.writeKeys(10, 16);
+    for (TestNode peer : List.of(absent, lagging)) {
+      waitUntil(() ->
+          peer.identity.getLedger().getObservation(restored.self.id(), "").position().sequence()
+              > copiedGeneration);
+    }
+    stopNodes();
+    restoreDisk(restored);
+    restored.acceptsDisk = true;
+    coordinator.startHost();
+    group.restartNode(restored);
+    waitUntil(() -> restored.identity.getVerification().getAwaitedAddresses().isEmpty());
+
+    group.restartNode(absent);
+    group.restartNode(lagging);
+
+    waitUntil(() -> hasLeader() || (isRetired(absent) && isRetired(lagging)));
+    assertThat(hasLeader()).isTrue();
+    group.assertComplete(group.awaitLeader());
+  }
+
+  private boolean isRetired(TestNode node) {
+    return !group.initialVoters.contains(node.self) || node.identity.getRetirement().isDone();
+  }
+
   @Test
   void operatorEndsTheWaitOfACurrentDisk() throws IOException {
     stopObservers();
