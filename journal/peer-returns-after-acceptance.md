@@ -35,6 +35,9 @@ or from a run that was verified for only some groups and so counted only minor g
 Counting any minor generation as abandoned would also empty peers of a current disk, possibly two of one group.
 `LastContactTest.keepsAnAcceptedCopyFromThePeersLastGeneration` is an expected failure. So the manual says to empty a lost peer's directory. A witness or gateway that was only cut off must be stopped before the acceptance.
 
+If two peers that saw the abandoned run were down, both rejoin empty (`keepsTwoPeersThatWereDownWhenAnOldCopyWasAccepted`, an expected failure). Before this fix, the accepted disk retired instead.
+Recording no acceptance while two peers are down would bring the original loss back whenever the lagging one returns first.
+
 ## Tests
 
 `LastContactTest.peerThatReturnsAfterAnOldCopyWasAcceptedRejoinsEmpty` and `peerThatWasCutOffDuringAnAcceptanceRetiresWhileTheAcceptedNodeIsDown`. `operatorEndsTheWaitOfACurrentDisk` shows that the peer of a current disk keeps its ID. On real processes, none of the 30 writes is lost, in both forms of the fault.
