@@ -25,6 +25,9 @@ final class GroupPlanner {
   /** The groups that one node copies, as source or destination, at a time. */
   static final int MAX_CHANGES_PER_NODE = 2;
 
+  /** The usual size of a busy replica's Raft log. */
+  private static final long LOG_BYTES = 256L << 20;
+
   private final ClusterView view;
   private final List<ObservedNode> hosts;
   private final NodePool pool;
@@ -156,7 +159,7 @@ final class GroupPlanner {
     for (ObservedNode outgoing : replicas) {
       for (ObservedNode incoming : view.getNodes(cell)) {
         if (!cell.contains(outgoing.info().ref())
-            && hasRoom(incoming, group)
+            && hasRoomForBalancing(incoming, group)
             && canJoin(incoming, outgoing, NodePool.copyWithout(replicas, outgoing))) {
           replaceReplica(group, outgoing, incoming);
           return;
@@ -175,7 +178,7 @@ final class GroupPlanner {
         List<ObservedNode> others = NodePool.copyWithout(replicas, source);
         ObservedNode incoming =
             pool.findMoveTarget(
-                source, 1, node -> canJoin(node, source, others) && hasRoom(node, group));
+                source, 1, node -> canJoin(node, source, others) && hasRoomForBalancing(node, group));
         if (incoming != null) {
           replaceReplica(group, source, incoming);
           return;
@@ -209,9 +212,20 @@ final class GroupPlanner {
 
   /** Returns whether all copies that {@code node} may make at a time would leave its reserve. */
   private boolean hasRoom(ObservedNode node, GroupPlacement group) {
+    return hasRoom(node, group, /* extraBytes= */ 0);
+  }
+
+  /** Also counts the logs, which would otherwise fill the node, so that the replicas leave again. */
+  private boolean hasRoomForBalancing(ObservedNode node, GroupPlacement group) {
+    return hasRoom(
+        node, group, Math.min(MAX_CHANGES_PER_NODE * LOG_BYTES, node.getCapacityBytes() / 4));
+  }
+
+  private boolean hasRoom(ObservedNode node, GroupPlacement group, long extraBytes) {
     GroupStatus status = view.findLeaderReport(group.id());
     return node.report().blobs() == null
-        || node.getFreeBytes() > MAX_CHANGES_PER_NODE * (status == null ? 0 : status.sizeBytes());
+        || node.getFreeBytes() - extraBytes
+            > MAX_CHANGES_PER_NODE * (status == null ? 0 : status.sizeBytes());
   }
 
   private void replaceReplica(GroupPlacement group, ObservedNode outgoing, ObservedNode incoming) {

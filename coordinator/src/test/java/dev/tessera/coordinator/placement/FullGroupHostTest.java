@@ -24,6 +24,18 @@ class FullGroupHostTest extends PlannerFixture {
   }
 
   @Test
+  void movesNoGroupBackToANodeWithoutRoomForItsLog() {
+    formCluster(4, 4);
+    cluster.storage.capacities.put(2, 0L);
+    cluster.runUntilSteady();
+
+    cluster.storage.capacities.remove(2);
+    cluster.storage.freeBytes.put(2, 40L << 20);
+    cluster.runUntilSteady();
+    assertThat(countGroups(2)).isZero();
+  }
+
+  @Test
   void movesNoGroupBetweenFullNodes() {
     formCluster(5, 5);
     IntStream.rangeClosed(1, 5).forEach(nodeId -> cluster.storage.capacities.put(nodeId, 0L));

@@ -36,6 +36,7 @@ public final class StorageModel {
   final Map<Integer, List<NodeRef>> voters = new HashMap<>();
   final Map<Integer, Integer> witnessIds = new HashMap<>();
   final Map<Integer, Long> capacities = new HashMap<>();
+  final Map<Integer, Long> freeBytes = new HashMap<>();
   private final Map<Integer, List<GroupStatus>> groupReports = new HashMap<>();
   private final Map<Integer, List<VolumeReport>> volumeReports = new HashMap<>();
 
@@ -57,7 +58,7 @@ public final class StorageModel {
     return new NodeReport(
         groupReports.getOrDefault(nodeId, List.of()),
         new BlobReport(
-            capacityBytes, Math.max(0, capacityBytes - usedBytes), usedBytes, 0, 0, volumes));
+            capacityBytes, freeBytes.getOrDefault(nodeId, Math.max(0, capacityBytes - usedBytes)), usedBytes, 0, 0, volumes));
   }
 
   private void followGroup(GroupPlacement group, Predicate<Integer> isLive) {
