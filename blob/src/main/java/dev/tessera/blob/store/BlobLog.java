@@ -236,6 +236,12 @@ public final class BlobLog implements AutoCloseable {
           throw failure;
         }
         LOG.warn("Cannot create segmentId={}: {}", segmentId, failure.toString());
+        if (purpose != Purpose.COPY) {
+          // A gateway writes around a replica that fails, but not around a full one.
+          RpcException error =
+              new RpcException(RpcException.Code.UNAVAILABLE, "Cannot create a segment: " + failure);
+          group.forEach(request -> request.result().completeExceptionally(error));
+        }
         return false;
       }
       // The next start can then notice the loss of this file, even if no record was indexed.

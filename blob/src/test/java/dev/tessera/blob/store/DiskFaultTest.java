@@ -158,7 +158,9 @@ class DiskFaultTest extends BlobStoreFixture {
   @Test
   void rejectsBlobsWhileNoInodeIsFree() throws IOException {
     files.lacksInodes = true;
-    assertThat(appendBlobs(createBlobs(1, 10)).join()).isFalse();
+    // False would mean a full disk, around which a gateway does not write.
+    assertThatThrownBy(() -> appendBlobs(createBlobs(1, 10)).join())
+        .hasCauseInstanceOf(RpcException.class);
 
     files.lacksInodes = false;
     assertStatus(writeBlobs(1, 10), ReadStatus.FOUND);
