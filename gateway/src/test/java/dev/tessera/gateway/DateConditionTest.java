@@ -231,6 +231,15 @@ class DateConditionTest extends GatewayFixture {
   }
 
   @Test
+  @ExpectedFailure("The distrusted dates start at the object's, not at the survivor's last commit")
+  void trustsADateFromLongBeforeAGroupRestart() throws IOException {
+    putAt(first, 100);
+    metadata.lastRestartMillis = SECOND_MILLIS + 86_400_000;
+
+    assertThat(readWithDate(3_000)).isEqualTo(UNMODIFIED);
+  }
+
+  @Test
   @ExpectedFailure("The surviving object has the same date, and no record of the lost write")
   void distrustsTheDateOfAWriteLostInTheSecondOfTheSurvivingOne() throws IOException {
     // A write of other content at offset 900 was read, and then lost.

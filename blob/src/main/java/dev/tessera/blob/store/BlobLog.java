@@ -239,7 +239,8 @@ public final class BlobLog implements AutoCloseable {
         if (purpose != Purpose.COPY) {
           // A gateway writes around a replica that fails, but not around a full one.
           RpcException error =
-              new RpcException(RpcException.Code.UNAVAILABLE, "Cannot create a segment: " + failure);
+              new RpcException(
+                  RpcException.Code.UNAVAILABLE, "Cannot create a segment: " + failure);
           group.forEach(request -> request.result().completeExceptionally(error));
         }
         return false;

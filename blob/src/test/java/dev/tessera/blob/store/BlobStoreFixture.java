@@ -74,12 +74,14 @@ abstract class BlobStoreFixture {
     @Override
     void deleteSegment(int segmentId) throws IOException {
       beforeRemoval.run();
+      checkDescriptors();
       super.deleteSegment(segmentId);
     }
 
     @Override
     FileChannel createSpare(int segmentId) throws IOException {
       beforeRemoval.run();
+      checkDescriptors();
       return super.createSpare(segmentId);
     }
 

@@ -1,10 +1,13 @@
 package dev.tessera.blob.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
+import dev.tessera.rpc.ExpectedFailure;
+import dev.tessera.rpc.RpcException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -144,6 +147,16 @@ class CompactorTest extends BlobStoreFixture {
     files.usableBytes = usableBytes;
     compactSegments();
     assertThat(syncStates).containsExactly(true);
+  }
+
+  @Test
+  @ExpectedFailure("The IOException of the removal ends the process")
+  void postponesARemovalWhileNoFileDescriptorIsFree() throws Exception {
+    store.getIndex().deleteBlobs(writeBlobs(30, 10_000), _ -> false);
+    files.lacksDescriptors = true;
+
+    // A background step is repeated only after an RpcException.
+    assertThatThrownBy(this::compactSegments).isInstanceOf(RpcException.class);
   }
 
   @Test

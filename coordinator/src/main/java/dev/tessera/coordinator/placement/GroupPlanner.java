@@ -178,7 +178,9 @@ final class GroupPlanner {
         List<ObservedNode> others = NodePool.copyWithout(replicas, source);
         ObservedNode incoming =
             pool.findMoveTarget(
-                source, 1, node -> canJoin(node, source, others) && hasRoomForBalancing(node, group));
+                source,
+                1,
+                node -> canJoin(node, source, others) && hasRoomForBalancing(node, group));
         if (incoming != null) {
           replaceReplica(group, source, incoming);
           return;
@@ -215,7 +217,9 @@ final class GroupPlanner {
     return hasRoom(node, group, /* extraBytes= */ 0);
   }
 
-  /** Also counts the logs, which would otherwise fill the node, so that the replicas leave again. */
+  /**
+   * Also counts the logs, which would otherwise fill the node, so that the replicas leave again.
+   */
   private boolean hasRoomForBalancing(ObservedNode node, GroupPlacement group) {
     return hasRoom(
         node, group, Math.min(MAX_CHANGES_PER_NODE * LOG_BYTES, node.getCapacityBytes() / 4));

@@ -58,7 +58,12 @@ public final class StorageModel {
     return new NodeReport(
         groupReports.getOrDefault(nodeId, List.of()),
         new BlobReport(
-            capacityBytes, freeBytes.getOrDefault(nodeId, Math.max(0, capacityBytes - usedBytes)), usedBytes, 0, 0, volumes));
+            capacityBytes,
+            freeBytes.getOrDefault(nodeId, Math.max(0, capacityBytes - usedBytes)),
+            usedBytes,
+            0,
+            0,
+            volumes));
   }
 
   private void followGroup(GroupPlacement group, Predicate<Integer> isLive) {
