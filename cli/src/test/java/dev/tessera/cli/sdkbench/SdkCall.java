@@ -158,7 +158,7 @@ final class SdkCall {
 
   /** Returns the elements that the checker reads, as UTF-8 bytes in ISO 8859-1 text. */
   private static String formatListing(ListObjectsV2Response response) {
-    StringBuilder xml = new StringBuilder();
+    StringBuilder xml = new StringBuilder("<ListBucketResult>");
     xml.append("<IsTruncated>").append(response.isTruncated()).append("</IsTruncated>");
     xml.append("<NextContinuationToken>").append(response.nextContinuationToken());
     xml.append("</NextContinuationToken>");
@@ -169,6 +169,7 @@ final class SdkCall {
           .append(object.eTag());
       xml.append("</ETag><Size>").append(object.size()).append("</Size></Contents>");
     }
+    xml.append("</ListBucketResult>");
     return new String(xml.toString().getBytes(UTF_8), ISO_8859_1);
   }
 
