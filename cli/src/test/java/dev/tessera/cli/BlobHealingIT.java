@@ -124,6 +124,8 @@ class BlobHealingIT {
         assertThat(Arrays.mismatch(received.toByteArray(), video)).isEqualTo(-1);
       }
 
+      // The space is free only once compaction has followed the deletions.
+      waitUntil(() -> tryPutObject(client));
       putObjects(client, 5);
       verifyObjects(client);
       objects
@@ -148,6 +150,17 @@ class BlobHealingIT {
       byte[] content = createContent(OBJECT_BYTES);
       client.putObject(request -> request.bucket(BUCKET).key(key), RequestBody.fromBytes(content));
       objects.put(key, content);
+    }
+  }
+
+  /** Returns false if the PUT got 507. */
+  private boolean tryPutObject(S3Client client) {
+    try {
+      putObjects(client, 1);
+      return true;
+    } catch (S3Exception failure) {
+      assertThat(failure.statusCode()).isEqualTo(507);
+      return false;
     }
   }
 
