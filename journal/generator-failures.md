@@ -16,3 +16,6 @@ Such an attempt makes the run incomplete, with exit status 3. The message has th
 ## Still open
 The NullPointerException was not reproduced: 105 JVMs (Temurin 25.0.3) compared direct, heap and read-only buffers for 3 s each, with changing branch profiles. No value in that method can be null.
 JDK-8385993, "C2: Incorrect escape analysis in reduce allocation merges causes NPE", would fit its short-lived buffers, but nothing shows that it is the cause.
+
+It then occurred once in `ChaosIT`, with a trace: the argument of `Content.matches` was null. That is the result of Netty's `nioBuffer`, which is never null, so the compiler is the likely cause, and it could affect a node too.
+Every process now runs with `-XX:-ReduceAllocationMerges`. Nothing proves that this ends the exception, and its cost in speed was not measured.
