@@ -77,7 +77,8 @@ final class BatchTransaction {
     if (view.getByteCount() >= readLimitBytes) {
       return MutationResult.of(MutationStatus.BATCH_FULL);
     }
-    return dateConflicts == null
+    // The cached row of a key that has moved differs between replicas, so it must not be read.
+    return dateConflicts == null || !record.ownsRange(KeyRange.ofKey(mutation.key()))
         ? evaluateMutation(mutation)
         : dateConflicts.trackWrite(mutation, () -> evaluateMutation(mutation));
   }
