@@ -121,7 +121,8 @@ public final class BlobLog implements AutoCloseable {
 
   /**
    * Stores {@code entries} durably and indexes them. The result is false if the disk is full, and
-   * fails with {@link RpcException} if the queue is full or the log has stopped.
+   * fails with {@link RpcException} if the queue is full or the log has stopped. A lack of inodes
+   * or file descriptors counts as a full disk for a copy, and as a failure for a new blob.
    */
   public CompletableFuture<Boolean> appendEntries(List<Entry> entries) {
     // One more byte, so that an empty append, which probes the disk, counts in the queue too.
@@ -221,7 +222,10 @@ public final class BlobLog implements AutoCloseable {
     }
   }
 
-  /** Returns false, and stores nothing, if the disk is full. */
+  /**
+   * Returns false, and stores nothing, if the disk is full or no segment can be created. The latter
+   * also fails the requests for new blobs.
+   */
   private boolean commitGroup(List<Request> group) throws IOException {
     space.refreshUsableBytes();
     if (space.getFreeBytes() == 0 && !(space.hasRoomForCompaction() && replacesOnly(group))) {

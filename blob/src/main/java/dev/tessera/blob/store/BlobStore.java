@@ -191,7 +191,7 @@ public final class BlobStore implements AutoCloseable {
   /** Ends an operation that lacks a file descriptor, which says nothing about the records. */
   static void throwIfExhausted(IOException failure) {
     if (ResourceExhaustion.isCauseOf(failure)) {
-      throw new RpcException(RpcException.Code.UNAVAILABLE, "Cannot read a segment: " + failure);
+      throw new RpcException(RpcException.Code.UNAVAILABLE, "Cannot access a segment: " + failure);
     }
   }
 
@@ -205,14 +205,19 @@ public final class BlobStore implements AutoCloseable {
     index.indexQueuedCommits();
   }
 
-  /** Removes a sealed segment that has no live records. */
+  /** Removes a sealed segment that has no live records. Repeat it after an RpcException. */
   void removeSegment(SegmentState segment, long nowMillis) throws IOException {
     // The index that survives a power loss must not point into the removed segment.
     index.syncUpdates();
-    if (spares.canKeepFile(segment)) {
-      spares.keepFile(segment.id(), nowMillis);
-    } else {
-      files.deleteSegment(segment.id());
+    try {
+      if (spares.canKeepFile(segment)) {
+        spares.keepFile(segment.id(), nowMillis);
+      } else {
+        files.deleteSegment(segment.id());
+      }
+    } catch (IOException failure) {
+      throwIfExhausted(failure);
+      throw failure;
     }
     channels.closeSegment(segment.id());
     index.removeSegment(segment.id());

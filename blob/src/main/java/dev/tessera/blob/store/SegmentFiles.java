@@ -128,6 +128,8 @@ public class SegmentFiles {
   /** Deletes a segment durably, so that recovery never replays one that the index has forgotten. */
   void deleteSegment(int segmentId) throws IOException {
     Files.deleteIfExists(getPath(segmentId));
+    // An interrupted createSpare leaves this file, which no segment may reuse.
+    Files.deleteIfExists(getPath(segmentId, SPARE_SUFFIX));
     DurableFiles.syncPath(directory);
   }
 

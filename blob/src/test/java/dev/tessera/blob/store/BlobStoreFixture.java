@@ -74,6 +74,10 @@ abstract class BlobStoreFixture {
     @Override
     void deleteSegment(int segmentId) throws IOException {
       beforeRemoval.run();
+      if (lacksDescriptors) {
+        // Only the sync of the directory needs a descriptor.
+        Files.deleteIfExists(getPath(segmentId));
+      }
       checkDescriptors();
       super.deleteSegment(segmentId);
     }
@@ -81,6 +85,10 @@ abstract class BlobStoreFixture {
     @Override
     FileChannel createSpare(int segmentId) throws IOException {
       beforeRemoval.run();
+      if (lacksDescriptors) {
+        // The rename needs no descriptor.
+        super.createSpare(segmentId).close();
+      }
       checkDescriptors();
       return super.createSpare(segmentId);
     }

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
-import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.RpcException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -149,14 +148,22 @@ class CompactorTest extends BlobStoreFixture {
     assertThat(syncStates).containsExactly(true);
   }
 
-  @Test
-  @ExpectedFailure("The IOException of the removal ends the process")
-  void postponesARemovalWhileNoFileDescriptorIsFree() throws Exception {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1L << 40})
+  void postponesARemovalWhileNoFileDescriptorIsFree(long usableBytes) throws Exception {
     store.getIndex().deleteBlobs(writeBlobs(30, 10_000), _ -> false);
+    files.usableBytes = usableBytes;
     files.lacksDescriptors = true;
 
     // A background step is repeated only after an RpcException.
     assertThatThrownBy(this::compactSegments).isInstanceOf(RpcException.class);
+    assertThatThrownBy(this::compactSegments).isInstanceOf(RpcException.class);
+    assertThat(new SegmentChecker(store).getUnverifiedCount()).isZero();
+
+    files.lacksDescriptors = false;
+    new Compactor(store, () -> 0, 1, metrics).compactSegments();
+    assertThat(store.getIndex().listSegments()).isEmpty();
+    assertThat(directory.resolve("segments")).isEmptyDirectory();
   }
 
   @Test

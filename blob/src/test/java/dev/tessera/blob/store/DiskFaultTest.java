@@ -160,7 +160,17 @@ class DiskFaultTest extends BlobStoreFixture {
     files.lacksInodes = true;
     // False would mean a full disk, around which a gateway does not write.
     assertThatThrownBy(() -> appendBlobs(createBlobs(1, 10)).join())
-        .hasCauseInstanceOf(RpcException.class);
+        .cause()
+        .isInstanceOfSatisfying(
+            RpcException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(RpcException.Code.UNAVAILABLE));
+    BlobRef copy = createBlobs(1, 10).getFirst();
+    assertThat(
+            store
+                .getCopyLog()
+                .appendEntries(List.of(new BlobLog.Entry(copy, encodeBlob(copy), null)))
+                .join())
+        .isFalse();
 
     files.lacksInodes = false;
     assertStatus(writeBlobs(1, 10), ReadStatus.FOUND);
