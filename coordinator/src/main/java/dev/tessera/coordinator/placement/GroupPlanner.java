@@ -26,7 +26,7 @@ final class GroupPlanner {
   static final int MAX_CHANGES_PER_NODE = 2;
 
   /** The usual size of a busy replica's Raft log. */
-  private static final long LOG_BYTES = 256L << 20;
+  private static final long TYPICAL_RAFT_LOG_BYTES = 256L << 20;
 
   private final ClusterView view;
   private final List<ObservedNode> hosts;
@@ -222,7 +222,9 @@ final class GroupPlanner {
    */
   private boolean hasRoomForBalancing(ObservedNode node, GroupPlacement group) {
     return hasRoom(
-        node, group, Math.min(MAX_CHANGES_PER_NODE * LOG_BYTES, node.getCapacityBytes() / 4));
+        node,
+        group,
+        Math.min(MAX_CHANGES_PER_NODE * TYPICAL_RAFT_LOG_BYTES, node.getCapacityBytes() / 4));
   }
 
   private boolean hasRoom(ObservedNode node, GroupPlacement group, long extraBytes) {
