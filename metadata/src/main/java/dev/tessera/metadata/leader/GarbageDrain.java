@@ -26,8 +26,7 @@ final class GarbageDrain {
   private static final long GRACE_MILLIS = 10_000;
 
   private static final long DELETE_TIMEOUT_MILLIS = 3_000;
-  private static final long PERIOD_MILLIS_PER_GROUP = 150;
-  private static final long MIN_PERIOD_MILLIS = 500;
+  private static final long PERIOD_MILLIS = 500;
 
   private final LeaderTerm term;
 
@@ -35,14 +34,12 @@ final class GarbageDrain {
     this.term = term;
   }
 
-  /** Each drain of each group costs most blob nodes an fsync, so many groups drain less often. */
-  long computePeriodMillis() {
-    int groupCount = term.getNode().clusterMap().get().groups().size();
-    return Math.clamp(groupCount * PERIOD_MILLIS_PER_GROUP, MIN_PERIOD_MILLIS, GRACE_MILLIS);
+  void start() {
+    term.repeatTask(PERIOD_MILLIS, "The garbage drain", this::drainQueue);
   }
 
   /** Drains all blobs whose grace period has ended. */
-  CompletableFuture<Empty> drainQueue() {
+  private CompletableFuture<Empty> drainQueue() {
     if (term.getState().garbage().isEmpty()) {
       return completedFuture(Empty.INSTANCE);
     }

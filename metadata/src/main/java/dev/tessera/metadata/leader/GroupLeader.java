@@ -66,8 +66,7 @@ public final class GroupLeader {
     term.repeatTask(MAINTENANCE_PERIOD_MILLIS, "The replica change", replicas::runStep);
     term.repeatTask(
         MAINTENANCE_PERIOD_MILLIS, "The cache invalidation", epochs::invalidateOutvotedEntries);
-    GarbageDrain garbage = new GarbageDrain(term);
-    term.repeatTask(garbage.computePeriodMillis(), "The garbage drain", garbage::drainQueue);
+    new GarbageDrain(term).start();
     term.repeatTask(
         UPLOAD_EXPIRY_PERIOD_MILLIS,
         "The upload expiry",
