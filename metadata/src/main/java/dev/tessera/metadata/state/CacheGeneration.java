@@ -3,13 +3,17 @@ package dev.tessera.metadata.state;
 import dev.tessera.cache.RingCache;
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
+import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.EpochRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +61,33 @@ final class CacheGeneration {
     highWatermark = version;
   }
 
-  static boolean isCachedRow(byte[] row) {
+  /**
+   * Returns whether a view with {@code record} looks {@code row} up in the cache. A move changes
+   * the objects outside the owned ranges without a batch, so their entries may be stale.
+   */
+  static boolean isReadFromCache(byte[] row, EpochRecord record) {
+    return RowKeys.isObjectRow(row)
+        ? record.ownsRange(KeyRange.ofKey(RowKeys.getObjectKey(row)))
+        : isCachedRow(row);
+  }
+
+  /** Returns whether {@code change} affects a row for which {@link #isReadFromCache} holds. */
+  static boolean affectsCache(WriteSet.Change change, EpochRecord record) {
+    return switch (change) {
+      case WriteSet.Put put -> isReadFromCache(put.key(), record);
+      case WriteSet.SpilledPut put -> isReadFromCache(put.key(), record);
+      case WriteSet.Delete delete -> isReadFromCache(delete.key(), record);
+      case WriteSet.DeleteRange deleted ->
+          Stream.concat(
+                  Stream.of(RowKeys.getBucketFenceRows(KeyRange.ALL)),
+                  record.ranges().stream().map(owned -> RowKeys.getObjectRows(owned.range())))
+              .anyMatch(rows ->
+                  Arrays.compareUnsigned(rows.start(), deleted.end()) < 0
+                      && Arrays.compareUnsigned(deleted.start(), rows.end()) < 0);
+    };
+  }
+
+  private static boolean isCachedRow(byte[] row) {
     return RowKeys.isObjectRow(row) || row[0] == RowKeys.BUCKET_FENCES;
   }
 
@@ -66,9 +96,9 @@ final class CacheGeneration {
     return version <= highWatermark;
   }
 
-  /** Returns {@code view}, which is at {@code version}, with this cache before it. */
-  KeyValueView wrapView(KeyValueView view, long version, boolean fillsObjects) {
-    return covers(version) ? new CachedView(this, view, version, fillsObjects) : view;
+  /** Returns {@code view}, which has {@code version} and {@code record}, behind this cache. */
+  KeyValueView wrapView(KeyValueView view, long version, EpochRecord record, boolean fillsObjects) {
+    return covers(version) ? new CachedView(this, view, version, record, fillsObjects) : view;
   }
 
   /** Enters the changes that lead to {@code version}. */

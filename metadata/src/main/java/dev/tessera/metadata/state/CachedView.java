@@ -1,6 +1,7 @@
 package dev.tessera.metadata.state;
 
 import dev.tessera.disk.KeyValueView;
+import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.ObjectPage;
 import dev.tessera.protocol.metadata.Query;
 import java.util.ArrayList;
@@ -11,13 +12,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * A view at {@code version}, with the cache before it. Misses fill the cache.
  *
+ * @param record the group's record at {@code version}, whose ranges select the cached rows
  * @param fillsObjects false for a batch, which is about to replace the objects that it reads
  */
-record CachedView(CacheGeneration cache, KeyValueView view, long version, boolean fillsObjects)
+record CachedView(
+    CacheGeneration cache,
+    KeyValueView view,
+    long version,
+    EpochRecord record,
+    boolean fillsObjects)
     implements KeyValueView {
   @Override
   public byte @Nullable [] get(byte[] key) {
-    if (!CacheGeneration.isCachedRow(key)) {
+    if (!CacheGeneration.isReadFromCache(key, record)) {
       return view.get(key);
     }
     byte[] cached = cache.findRow(key, version);

@@ -63,7 +63,8 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     try (KeyValueStore.Snapshot snapshot = getStore().openSnapshot()) {
       GroupState snapshotState = GroupState.readFrom(snapshot);
       return reader.apply(
-          generation.wrapView(snapshot, snapshotState.version(), /* fillsObjects= */ true),
+          generation.wrapView(
+              snapshot, snapshotState.version(), snapshotState.record(), /* fillsObjects= */ true),
           snapshotState);
     }
   }
@@ -80,7 +81,9 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     }
     return MissingView.runOrNull(view ->
         reader.apply(
-            generation.wrapView(view, current.version(), /* fillsObjects= */ false), current));
+            generation.wrapView(
+                view, current.version(), current.record(), /* fillsObjects= */ false),
+            current));
   }
 
   @Override
@@ -100,7 +103,8 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     KeyValueStore current = getStore();
     WriteSet changes = new WriteSet();
     GroupCommand command = GroupCommand.CODEC.decode(entry);
-    KeyValueView view = cachedRows.wrapView(current, state.version(), /* fillsObjects= */ false);
+    KeyValueView view =
+        cachedRows.wrapView(current, state.version(), state.record(), /* fillsObjects= */ false);
     ApplyResult result =
         new StateTransition(
                 state, view, new ValueBuffer(current::spillValue), history, retries, changes)
@@ -148,23 +152,19 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   }
 
   /**
-   * Copying and clearing a range changes only objects that the group does not own. Nobody uses
-   * their cache entries before the range arrives.
+   * Only the puts and deletions of a batch enter the cache, so any other change of a cached row
+   * ends its generation. So does the arrival of a range, whose entries may be stale.
    */
   private static boolean invalidatesCache(
       GroupCommand command, GroupState after, WriteSet changes) {
-    return switch (command) {
-      case GroupCommand.Open _ ->
-          after.record().ranges().stream()
-              .anyMatch(owned -> owned.arrivalVersion() == after.version());
-      case GroupCommand.Batch _ -> changes.hasSpilledValues();
-      case GroupCommand.MergeSettings _ -> true;
-      case GroupCommand.ImportChunk _ ->
-          changes.getChanges().stream()
-              .anyMatch(change ->
-                  change instanceof WriteSet.Put put && put.key()[0] == RowKeys.BUCKET_FENCES);
-      default -> false;
-    };
+    boolean isBatch = command instanceof GroupCommand.Batch;
+    return (command instanceof GroupCommand.Open
+            && after.record().ranges().stream()
+                .anyMatch(owned -> owned.arrivalVersion() == after.version()))
+        || changes.hasSpilledValues()
+        || changes.getChanges().stream()
+            .filter(change -> !isBatch || change instanceof WriteSet.DeleteRange)
+            .anyMatch(change -> CacheGeneration.affectsCache(change, after.record()));
   }
 
   private void publishState(GroupState newState) {

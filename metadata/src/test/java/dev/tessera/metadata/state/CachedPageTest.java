@@ -71,12 +71,12 @@ class CachedPageTest {
         long viewVersion = snapshotVersion--;
         byte[] cached =
             MissingView.runOrNull(
-                view -> readPage(cache.wrapView(view, viewVersion, false), record, query));
+                view -> readPage(cache.wrapView(view, viewVersion, record, false), record, query));
         if (cached != null) {
           hitCount++;
           assertThat(cached).isEqualTo(expected);
         }
-        assertThat(readPage(cache.wrapView(snapshot, viewVersion, true), record, query))
+        assertThat(readPage(cache.wrapView(snapshot, viewVersion, record, true), record, query))
             .isEqualTo(expected);
       }
     }

@@ -74,6 +74,66 @@ class MovedRangeCacheTest {
     return replica.write(deletions.toArray(Mutation[]::new));
   }
 
+  @Test
+  void stopsABatchThatOrdersTimesAtTheSameMutationWithAndWithoutCachedRowsOfAMovedRange() {
+    assertThat(overwriteAfterHandoff(/* restarts= */ false))
+        .containsExactly(MutationStatus.WRONG_RANGE, MutationStatus.OK)
+        .isEqualTo(overwriteAfterHandoff(/* restarts= */ true));
+  }
+
+  /** Writes a moved key whose cached row exceeds the read limit, and then an owned key. */
+  private static List<MutationStatus> overwriteAfterHandoff(boolean restarts) {
+    TestGroup replica = createGroupWithMovedRow();
+    if (restarts) {
+      replica.restart();
+    }
+    replica.ordersTimes = true;
+    replica.maxReadBytes = 1_000;
+    return replica.write(createPut("a", "etag"), createPut("n", "etag"));
+  }
+
+  private static TestGroup createGroupWithMovedRow() {
+    TestGroup replica = new TestGroup();
+    replica.write(createPut("a", "e".repeat(1_500)));
+    replica.apply(new GroupCommand.StartMove(2, OWNED));
+    replica.changeEpoch(new RangeChange.HandOff(replica.getState().moves().outgoing().number()));
+    return replica;
+  }
+
+  /** The rows that a mutation reads are part of the log format. */
+  @Test
+  void countsNoImportedRowTowardTheReadLimit() {
+    source.write(createPut("x", "e".repeat(1_500)));
+    group.apply(
+        new GroupCommand.ImportChunk(
+            MOVE_ID, 0, RangeRows.readPage(source.store, IMPORTED).chunk()));
+    group.ordersTimes = true;
+    group.maxReadBytes = 1_000;
+
+    assertThat(group.write(createPut("x", "etag"), createPut("b", "etag")))
+        .containsExactly(MutationStatus.WRONG_RANGE, MutationStatus.OK);
+  }
+
+  @Test
+  void returnsNoCachedRowOfAMovedKey() {
+    TestGroup replica = createGroupWithMovedRow();
+    byte[] row = RowKeys.getObjectRow(createKey("a"));
+
+    assertThat(replica.getMachine().<byte[]>readSnapshot((view, _) -> view.get(row))).isNull();
+    assertThat(replica.isCached(createKey("a"))).isFalse();
+  }
+
+  @Test
+  void dropsACachedBucketFenceThatAnImportRemoves() {
+    group.write(new Mutation.ReopenBucket(createKey("a"), createKey("b"), 1));
+    byte[] row = BucketFence.getRow(TestGroup.BUCKET_ID);
+    group.apply(
+        new GroupCommand.ImportChunk(
+            MOVE_ID, 0, new RangeRows.Chunk(List.of(), List.of(), List.of(row))));
+
+    assertThat(group.getMachine().<byte[]>readSnapshot((view, _) -> view.get(row))).isNull();
+  }
+
   /** Otherwise a replica with a cached fence and one without would apply the write differently. */
   @Test
   void obeysAnImportedBucketFenceBeforeTheRangeArrives() {

@@ -7,6 +7,7 @@ import dev.tessera.disk.KeyValueStore;
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.EpochRecord;
 import java.lang.foreign.Arena;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ObjectRowCacheTest {
+  private static final EpochRecord RECORD = new TestGroup().getState().record();
   private static final List<byte[]> ROWS =
       IntStream.range(0, 300)
           .mapToObj(number -> RowKeys.getObjectRow(ObjectKey.of(1, "key-" + number)))
@@ -49,7 +51,11 @@ class ObjectRowCacheTest {
       }
       long snapshotVersion = version;
       for (KeyValueStore.Snapshot snapshot : snapshots) {
-        assertThat(generation.wrapView(snapshot, snapshotVersion--, true).getAll(ROWS).toArray())
+        assertThat(
+                generation
+                    .wrapView(snapshot, snapshotVersion--, RECORD, true)
+                    .getAll(ROWS)
+                    .toArray())
             .isEqualTo(snapshot.getAll(ROWS).toArray());
       }
     }
@@ -62,22 +68,24 @@ class ObjectRowCacheTest {
     CacheGeneration generation = cache.startGeneration(0);
     generation.addBatch(5, changes);
     // The store lacks the row, so a value can only come from the cache.
-    assertThat(generation.wrapView(store, 5, false).getAll(ROWS).getFirst()).containsExactly(7);
-    assertThat(generation.wrapView(store, 4, false).getAll(ROWS).getFirst()).isNull();
-    assertThat(generation.wrapView(store, 6, false).getAll(ROWS).getFirst()).isNull();
-    assertThat(cache.startGeneration(5).wrapView(store, 5, false).getAll(ROWS).getFirst()).isNull();
+    assertThat(generation.wrapView(store, 5, RECORD, false).getAll(ROWS).getFirst())
+        .containsExactly(7);
+    assertThat(generation.wrapView(store, 4, RECORD, false).getAll(ROWS).getFirst()).isNull();
+    assertThat(generation.wrapView(store, 6, RECORD, false).getAll(ROWS).getFirst()).isNull();
+    assertThat(cache.startGeneration(5).wrapView(store, 5, RECORD, false).getAll(ROWS).getFirst())
+        .isNull();
   }
 
   @Test
   void acceptsNoFillFromASnapshotThatPrecedesABatchOrTheClose() {
     byte[] row = ROWS.getFirst();
     CacheGeneration generation = cache.startGeneration(1);
-    KeyValueView view = generation.wrapView(store, 1, true);
+    KeyValueView view = generation.wrapView(store, 1, RECORD, true);
     generation.addBatch(2, new WriteSet());
     view.get(row);
     assertThat(generation.findRow(row, 2)).isNull();
 
-    view = generation.wrapView(store, 2, true);
+    view = generation.wrapView(store, 2, RECORD, true);
     view.get(row);
     assertThat(generation.findRow(row, 2)).isEmpty();
 
