@@ -1,20 +1,26 @@
 # The date of a lost write validated the surviving content
 
-**Found by** a model that tested date conditions, on 4f0a57f7.
+**Found by** a model that tested date conditions, on 4f0a57f7. Models that reviewed the first fix found its gaps.
 
 **Symptom.** `group restart` lost an overwrite. That write's date then gave 304 for the older object, and a resumed download mixed both, until the key was written again.
 
 **Cause.** A date condition accepts any date from the object's own on, and the surviving replica knows nothing of the lost write.
 
-**Fix.** The coordinator records the time of a restart in the cluster map. A date up to the latest such time validates only an object that has exactly that date.
-The rule covers every group, because ranges move.
+**Fix.** The `Open` of a restart records `LostDates` for each of its ranges: from a minute before the surviving log's date limit, to the median of the three new replicas' clocks.
+No date in that interval validates an object of the range. An object whose own date is in it counts as modified in the second after it, like any other [date conflict](date-conditions.md).
+
+- The leader raises no date limit while the group restarts.
+- A deposed leader that resumes after a pause appends a tick with the current time, which the restart commits. So a jump of the limit within the log's last 30 s does not count.
+- The interval starts at 0 for a range whose rows are an unfinished copy, for a log from before wire version 3, and if the clocks are behind the limit.
+- Each restart has its own intervals, and an adoption carries those that overlap its range.
+- A gateway gets them in the same status as the restart's epoch, and a replica refuses a read that names an epoch from before the restart. Neither the cluster map nor a coordinator's clock takes part.
 
 | Option | Verdict |
 |---|---|
-| Count every surviving object as changed at the restart | Not built. Every unchanged object would get 412 for its own date, and a new `Last-Modified`. The time would also have to move with each range. |
+| Distrust every date between an object's own and the coordinator's time of the last restart | The first fix, de7a42f2. It gave false 412s in every bucket, and missed a lost write in the survivor's second, a gateway with an old map, and a slow coordinator clock. |
+| Count every surviving object as changed at the restart | Not built. Every unchanged object would get 412 for its own date. |
 
-**Tests.** `DateConditionTest.distrustsADateThatAWriteLostInAGroupRestartMayHaveHad` and `DecommissionTest`.
+**Tests.** `DateConditionTest` for the conditions, `RestartedLeaderTest` for the bounds, `DateConflictsTest` for moves, and `GroupRestartIT` on real processes. The simulation does not restart groups.
 
-**Cost.** `GroupRestart.decisionMillis`, in wire version 3; a restart before that has no protection. After a restart, a date that a client has chosen itself, between an object's date and the restart, counts as modified.
-
-**Open.** A lost write with the same date as the surviving object still validates it. That case is an expected failure in `DateConditionTest`. The rule also needs a gateway that has the new map, and a coordinator clock that has passed the lost writes.
+**Cost.** `LostDates` in `Replace`, `Adopt`, the state row and `GroupStatus`, in wire version 3; a restart before that has no protection. An unchanged object counts as modified for a date in the interval.
+One that was written in the surviving log's last minute also gets the restart's time as its `Last-Modified`, because no node can tell whether a lost write had the same date. So does every object of a range whose interval starts at 0.

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** Follows docs/recovery.md after the loss of two storage nodes, with a survivor that lags. */
@@ -47,6 +49,7 @@ class GroupRestartIT {
     putText("history/overwritten", "lost");
     putText("history/created", "lost");
     assertThat(getText("history/overwritten")).isEqualTo("lost");
+    Instant lostDate = readDate("history/overwritten");
     assertThat(getText("history/created")).isEqualTo("lost");
     assertThat(listHistory()).hasSize(2);
     List<NodeRow> lostNodes = List.of(cluster.getNode("storage-2"), cluster.getNode("storage-3"));
@@ -85,6 +88,8 @@ class GroupRestartIT {
         .filteredOn(line -> line.contains("RestartGroup"))
         .hasSize(2);
     assertSurvivingHistory(writer);
+    assertThat(isUnmodifiedSince(lostDate)).isFalse();
+    await().atMost(TIMEOUT).until(() -> isUnmodifiedSince(readDate("history/overwritten")));
     CheckedWriter laterWriter = new CheckedWriter(2, () -> client);
     laterWriter.awaitWrites(50);
 
@@ -141,6 +146,21 @@ class GroupRestartIT {
 
   private String getText(String key) {
     return client.getObjectAsBytes(request -> request.bucket(BUCKET).key(key)).asUtf8String();
+  }
+
+  private Instant readDate(String key) {
+    return client.headObject(request -> request.bucket(BUCKET).key(key)).lastModified();
+  }
+
+  private boolean isUnmodifiedSince(Instant date) {
+    try {
+      client.headObject(
+          request -> request.bucket(BUCKET).key("history/overwritten").ifUnmodifiedSince(date));
+      return true;
+    } catch (S3Exception failure) {
+      assertThat(failure.statusCode()).isEqualTo(412);
+      return false;
+    }
   }
 
   private List<String> listHistory() {

@@ -299,9 +299,7 @@ final class CoordinatorLeader {
       case Command.RaiseWireVersion(int version) ->
           WireVersionCommands.raiseVersion(buildView(state), version);
       case Command.RestartGroups restart ->
-          new Edit(
-              RestartPlanner.planRestarts(buildView(state), restart, nowMillis, context.random()),
-              null);
+          new Edit(RestartPlanner.planRestarts(buildView(state), restart, context.random()), null);
     };
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
-import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
 import dev.tessera.protocol.cluster.Command;
 import dev.tessera.protocol.cluster.GroupPlacement;
@@ -101,10 +100,7 @@ class DecommissionTest {
     rebuildCoordinatorsAfter(
         new Command.RestartGroups(List.of(new Command.RestartGroups.Request(group.id(), restart))));
 
-    ClusterMap map = cluster.getStatus().map();
-    assertThat(map.findLastRestartMillis()).isPositive();
-    assertThat(map.groups().getFirst().restart())
-        .isEqualTo(restart.withDecisionMillis(map.findLastRestartMillis()));
+    assertThat(cluster.getStatus().map().groups().getFirst().restart()).isEqualTo(restart);
   }
 
   @Test

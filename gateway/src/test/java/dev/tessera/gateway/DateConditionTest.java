@@ -2,10 +2,13 @@ package dev.tessera.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.object.LostDates;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.s3.Timestamps;
@@ -14,6 +17,8 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.services.s3.model.ObjectVersion;
 
 /** Whole seconds must not make a client take earlier content of a key for the current one. */
@@ -23,6 +28,9 @@ class DateConditionTest extends GatewayFixture {
 
   private static final String UNMODIFIED = "304 206 200";
   private static final String MODIFIED = "200 200 412";
+
+  /** If-Range needs the exact date. */
+  private static final String UNMODIFIED_SINCE_LATER_DATE = "304 200 200";
 
   private ObjectKey key;
   private ObjectRecord first;
@@ -221,36 +229,75 @@ class DateConditionTest extends GatewayFixture {
   @Test
   void distrustsADateThatAWriteLostInAGroupRestartMayHaveHad() throws IOException {
     putAt(first, 100);
-    metadata.lastRestartMillis = SECOND_MILLIS + 20_500;
+    restartGroup(1_000, 20_500);
 
     assertThat(readWithDate(1_000)).isEqualTo(MODIFIED);
     assertThat(readWithDate(20_000)).isEqualTo(MODIFIED);
     assertThat(readWithDate(0)).isEqualTo(UNMODIFIED);
-    // If-Range needs the exact date.
-    assertThat(readWithDate(21_000)).isEqualTo("304 200 200");
+    assertThat(readWithDate(21_000)).isEqualTo(UNMODIFIED_SINCE_LATER_DATE);
   }
 
   @Test
-  @ExpectedFailure("The distrusted dates start at the object's, not at the survivor's last commit")
   void trustsADateFromLongBeforeAGroupRestart() throws IOException {
     putAt(first, 100);
-    metadata.lastRestartMillis = SECOND_MILLIS + 86_400_000;
+    restartGroup(86_000_000, 86_400_000);
 
-    assertThat(readWithDate(3_000)).isEqualTo(UNMODIFIED);
+    assertThat(readWithDate(3_000)).isEqualTo(UNMODIFIED_SINCE_LATER_DATE);
   }
 
   @Test
-  @ExpectedFailure("The surviving object has the same date, and no record of the lost write")
+  void distrustsOnlyTheLostDatesOfEachRestart() throws IOException {
+    putAt(first, 100);
+    restartGroup(10_000, 20_000);
+    restartGroup(50_000, 60_000);
+
+    assertThat(readWithDate(15_000)).isEqualTo(MODIFIED);
+    assertThat(readWithDate(30_000)).isEqualTo(UNMODIFIED_SINCE_LATER_DATE);
+    assertThat(readWithDate(55_000)).isEqualTo(MODIFIED);
+  }
+
+  @Test
+  void trustsALostDateOfAnotherRangeOrForAVersionId() throws IOException {
+    enableVersioning();
+    String id = putAt(first, 100);
+    metadata.restartGroup(
+        new LostDates(KeyRange.ofKey(key.getSuccessor()), 0, SECOND_MILLIS + 20_500));
+    assertThat(readWithDate(0)).isEqualTo(UNMODIFIED);
+
+    restartGroup(0, 20_500);
+    assertThat(readWithDate("/photos/key?versionId=" + id, 0)).isEqualTo(UNMODIFIED);
+  }
+
+  @Test
   void distrustsTheDateOfAWriteLostInTheSecondOfTheSurvivingOne() throws IOException {
     // A write of other content at offset 900 was read, and then lost.
     putAt(first, 100);
-    metadata.lastRestartMillis = SECOND_MILLIS + 20_500;
+    restartGroup(500, 20_500);
 
     assertThat(readWithDate(0)).isEqualTo(MODIFIED);
+    assertThat(readWithDate(readOffsetMillis())).isEqualTo(MODIFIED);
+    metadata.applyTick(SECOND_MILLIS + 21_000);
+    assertThat(readOffsetMillis()).isEqualTo(21_000);
+    assertThat(readWithDate(21_000)).isEqualTo(UNMODIFIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void distrustsTheLaterDateOfASurvivingObjectAfterItsReplacement(boolean deletesFirst)
+      throws IOException {
+    putAt(first, 100);
+    restartGroup(500, 20_500);
+    metadata.applyTick(SECOND_MILLIS + 21_000);
+    long sentOffsetMillis = readOffsetMillis();
+    if (deletesFirst) {
+      deleteAt(21_050);
+    }
+    putAt(second, 21_100);
+
+    assertThat(readWithDate(sentOffsetMillis)).isEqualTo(MODIFIED);
   }
 
   @Test
-  @ExpectedFailure("A deletion keeps only the dates of the last minute")
   void distrustsTheDateOfADeletedObjectAfterTheClocksAreSetBack() throws IOException {
     putAt(first, 0);
     metadata.clockOffsetMillis = SECOND_MILLIS + 120_000 - System.currentTimeMillis();
@@ -259,6 +306,29 @@ class DateConditionTest extends GatewayFixture {
     putAt(second, 500);
 
     assertThat(readWithDate(0)).isEqualTo(MODIFIED);
+  }
+
+  @Test
+  @ExpectedFailure("The expiry of a row forgets its dates")
+  void distrustsTheDateOfADeletedObjectWhoseRowHasExpired() throws IOException {
+    metadata.applyTick(SECOND_MILLIS);
+    putAt(first, 0);
+    deleteAt(100);
+    metadata.expireCalls(2 * WriteRequest.Invocation.RETENTION_MILLIS);
+    putAt(second, -30_000);
+
+    assertThat(readWithDate(0)).isEqualTo(MODIFIED);
+  }
+
+  @Test
+  void keepsTheDateOfANewObjectAfterTheDeletionOfOneFarAhead() throws IOException {
+    putAt(first, 600_000);
+    metadata.applyTick(SECOND_MILLIS);
+    deleteAt(100);
+    metadata.expireCalls(2 * WriteRequest.Invocation.RETENTION_MILLIS);
+    putAt(second, 200);
+
+    assertThat(readWithDate(0)).isEqualTo(UNMODIFIED);
   }
 
   @Test
@@ -284,6 +354,12 @@ class DateConditionTest extends GatewayFixture {
     assertThat(listing.versions())
         .extracting(ObjectVersion::lastModified)
         .containsExactly(Instant.ofEpochMilli(SECOND_MILLIS + 201));
+  }
+
+  private void restartGroup(long startOffsetMillis, long endOffsetMillis) {
+    metadata.restartGroup(
+        new LostDates(
+            KeyRange.ALL, SECOND_MILLIS + startOffsetMillis, SECOND_MILLIS + endOffsetMillis));
   }
 
   private void recreateBucket(long createdMillis) {

@@ -23,6 +23,7 @@ import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
@@ -32,6 +33,7 @@ import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.protocol.object.LostDates;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
@@ -77,7 +79,7 @@ final class FakeMetadata {
   volatile boolean deadlinesExpired;
   volatile boolean allowsFailedProbes;
   volatile long localClockMillis;
-  volatile long lastRestartMillis;
+
   volatile boolean hasGroupPerBucket;
   volatile RuntimeException failure;
   volatile Runnable afterNextRead;
@@ -116,6 +118,19 @@ final class FakeMetadata {
 
   synchronized void applyTick(long dateLimitMillis) {
     applyCommand(new GroupCommand.Tick(0, dateLimitMillis));
+  }
+
+  /** Opens the epoch of a restart that may have lost writes with {@code lostDates}. */
+  synchronized void restartGroup(LostDates lostDates) {
+    EpochRecord record = machine.getState().record();
+    applyCommand(new GroupCommand.Seal());
+    applyCommand(
+        new GroupCommand.Open(
+            record.epoch() + 1,
+            record.leader(),
+            record.witness(),
+            record.fenceSet(),
+            new RangeChange.Replace(List.of(KeyRange.ALL), false, 1, List.of(lostDates))));
   }
 
   /** Advances the group's clock, and removes the rows of calls that have expired by then. */
@@ -159,8 +174,8 @@ final class FakeMetadata {
       }
 
       @Override
-      public long getLastRestartMillis() {
-        return lastRestartMillis;
+      public List<LostDates> getLostDates() {
+        return machine.getState().getDates().lostDates();
       }
 
       @Override
@@ -181,7 +196,8 @@ final class FakeMetadata {
                     0,
                     0,
                     0,
-                    state.dateLimitMillis())));
+                    state.dateLimitMillis(),
+                    List.of())));
       }
 
       @Override

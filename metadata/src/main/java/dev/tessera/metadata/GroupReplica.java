@@ -244,7 +244,8 @@ public final class GroupReplica {
         currentLeader == null ? 0 : currentLeader.getWritesPerSecond(),
         currentLeader == null ? 0 : currentLeader.getReadsPerSecond(),
         // Any other replica may have applied a write that reads do not return yet.
-        leadsTermOf(state.record()) ? state.dateLimitMillis() : 0);
+        leadsTermOf(state.record()) ? state.dateLimitMillis() : 0,
+        state.getDates().lostDates());
   }
 
   private void awaitCatchUp(ReplicatedLog<ApplyResult> replicatedLog) {

@@ -9,6 +9,7 @@ import dev.tessera.metadata.leader.ReplicaRpc;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.QueryEvaluator;
 import dev.tessera.metadata.state.RangeRows;
+import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc;
@@ -254,6 +255,7 @@ public final class MetadataService {
         .readCacheOrSnapshot((view, state) -> {
           checkWaitTime(request, arrivalMillis);
           checkRecord.accept(state.record());
+          checkRestartKnown(request, state.record());
           List<QueryResult> results =
               new QueryEvaluator(view, state.record())
                   .evaluateQueries(request.queries(), node.getReadLimits());
@@ -264,6 +266,15 @@ public final class MetadataService {
         })
         // A snapshot has a batch just before the cache does, whose readers must not go back.
         .thenCompose(response -> replica.awaitApplied(response.asOf()).thenApply(_ -> response));
+  }
+
+  /** A gateway learns the dates of a restart's lost writes together with the restart's epoch. */
+  private static void checkRestartKnown(ReadRequest request, EpochRecord record) {
+    if (record.epoch() - request.epoch() > GroupRestart.SKIPPED_EPOCH_COUNT / 2) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE,
+          "groupId=" + request.groupId() + " has restarted since epoch=" + request.epoch());
+    }
   }
 
   /** Without this, an overloaded node would evaluate only requests whose callers have timed out. */

@@ -1,7 +1,7 @@
 package dev.tessera.s3;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
-import java.util.function.LongSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The four conditional headers of a read, evaluated in the order of RFC 9110. */
@@ -39,16 +39,16 @@ public record Preconditions(
   /**
    * Returns false if the client's copy is current. Throws if a required match fails.
    *
-   * @param lossMillis supplies the time up to which later writes of the object may have been lost
+   * @param isLostDate tests whether a lost write of the key may have had a date, in seconds
    */
-  public boolean checkModified(String etag, long lastModifiedMillis, LongSupplier lossMillis) {
+  public boolean checkModified(String etag, long lastModifiedMillis, LongPredicate isLostDate) {
     if (ifMatch != null) {
       if (!containsTag(ifMatch, etag, false)) {
         throw createFailure();
       }
     } else if (ifUnmodifiedSince != null) {
       long limit = Timestamps.parseHttpSeconds(ifUnmodifiedSince);
-      if (limit != Timestamps.INVALID && isModifiedSince(limit, lastModifiedMillis, lossMillis)) {
+      if (limit != Timestamps.INVALID && isModifiedSince(limit, lastModifiedMillis, isLostDate)) {
         throw createFailure();
       }
     }
@@ -57,15 +57,12 @@ public record Preconditions(
     }
     return ifModifiedSince == null
         || isModifiedSince(
-            Timestamps.parseHttpSeconds(ifModifiedSince), lastModifiedMillis, lossMillis);
+            Timestamps.parseHttpSeconds(ifModifiedSince), lastModifiedMillis, isLostDate);
   }
 
-  /** A date between the object's and {@code lossMillis} may be that of a lost write. */
   private static boolean isModifiedSince(
-      long dateSeconds, long lastModifiedMillis, LongSupplier lossMillis) {
-    long modifiedSeconds = Math.floorDiv(lastModifiedMillis, 1000);
-    return dateSeconds < modifiedSeconds
-        || (dateSeconds > modifiedSeconds && dateSeconds <= lossMillis.getAsLong() / 1000);
+      long dateSeconds, long lastModifiedMillis, LongPredicate isLostDate) {
+    return dateSeconds < Math.floorDiv(lastModifiedMillis, 1000) || isLostDate.test(dateSeconds);
   }
 
   public static S3Exception createFailure() {

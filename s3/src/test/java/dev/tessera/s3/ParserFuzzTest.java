@@ -85,7 +85,7 @@ class ParserFuzzTest {
       allowRejection(
           () -> UnsupportedHeaders.checkRequest(request, Router.selectOperation(request)));
       allowRejection(() -> DeclaredChecksum.findChecksum(request));
-      allowRejection(() -> Preconditions.ofRead(request).checkModified("tag", 0, () -> 0));
+      allowRejection(() -> Preconditions.ofRead(request).checkModified("tag", 0, _ -> false));
       allowRejection(() -> {
         LegacySignature.verifyUrl(request, UUID.randomUUID().toString(), NOW_SECONDS);
         fail("A Version 2 URL was accepted without knowledge of the secret");

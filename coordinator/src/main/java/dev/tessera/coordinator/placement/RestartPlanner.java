@@ -7,7 +7,6 @@ import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +20,7 @@ public final class RestartPlanner {
 
   /** Returns the changes for {@code command}, or throws if it does not match {@code view}. */
   public static List<StateChange> planRestarts(
-      ClusterView view, RestartGroups command, long nowMillis, RandomGenerator random) {
+      ClusterView view, RestartGroups command, RandomGenerator random) {
     Map<Integer, GroupPlacement> groups = new HashMap<>();
     Map<Integer, Double> replicaCounts = new HashMap<>();
     for (GroupPlacement group : view.getMap().groups()) {
@@ -32,11 +31,7 @@ public final class RestartPlanner {
     List<StateChange> changes = new ArrayList<>();
     for (RestartGroups.Request request : command.requests()) {
       GroupPlacement group = groups.get(request.groupId());
-      GroupRestart restart =
-          request
-              .restart()
-              .withDecisionMillis(
-                  view.getMap().allowsWireVersion(WireVersions.VERSION_3) ? nowMillis : 0);
+      GroupRestart restart = request.restart();
       if (group == null
           || (group.restart() != null && group.restart().firstEpoch() >= restart.firstEpoch())
           || !restart.survivors().stream().allMatch(view::isLive)) {

@@ -4,6 +4,7 @@ import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.object.LostDates;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcClient;
@@ -21,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Polls the storage nodes for their groups' epochs and clocks, on one scheduler, for all event
@@ -57,6 +59,10 @@ public final class GroupDirectory {
   private volatile boolean wasIdle = true;
   private volatile RoutingTable table = RoutingTable.EMPTY;
   private volatile DateLimits dateLimits = DateLimits.NONE;
+
+  /** Only grows, because a read may return from a group that has given its range away since. */
+  private volatile List<LostDates> lostDates = List.of();
+
   private Map<String, String> zonesByAddress = Map.of();
   private long zonesMapVersion = -1;
   private long lastResponseMillis;
@@ -124,8 +130,8 @@ public final class GroupDirectory {
     return dateLimits;
   }
 
-  long getLastRestartMillis() {
-    return clusterMap.get().findLastRestartMillis();
+  List<LostDates> getLostDates() {
+    return lostDates;
   }
 
   StorageClocks getWallClocks() {
@@ -235,6 +241,12 @@ public final class GroupDirectory {
             RoutingTable updated = table;
             for (GroupStatus status : statuses.groups()) {
               observeCommit(status.groupId(), status.version());
+              if (!lostDates.containsAll(status.lostDates())) {
+                lostDates =
+                    Stream.concat(lostDates.stream(), status.lostDates().stream())
+                        .distinct()
+                        .toList();
+              }
               updated = updated.withRecord(status.groupId(), status.record());
             }
             table = updated;

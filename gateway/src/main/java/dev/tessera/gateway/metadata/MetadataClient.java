@@ -9,6 +9,7 @@ import dev.tessera.protocol.metadata.ObjectPage;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.metadata.Upload;
+import dev.tessera.protocol.object.LostDates;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.rpc.Futures;
@@ -90,8 +91,8 @@ public interface MetadataClient {
   /** Returns the limits for the dates of the objects that reads return if they start afterwards. */
   DateLimits getDateLimits();
 
-  /** Returns the time up to which a group restart may have lost writes, or 0. */
-  long getLastRestartMillis();
+  /** Returns the lost dates of all keys for which a read has completed, and possibly others. */
+  List<LostDates> getLostDates();
 
   /**
    * Fixes a write's deadline. Call it as soon as the request's last byte has been read, and once.

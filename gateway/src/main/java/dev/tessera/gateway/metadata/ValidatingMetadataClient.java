@@ -6,6 +6,7 @@ import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.protocol.object.LostDates;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
@@ -58,8 +59,8 @@ public final class ValidatingMetadataClient implements MetadataClient {
   }
 
   @Override
-  public long getLastRestartMillis() {
-    return directory.getLastRestartMillis();
+  public List<LostDates> getLostDates() {
+    return directory.getLostDates();
   }
 
   @Override

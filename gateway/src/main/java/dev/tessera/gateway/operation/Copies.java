@@ -156,7 +156,8 @@ record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) 
                     .thenCompose(object -> {
                       if (!store
                           .objects()
-                          .checkModified(Preconditions.ofCopySource(request.head), object)) {
+                          .checkModified(
+                              request, Preconditions.ofCopySource(request.head), object)) {
                         throw Preconditions.createFailure();
                       }
                       // The response must not keep the blob references of the whole source.

@@ -5,11 +5,13 @@ import dev.tessera.gateway.metadata.DateLimits;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.VersionClient;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.object.LostDates;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.s3.Preconditions;
 import dev.tessera.s3.S3Request;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -43,15 +45,27 @@ record ObjectLookup(MetadataClient metadata, BucketResolver buckets, Admission a
               id == null
                   ? metadata.getObject(key, request)
                   : new VersionClient(metadata).getVersion(key, id, request);
-          return read.thenApply(
-              found -> selectDate(VersionHeaders.requireObject(found, id), key, limits));
+          return read.thenApply(found -> {
+            // Any other ID than null has only ever named one content.
+            request.lostDates =
+                id == null || id.isNull()
+                    ? LostDates.selectForKey(metadata.getLostDates(), key)
+                    : List.of();
+            return selectDate(
+                LostDates.markConflict(request.lostDates, VersionHeaders.requireObject(found, id)),
+                key,
+                limits);
+          });
         });
   }
 
   /** Returns false if the client's copy of {@code object} is current. Throws if a match fails. */
-  boolean checkModified(Preconditions preconditions, ObjectRecord object) {
+  boolean checkModified(Request request, Preconditions preconditions, ObjectRecord object) {
     return preconditions.checkModified(
-        object.summary().etag(), object.getChangedMillis(), metadata::getLastRestartMillis);
+        object.summary().etag(),
+        object.getChangedMillis(),
+        dateSeconds ->
+            request.lostDates.stream().anyMatch(lost -> lost.containsSecond(dateSeconds)));
   }
 
   private static ObjectRecord selectDate(ObjectRecord object, ObjectKey key, DateLimits limits) {

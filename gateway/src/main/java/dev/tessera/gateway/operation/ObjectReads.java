@@ -83,7 +83,7 @@ record ObjectReads(Store store) {
         .getObject(request)
         .thenApply(object -> {
           ObjectSummary summary = object.summary();
-          if (!store.objects().checkModified(Preconditions.ofRead(head), object)) {
+          if (!store.objects().checkModified(request, Preconditions.ofRead(head), object)) {
             return createResponse(304, object);
           }
           XmlWriter xml =
@@ -116,7 +116,7 @@ record ObjectReads(Store store) {
       Request request, ReadOptions options, ObjectRecord object) {
     S3Request head = request.head;
     ObjectSummary summary = object.summary();
-    if (!store.objects().checkModified(options.preconditions(), object)) {
+    if (!store.objects().checkModified(request, options.preconditions(), object)) {
       S3Response response = createResponse(304, object);
       StoredHeaders.applyHeaders(object.headers(), head, response);
       return completedFuture(response);

@@ -10,6 +10,7 @@ import dev.tessera.gateway.session.Session;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.metadata.ResponseDetails;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
+import dev.tessera.protocol.object.LostDates;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.s3.Operation;
 import dev.tessera.s3.S3Error;
@@ -48,6 +49,9 @@ final class Request implements Requester, ClientConnection {
 
   /** The version that a copy has read, or null if its source has none. */
   @Nullable VersionId copySourceVersionId;
+
+  /** The lost dates of the object that the request has read last. */
+  List<LostDates> lostDates = List.of();
 
   /** Set if an earlier attempt of the SDK call has applied, and its response differs. */
   @Nullable ResponseDetails earlierResponse;

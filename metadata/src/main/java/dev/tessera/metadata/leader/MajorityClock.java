@@ -18,7 +18,7 @@ final class MajorityClock {
   private static final long POLL_TIMEOUT_MILLIS = 2_000;
 
   /** Covers the clocks of a cluster whose status is healthy, and the duration of a poll. */
-  private static final long MAX_DISAGREEMENT_MILLIS = 5_000;
+  static final long MAX_DISAGREEMENT_MILLIS = 5_000;
 
   private static final long AGREEMENT_LIFETIME_MILLIS = POLL_PERIOD_MILLIS + POLL_TIMEOUT_MILLIS;
 
@@ -41,9 +41,13 @@ final class MajorityClock {
 
   /**
    * Returns the time for the group's date limit. While no majority agrees, the monotonic clock
-   * continues it, as it continues the time with which gateways date writes.
+   * continues it, as it continues the time with which gateways date writes. Returns 0 during a
+   * restart, for which the limit must show the end of the surviving log.
    */
   long getDateLimitMillis() {
+    if (term.isRestarting()) {
+      return 0;
+    }
     return isAgreed()
         ? getMinMillis()
         : Math.max(getMinMillis(), term.getMillis() + dateLimitOffsetMillis);

@@ -238,7 +238,9 @@ final class RangeMover {
                                 term.getState().minGeneration(),
                                 retryResults,
                                 getAdoptionSequence(),
-                                term.getState().dateLimitMillis()))))
+                                term.getState().dateLimitMillis(),
+                                term.getState().getDates().deletedMillis(),
+                                term.getState().getDates().lostDates()))))
             : destination.callLeader(
                 MoveRpc.IMPORT,
                 new MoveRpc.ImportRequest(groupId, new GroupCommand.AbortImport(id))),

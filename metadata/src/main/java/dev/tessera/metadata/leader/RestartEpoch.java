@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 final class RestartEpoch {
   private static final long RETRY_DELAY_MILLIS = 500;
   private static final long SETTINGS_TIMEOUT_MILLIS = 5_000;
+  private static final long CLOCK_TIMEOUT_MILLIS = 2_000;
 
   /**
    * Gateways keep the highest clock that they have seen. With this factor, each restart moves the
@@ -95,8 +96,32 @@ final class RestartEpoch {
         }
       }
     }
-    return merged.thenApply(
-        _ -> new RangeChange.Replace(change.ranges(), change.dropsIncoming(), sequence));
+    return merged
+        .thenCompose(_ -> readMajorityMillis())
+        .thenApply(nowMillis ->
+            new RangeChange.Replace(
+                change.ranges(),
+                change.dropsIncoming(),
+                sequence,
+                RestartDates.computeLostDates(
+                    term.getGroupId(), term.getState(), change.ranges(), second, nowMillis)));
+  }
+
+  /** Needs every new replica, so that one wrong clock is outvoted in either direction. */
+  private CompletableFuture<Long> readMajorityMillis() {
+    List<CompletableFuture<ReplicaRpc.ClockReading>> calls =
+        placement.replicas().stream()
+            .map(replica ->
+                term.call(
+                    replica.address(),
+                    ReplicaRpc.READ_WALL_CLOCK,
+                    Empty.INSTANCE,
+                    CLOCK_TIMEOUT_MILLIS))
+            .toList();
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ ->
+            MajorityClock.findMajorityReading(
+                calls.stream().map(call -> call.join().millis()).toList(), calls.size()));
   }
 
   /**

@@ -36,6 +36,7 @@ final class BatchTransaction {
   private final VersionRows versionRows;
   private final VersionChanges versions;
   private final @Nullable DateConflicts dateConflicts;
+  private final DateHistory initialDates;
 
   /** False for a batch of wire version 1, which stored the time of each object as it was sent. */
   private final boolean raisesTimes;
@@ -51,7 +52,9 @@ final class BatchTransaction {
       int minGeneration,
       GroupCommand.Batch batch,
       CallHistory calls,
-      long dateLimitMillis) {
+      long dateLimitMillis,
+      DateHistory dates) {
+    this.initialDates = dates;
     this.diskFull = batch.diskFull();
     this.view = new MeteredView(store);
     this.record = record;
@@ -62,7 +65,7 @@ final class BatchTransaction {
     this.versions = new VersionChanges(objects, versionRows, garbage, batch);
     this.dateConflicts =
         batch.ordersTimes()
-            ? new DateConflicts(objects, calls, batch.minWallClockMillis(), dateLimitMillis)
+            ? new DateConflicts(objects, calls, batch.minWallClockMillis(), dateLimitMillis, dates)
             : null;
     this.raisesTimes =
         batch.minWallClockMillis() != 0
@@ -142,6 +145,10 @@ final class BatchTransaction {
       case Mutation.ExpireVersion expire -> versions.expireVersion(expire, settings);
       case Mutation.ExpireUpload expire -> expireUpload(expire, settings);
     };
+  }
+
+  DateHistory getDates() {
+    return dateConflicts == null ? initialDates : dateConflicts.getDates();
   }
 
   /** Returns the keys of the changed version rows and bucket rows. */

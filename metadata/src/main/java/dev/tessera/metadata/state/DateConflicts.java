@@ -4,6 +4,7 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.object.DateRange;
+import dev.tessera.protocol.object.LostDates;
 import dev.tessera.protocol.object.ObjectRecord;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,19 +21,30 @@ import org.jspecify.annotations.Nullable;
  */
 final class DateConflicts {
   /** Above the age of a write's time at its commit, plus the difference between agreeing clocks. */
-  private static final long RECENT_MILLIS = 60_000;
+  static final long RECENT_MILLIS = 60_000;
 
   private final ObjectChanges objects;
   private final CallHistory calls;
   private final long nowMillis;
   private final long dateLimitMillis;
+  private DateHistory dates;
 
   /** {@code nowMillis} is a lower bound of the time, and at most {@code dateLimitMillis}. */
-  DateConflicts(ObjectChanges objects, CallHistory calls, long nowMillis, long dateLimitMillis) {
+  DateConflicts(
+      ObjectChanges objects,
+      CallHistory calls,
+      long nowMillis,
+      long dateLimitMillis,
+      DateHistory dates) {
     this.objects = objects;
     this.calls = calls;
     this.nowMillis = nowMillis;
     this.dateLimitMillis = dateLimitMillis;
+    this.dates = dates;
+  }
+
+  DateHistory getDates() {
+    return dates;
   }
 
   /** Runs {@code write}, which applies {@code mutation}, and checks the object that it leaves. */
@@ -50,15 +62,22 @@ final class DateConflicts {
     MutationResult result = write.get();
     ObjectRecord after = slot.getObject();
     if (after == null && before != null) {
-      recordDeletion(mutation.key(), before);
+      recordDeletion(mutation.key(), markLostDates(mutation.key(), before));
     } else if (after != null && after != before) {
-      long replacedMillis = findReplacedMillis(mutation, before, after);
+      long replacedMillis =
+          findReplacedMillis(
+              mutation, before == null ? null : markLostDates(mutation.key(), before), after);
       if (replacedMillis > after.replacedMillis()
           && replacedMillis / 1_000 >= after.summary().lastModifiedMillis() / 1_000) {
         slot.setAdjustedObject(after.withReplacedMillis(replacedMillis));
       }
     }
     return result;
+  }
+
+  /** Returns {@code object} with the dates that gateways send for it. */
+  private ObjectRecord markLostDates(ObjectKey key, ObjectRecord object) {
+    return LostDates.markConflict(LostDates.selectForKey(dates.lostDates(), key), object);
   }
 
   private long findReplacedMillis(
@@ -76,7 +95,7 @@ final class DateConflicts {
           ? before.replacedMillis()
           : before.getDateRange().selectMillis(dateLimitMillis);
     }
-    long baseMillis = uncovers ? dateLimitMillis : 0;
+    long baseMillis = Math.max(uncovers ? dateLimitMillis : 0, dates.deletedMillis());
     DateRange deletedDates = calls.findDeletedDates(mutation.key());
     // A date that is far ahead stems from wrong clocks, and a write after a deletion drops it. An
     // uncovered version has no current time to compare it with, and the date limit may be behind.
@@ -89,10 +108,12 @@ final class DateConflicts {
         : Math.max(baseMillis, deletedDates.selectMillis(dateLimitMillis));
   }
 
-  /** Older dates precede the time of any later write, and the date limit of an uncovering. */
+  /** Older dates need no row: they conflict with a later write only if clocks are set back. */
   private void recordDeletion(ObjectKey key, ObjectRecord object) {
     if (object.getChangedMillis() > nowMillis - RECENT_MILLIS) {
       calls.putDeletedDates(key, object.getDateRange());
+    } else {
+      dates = dates.addDeletedDates(object.getDateRange(), dateLimitMillis);
     }
   }
 }

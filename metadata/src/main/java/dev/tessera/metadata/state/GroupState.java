@@ -3,6 +3,7 @@ package dev.tessera.metadata.state;
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.rpc.Codec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The row that every log entry rewrites. A reader takes it from the snapshot that it reads.
@@ -12,6 +13,7 @@ import dev.tessera.rpc.Codec;
  * @param minGeneration the lowest upload generation that a new blob reference may have
  * @param dateLimitMillis the highest wall clock time in the log, and in those of the groups from
  *     which ranges were adopted; see {@link DateConflicts}. It is 0 before wire version 3.
+ * @param dates null before wire version 3
  */
 public record GroupState(
     int formatVersion,
@@ -22,7 +24,8 @@ public record GroupState(
     ChangeLog changeLog,
     GarbageQueue garbage,
     MoveState moves,
-    long dateLimitMillis) {
+    long dateLimitMillis,
+    @Nullable DateHistory dates) {
   static final int FORMAT_VERSION = 1;
   static final Codec<GroupState> CODEC = Codec.of(GroupState.class);
 
@@ -36,7 +39,12 @@ public record GroupState(
           new ChangeLog(0, 0, 0),
           new GarbageQueue(0, 0),
           MoveState.NONE,
-          0);
+          0,
+          null);
+
+  public DateHistory getDates() {
+    return dates == null ? DateHistory.NONE : dates;
+  }
 
   public static GroupState readFrom(KeyValueView view) {
     byte[] row = view.get(RowKeys.STATE);

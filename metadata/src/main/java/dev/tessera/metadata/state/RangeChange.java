@@ -1,6 +1,7 @@
 package dev.tessera.metadata.state;
 
 import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.object.LostDates;
 import dev.tessera.rpc.Tag;
 import java.util.List;
 
@@ -23,6 +24,8 @@ public sealed interface RangeChange {
    *
    * @param sequence the least {@link MoveState#sequence} afterwards; 0 before wire version 3
    * @param dateLimitMillis the source's {@link GroupState#dateLimitMillis} after the handoff
+   * @param deletedMillis the source's {@link DateHistory#deletedMillis}
+   * @param lostDates the source's {@link DateHistory#lostDates}
    */
   @Tag(4)
   record Adopt(
@@ -30,14 +33,16 @@ public sealed interface RangeChange {
       int minGeneration,
       List<RequestHistory.RequestResult> retryResults,
       long sequence,
-      long dateLimitMillis)
+      long dateLimitMillis,
+      long deletedMillis,
+      List<LostDates> lostDates)
       implements RangeChange {
     public Adopt(
         MoveState.MoveId id,
         int minGeneration,
         List<RequestHistory.RequestResult> retryResults,
         long sequence) {
-      this(id, minGeneration, retryResults, sequence, 0);
+      this(id, minGeneration, retryResults, sequence, 0, 0, List.of());
     }
 
     public Adopt(
@@ -55,10 +60,16 @@ public sealed interface RangeChange {
    *
    * @param dropsIncoming whether the source of the incoming move has finished it in a lost history
    * @param sequence the least {@link MoveState#sequence} afterwards; 0 before wire version 3
+   * @param lostDates empty before wire version 3
    */
   @Tag(6)
-  record Replace(List<KeyRange> ranges, boolean dropsIncoming, long sequence)
+  record Replace(
+      List<KeyRange> ranges, boolean dropsIncoming, long sequence, List<LostDates> lostDates)
       implements RangeChange {
+    public Replace(List<KeyRange> ranges, boolean dropsIncoming, long sequence) {
+      this(ranges, dropsIncoming, sequence, List.of());
+    }
+
     public Replace(List<KeyRange> ranges, boolean dropsIncoming) {
       this(ranges, dropsIncoming, 0);
     }

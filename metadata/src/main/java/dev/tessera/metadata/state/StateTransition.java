@@ -15,10 +15,12 @@ import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.protocol.object.LostDates;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one {@link GroupCommand} to a {@link GroupState}, and collects the changed rows. */
@@ -36,6 +38,7 @@ final class StateTransition {
   private GarbageQueue garbage;
   private MoveState moves;
   private long dateLimitMillis;
+  private DateHistory dates;
   private List<WriteResult> writeResults = List.of();
   private List<byte[]> versionRows = List.of();
 
@@ -59,6 +62,7 @@ final class StateTransition {
     this.garbage = state.garbage();
     this.moves = state.moves();
     this.dateLimitMillis = state.dateLimitMillis();
+    this.dates = state.getDates();
   }
 
   ApplyResult applyCommand(GroupCommand command, long index, long term) {
@@ -97,7 +101,8 @@ final class StateTransition {
             changeLog,
             garbage,
             moves,
-            dateLimitMillis);
+            dateLimitMillis,
+            dates.equals(DateHistory.NONE) ? null : dates);
     changes.put(RowKeys.STATE, GroupState.CODEC.encode(state));
     return new ApplyResult(accepted, state, writeResults, versionRows);
   }
@@ -117,7 +122,8 @@ final class StateTransition {
     }
     CallHistory calls = new CallHistory(view, clockMillis);
     BatchTransaction transaction =
-        new BatchTransaction(view, buffer, record, minGeneration, batch, calls, dateLimitMillis);
+        new BatchTransaction(
+            view, buffer, record, minGeneration, batch, calls, dateLimitMillis, dates);
     writeResults = new ArrayList<>(batch.requests().size());
     int mutationCount = 0;
     for (WriteRequest request : batch.requests()) {
@@ -133,6 +139,7 @@ final class StateTransition {
     versionRows = new ArrayList<>(transaction.listChangedVersionRows());
     versionRows.addAll(calls.listChangedRows());
     calls.saveTo(changes);
+    dates = transaction.getDates();
     garbage = garbage.appendBlobs(transaction.saveTo(changes), clockMillis, changes);
     history.saveBatch(version, clockMillis, changes);
     retries.saveBatch(version, clockMillis, changes);
@@ -209,10 +216,29 @@ final class StateTransition {
     record =
         new EpochRecord(
             open.epoch(), false, term, open.leader(), ranges, open.witness(), open.fenceSet());
+    updateLostDates(open.rangeChange());
     return true;
   }
 
+  /** Keeps the lost dates of a moving range too, because its adoption may be pending. */
+  private void updateLostDates(RangeChange change) {
+    List<LostDates> added =
+        switch (change) {
+          case RangeChange.Adopt adopt -> adopt.lostDates();
+          case RangeChange.Replace replace -> replace.lostDates();
+          default -> List.of();
+        };
+    // A gateway may still have a date limit of the lost history.
+    added.forEach(lost -> raiseDateLimit(lost.endMillis()));
+    List<KeyRange> ranges =
+        new ArrayList<>(record.ranges().stream().map(OwnedRange::range).toList());
+    Stream.ofNullable(moves.outgoing()).forEach(move -> ranges.add(move.range()));
+    Stream.ofNullable(moves.incoming()).forEach(move -> ranges.add(move.range()));
+    dates = dates.mergeLostDates(added, ranges);
+  }
+
   private void raiseDateLimit(long millis) {
+    dates = dates.recordLimitStep(dateLimitMillis, millis);
     dateLimitMillis = Math.max(dateLimitMillis, millis);
   }
 
@@ -271,6 +297,7 @@ final class StateTransition {
     moves = moves.withIncoming(null).raiseSequence(adopt.sequence());
     minGeneration = Math.max(minGeneration, adopt.minGeneration());
     raiseDateLimit(adopt.dateLimitMillis());
+    dates = dates.raiseDeletedMillis(adopt.deletedMillis());
     retries.addMovedResults(adopt.retryResults(), clockMillis);
     retries.saveBatch(version, clockMillis, changes);
     return OwnedRanges.addRange(ranges, incoming.range(), version);

@@ -228,7 +228,8 @@ class RestartRangesTest {
         initial.changeLog(),
         initial.garbage(),
         moves,
-        0);
+        0,
+        null);
   }
 
   private static EpochRecord createRecord(int epoch, KeyRange... ranges) {

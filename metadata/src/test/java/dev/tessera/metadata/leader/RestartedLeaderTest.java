@@ -27,6 +27,7 @@ import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.metadata.WitnessIdentity;
+import dev.tessera.protocol.object.LostDates;
 import dev.tessera.raft.LogRecovery.LogSummary;
 import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.rpc.Empty;
@@ -52,6 +53,7 @@ class RestartedLeaderTest {
   private static final WitnessIdentity WITNESS = new WitnessIdentity(NODE, 1);
   private static final KeyRange OWN = new KeyRange(ObjectKey.MIN, TestGroup.createKey("m"));
   private static final KeyRange OTHER = new KeyRange(OWN.end(), ObjectKey.MAX);
+  private static final long RESTART_MILLIS = 9_000_000;
   private static final GroupRestart RESTART = new GroupRestart(100, 1, List.of(NODE), List.of());
   private static final GroupPlacement PLACEMENT =
       new GroupPlacement(1, List.of(), List.of(), List.of(NODE), 0, RESTART);
@@ -69,6 +71,7 @@ class RestartedLeaderTest {
   private final GroupStateMachine machine = new GroupStateMachine(otherGroup, rowCache);
   private final List<GroupCommand> sentCommands = new ArrayList<>();
   private MoveState otherMoves = new MoveState(null, null, List.of());
+  private KeyRange otherRange = OTHER;
   private LeaderTerm term;
   private long logIndex;
 
@@ -145,6 +148,63 @@ class RestartedLeaderTest {
         .isCompleted();
   }
 
+  @Test
+  void recordsLostDatesFromTheEndOfTheSurvivingLog() {
+    advanceDateLimit(1_000_000, 1_100_000);
+
+    assertThat(term.getWallClock().getDateLimitMillis()).isZero();
+
+    restartGroup();
+
+    assertThat(getLostDates()).containsExactly(new LostDates(OWN, 1_040_000, RESTART_MILLIS));
+    assertThat(term.getState().dateLimitMillis()).isEqualTo(RESTART_MILLIS);
+  }
+
+  @Test
+  void ignoresTheTicksThatADeposedLeaderAppendedAfterItsPauses() {
+    advanceDateLimit(1_000_000, 1_100_000);
+    advanceDateLimit(5_000_000, 5_002_000);
+    advanceDateLimit(8_000_000, 8_002_000);
+
+    restartGroup();
+
+    assertThat(getLostDates()).containsExactly(new LostDates(OWN, 1_040_000, RESTART_MILLIS));
+  }
+
+  @Test
+  void recordsAllDatesAsLostIfTheClocksAreBehindTheDateLimit() {
+    advanceDateLimit(RESTART_MILLIS, RESTART_MILLIS + 100_000);
+
+    restartGroup();
+
+    assertThat(getLostDates()).containsExactly(new LostDates(OWN, 0, RESTART_MILLIS + 100_000));
+  }
+
+  @Test
+  void recordsAllDatesAsLostForAnIncompleteCopyOfAHandedOffRange() {
+    KeyRange moved = new KeyRange(ObjectKey.of(BUCKET_ID + 1, ""), ObjectKey.MAX);
+    otherRange = new KeyRange(OTHER.start(), moved.start());
+    otherMoves =
+        new MoveState(
+            new MoveState.Outgoing(50, 1, moved, MoveState.Phase.HANDED_OFF), null, List.of());
+    term.propose(new GroupCommand.BeginImport(new MoveId(2, 50), moved)).join();
+    advanceDateLimit(1_000_000, 1_100_000);
+
+    restartGroup();
+
+    assertThat(getLostDates()).contains(new LostDates(moved, 0, RESTART_MILLIS));
+  }
+
+  private void advanceDateLimit(long startMillis, long endMillis) {
+    for (long millis = startMillis; millis <= endMillis; millis += 1_000) {
+      term.propose(new GroupCommand.Tick(0, millis)).join();
+    }
+  }
+
+  private List<LostDates> getLostDates() {
+    return term.getState().getDates().lostDates();
+  }
+
   private void restartGroup() {
     term.propose(new GroupCommand.Seal()).join();
     assertThat(new RestartEpoch(term, PLACEMENT, RESTART).openEpoch(completedFuture(WITNESS)))
@@ -176,7 +236,7 @@ class RestartedLeaderTest {
       if (method.id() == RestartRpc.DESCRIBE_REPLICAS.id()) {
         EpochRecord record =
             new EpochRecord(
-                1, false, 1, NODE, List.of(new OwnedRange(OTHER, 0)), WITNESS, List.of(NODE));
+                1, false, 1, NODE, List.of(new OwnedRange(otherRange, 0)), WITNESS, List.of(NODE));
         LogSummary log = new LogSummary(1, 1, List.of(NODE), false, 0);
         response =
             new RestartRpc.ReplicaStates(
@@ -190,7 +250,10 @@ class RestartedLeaderTest {
                         log,
                         machine.getState().moves(),
                         0),
-                    new ReplicaState(NODE, 2, true, record, null, log, otherMoves, 0)));
+                    new ReplicaState(
+                        NODE, 2, true, record, otherMoves.outgoing(), log, otherMoves, 0)));
+      } else if (method.id() == ReplicaRpc.READ_WALL_CLOCK.id()) {
+        response = new ReplicaRpc.ClockReading(RESTART_MILLIS);
       } else if (request instanceof RestartRpc.SettingsRequest read) {
         response = SettingsRows.readPage(otherGroup.store, read.range());
       } else if (request instanceof MoveRpc.ImportRequest importRequest) {

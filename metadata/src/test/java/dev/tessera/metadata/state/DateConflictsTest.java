@@ -9,6 +9,7 @@ import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.protocol.object.LostDates;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +84,36 @@ class DateConflictsTest {
     assertThat(group.countRows(RowKeys.CALLS)).isZero();
   }
 
+  @Test
+  void findsAConflictWithAnOldDeletedObjectAfterAMove() {
+    TestGroup destination = new TestGroup(new KeyRange[0]);
+    group.ordersTimes = true;
+    destination.ordersTimes = true;
+    group.minWallClockMillis = 500_000;
+    group.write(createPutAt(5_100), DELETE);
+    assertThat(group.countRows(RowKeys.CALLS)).isZero();
+
+    moveBucket(destination);
+    destination.write(createPutAt(3_000));
+
+    assertThat(readReplacedMillis(destination)).isEqualTo(5_100);
+  }
+
+  @Test
+  void movesOnlyTheLostDatesThatOverlapTheMovedRange() {
+    KeyRange range = KeyRange.ofBucket(TestGroup.BUCKET_ID);
+    LostDates overlapping = new LostDates(range, 1_000, 9_000);
+    LostDates other = new LostDates(KeyRange.ofBucket(TestGroup.BUCKET_ID + 1), 1_000, 9_000);
+    group.changeEpoch(
+        new RangeChange.Replace(List.of(KeyRange.ALL), false, 1, List.of(overlapping, other)));
+    TestGroup destination = new TestGroup(new KeyRange[0]);
+
+    moveBucket(destination);
+    destination.changeEpoch(new RangeChange.Keep());
+
+    assertThat(destination.getState().getDates().lostDates()).containsExactly(overlapping);
+  }
+
   private void moveBucket(TestGroup destination) {
     KeyRange range = KeyRange.ofBucket(TestGroup.BUCKET_ID);
     MoveState.MoveId id = new MoveState.MoveId(1, 1);
@@ -92,7 +123,14 @@ class DateConflictsTest {
     destination.apply(
         new GroupCommand.ImportChunk(id, 1, RangeRows.readVersionPage(group.store, range, null)));
     destination.changeEpoch(
-        new RangeChange.Adopt(id, 0, List.of(), 0, group.getState().dateLimitMillis()));
+        new RangeChange.Adopt(
+            id,
+            0,
+            List.of(),
+            0,
+            group.getState().dateLimitMillis(),
+            group.getState().getDates().deletedMillis(),
+            group.getState().getDates().lostDates()));
   }
 
   private static Mutation createPutAt(long millis) {

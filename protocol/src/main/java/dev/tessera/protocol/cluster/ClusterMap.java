@@ -26,12 +26,4 @@ public record ClusterMap(
   public boolean allowsWireVersion(int requiredVersion) {
     return wireVersion >= requiredVersion;
   }
-
-  /** Returns the latest {@link GroupRestart#decisionMillis} of any group, or 0. */
-  public long findLastRestartMillis() {
-    return groups.stream()
-        .mapToLong(group -> group.restart() == null ? 0 : group.restart().decisionMillis())
-        .max()
-        .orElse(0);
-  }
 }

@@ -11,23 +11,9 @@ import java.util.List;
  * @param lastTerm the highest Raft term in the logs of {@code survivors} at the decision
  * @param survivors the replicas with an intact log, which become the only voters
  * @param lostNodes the nodes whose IDs are revoked, by this restart or an earlier one
- * @param decisionMillis the coordinator's time of the decision; 0 before wire version 3
  */
 public record GroupRestart(
-    int firstEpoch,
-    long lastTerm,
-    List<NodeRef> survivors,
-    List<NodeRef> lostNodes,
-    long decisionMillis) {
+    int firstEpoch, long lastTerm, List<NodeRef> survivors, List<NodeRef> lostNodes) {
   /** More epoch changes than a group makes in hours of continuous failures. */
   public static final int SKIPPED_EPOCH_COUNT = 1 << 20;
-
-  public GroupRestart(
-      int firstEpoch, long lastTerm, List<NodeRef> survivors, List<NodeRef> lostNodes) {
-    this(firstEpoch, lastTerm, survivors, lostNodes, 0);
-  }
-
-  public GroupRestart withDecisionMillis(long newMillis) {
-    return new GroupRestart(firstEpoch, lastTerm, survivors, lostNodes, newMillis);
-  }
 }

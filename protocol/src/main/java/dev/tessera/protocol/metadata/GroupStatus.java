@@ -1,5 +1,6 @@
 package dev.tessera.protocol.metadata;
 
+import dev.tessera.protocol.object.LostDates;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
 
@@ -14,6 +15,7 @@ import java.util.List;
  * @param readsPerSecond reads that the witness validated
  * @param dateLimitMillis the group's date limit if this replica leads the epoch of {@code record};
  *     otherwise, and before wire version 3, 0
+ * @param lostDates covers the ranges of {@code record}; empty before wire version 3
  */
 public record GroupStatus(
     int groupId,
@@ -27,7 +29,8 @@ public record GroupStatus(
     long sizeBytes,
     int writesPerSecond,
     int readsPerSecond,
-    long dateLimitMillis) {
+    long dateLimitMillis,
+    List<LostDates> lostDates) {
   public GroupStatus(
       int groupId,
       EpochRecord record,
@@ -52,6 +55,7 @@ public record GroupStatus(
         sizeBytes,
         writesPerSecond,
         readsPerSecond,
-        0);
+        0,
+        List.of());
   }
 }
