@@ -309,7 +309,6 @@ class DateConditionTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedFailure("The expiry of a row forgets its dates")
   void distrustsTheDateOfADeletedObjectWhoseRowHasExpired() throws IOException {
     metadata.applyTick(SECOND_MILLIS);
     putAt(first, 0);

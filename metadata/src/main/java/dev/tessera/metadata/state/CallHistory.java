@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -271,7 +273,11 @@ public final class CallHistory {
   }
 
   static void deleteExpiredRows(
-      GroupCommand.ExpireCalls command, KeyValueView view, long clockMillis, WriteSet changes) {
+      GroupCommand.ExpireCalls command,
+      KeyValueView view,
+      long clockMillis,
+      WriteSet changes,
+      Consumer<DateRange> onDatesRemoved) {
     byte[] end = Arrays.copyOf(command.lastRow(), command.lastRow().length + 1);
     new RowKeys.RowRange(RowKeys.getCallRows(KeyRange.ALL).start(), end)
         .startAfter(command.afterRow())
@@ -280,6 +286,7 @@ public final class CallHistory {
             (row, value) -> {
               if (isExpired(value, clockMillis)) {
                 changes.delete(row);
+                Optional.ofNullable(CODEC.decode(value).deletedDates()).ifPresent(onDatesRemoved);
               }
             });
   }

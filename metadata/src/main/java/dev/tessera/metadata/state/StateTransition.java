@@ -87,7 +87,12 @@ final class StateTransition {
       case GroupCommand.ImportChunk chunk -> accepted = importChunk(chunk);
       case GroupCommand.AbortImport abort -> abortImport(abort.id());
       case GroupCommand.ExpireCalls expire ->
-          CallHistory.deleteExpiredRows(expire, view, clockMillis, changes);
+          CallHistory.deleteExpiredRows(
+              expire,
+              view,
+              clockMillis,
+              changes,
+              deleted -> dates = dates.addDeletedDates(deleted, dateLimitMillis));
       case GroupCommand.MergeSettings merge ->
           SettingsRows.mergeEntries(merge.entries(), view, changes);
     }
