@@ -2,13 +2,24 @@
 
 **Found by** models that reviewed the [date limit](pending-write-date.md), by reading the code.
 
-**Fixed.** A gateway dates a write by its own clock while that is within 500 ms, so two gateways can differ by 1 s. The first objects of a recreated bucket allowed for only 500 ms, and could get the date of the deleted bucket's objects.
-`RecreationDates` now allows for both errors, which gives these objects a date up to 1 s ahead. The test is `DateConditionTest.allowsForTheClockErrorsOfTwoGatewaysInARecreatedBucket`.
+**Symptom.** The date of a deleted object gave 304 for new content of its key in three cases. Entity tags were correct.
 
-**Open.** Both cases are expected failures in `DateConditionTest`.
-
-| Case | Option | Verdict |
+| Case | Cause | Fix |
 |---|---|---|
-| Two zones' clocks are set back by over a minute after a key's deletion | Date each new object after the date limit, less a minute | Not built. Correcting clocks that were a year ahead is the same event, and every new object would then have a wrong date for a year. |
-| A bucket is recreated while the clock of the coordinators' leader is over 2 s slow | Count from the time at which a gateway first writes to the bucket | Not built. That write would be a conflict however late it is, and get 412 for its own date without any fault. |
-| | Record a gateway's corrected time with the creation | Would work, and needs additions to the command and the bucket. Not built. |
+| Two zones' clocks are set back by over a minute after the deletion | A group forgot dates that were over a minute old, or whose row had expired. | `DateHistory.deletedMillis` is the latest of those dates. Every new key is dated after it, and an adoption carries it. |
+| A bucket is recreated while the clock of the coordinators' leader is over 2 s slow | The new objects' dates counted from that clock's time of the creation. | The gateway that finishes a deletion stores a bound of the bucket's dates with its former ID: a second after the agreed time or the date limit. |
+| A bucket is recreated twice in a second, through gateways whose clocks differ | The second bucket's objects had dates up to a second ahead, which the third bucket's did not follow. | That bound is at least the bound of the name's previous ID. |
+
+| Option | Verdict |
+|---|---|
+| Date each new key after the date limit, less a minute | Not built. Any forward step of two clocks would then date all new keys in the future, also if nothing was deleted. |
+| Record a gateway's time with a bucket's creation | Not built. It may be read before the previous bucket's last write. |
+
+**Tests.** `DateConditionTest`, `DateConflictsTest` and `DeletedBucketDateTest`.
+
+**Cost.** `deletedMillis` in the state row and in `Adopt`, and `dateMillis` in `FinishDeletion` and `FormerBucketId`, in wire version 3. DeleteBucket gets 503 while no two storage clocks agree, as PUT does.
+If two zones' clocks were ahead, and an object from that time is deleted, the group's new keys get that object's date as their `Last-Modified` until the clocks reach it.
+No node can tell this from clocks that were wrongly set back. Listings, retention and lifecycle rules use the time of the write.
+
+**Open.** A former bucket ID expires after 35 minutes or more, and its date with it. Two zones' clocks that are set back to before the deletion can then repeat a date in the next bucket of that name, unless the same group
+holds both. Dating every new bucket after all date limits would close this, with the drawback of the first option above. `DateConditionTest.distrustsADateOfALongDeletedBucketAfterTheClocksAreSetBack` is an expected failure.

@@ -91,7 +91,7 @@ final class BucketCommands {
     }
     return new Edit(
         List.of(
-            addFormerId(state, bucket.name(), bucket.id()),
+            addFormerId(state, bucket.name(), bucket.id(), command.dateMillis()),
             new StateChange.RemoveBucket(bucket.name())),
         null);
   }
@@ -112,10 +112,15 @@ final class BucketCommands {
 
   /** {@link FormerIdExpiry} removes it again. */
   private static StateChange addFormerId(ClusterState state, String name, long id) {
+    return addFormerId(state, name, id, 0);
+  }
+
+  private static StateChange addFormerId(
+      ClusterState state, String name, long id, long dateMillis) {
     List<FormerBucketId> ids =
         new ArrayList<>(state.formerBucketIds().getOrDefault(name, List.of()));
     ids.removeIf(former -> former.id() == id);
-    ids.add(new FormerBucketId(id, state.version()));
+    ids.add(new FormerBucketId(id, state.version(), dateMillis));
     return new StateChange.PutFormerIds(name, ids);
   }
 

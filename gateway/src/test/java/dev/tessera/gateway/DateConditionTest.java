@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
-import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.WriteRequest;
@@ -167,26 +166,62 @@ class DateConditionTest extends GatewayFixture {
 
   @Test
   void distrustsADateThatAnObjectOfADeletedBucketMayHaveHad() throws IOException {
-    // The coordinator's clock is ahead, so the write is in the second of the creation.
-    recreateBucket(SECOND_MILLIS);
+    recreateBucketAt(100);
     put("key", "BBBB");
-    Instant writeTime =
-        s3.listObjectsV2(request -> request.bucket(BUCKET)).contents().getFirst().lastModified();
 
-    assertThat(readWithDate(writeTime.toEpochMilli() - SECOND_MILLIS)).isEqualTo(MODIFIED);
-    metadata.applyTick(SECOND_MILLIS);
-    assertThat(readOffsetMillis()).isNegative();
-    assertThat(readWithDate(readOffsetMillis())).isEqualTo(UNMODIFIED);
+    assertThat(readWithDate(0)).isEqualTo(MODIFIED);
+    metadata.applyTick(SECOND_MILLIS + 2_100);
+    assertThat(readOffsetMillis()).isEqualTo(2_000);
+    assertThat(readWithDate(2_000)).isEqualTo(UNMODIFIED);
   }
 
   @Test
-  void allowsForTheClockErrorsOfTwoGatewaysInARecreatedBucket() {
-    recreateBucket(SECOND_MILLIS);
+  void allowsForTheClockErrorsOfTwoGatewaysInARecreatedBucket() throws IOException {
+    recreateBucketAt(0);
     put("key", "BBBB");
-    ObjectRecord object = metadata.objects.firstEntry().getValue();
 
-    assertThat(object.replacedMillis())
-        .isGreaterThanOrEqualTo(object.summary().lastModifiedMillis() + 1_000);
+    assertThat(readWithDate(1_000)).isEqualTo(MODIFIED);
+  }
+
+  @Test
+  void keepsTheDateOfALaterObjectInARecreatedBucket() throws IOException {
+    recreateBucketAt(0);
+    metadata.fixedTimeMillis = SECOND_MILLIS + 2_000;
+    put("key", "BBBB");
+
+    assertThat(readWithDate(2_000)).isEqualTo(UNMODIFIED);
+  }
+
+  @Test
+  void distrustsADateFromBetweenTwoRecreationsInOneSecond() throws IOException {
+    recreateBucketAt(500);
+    put("key", "AAAA");
+    long sentOffsetMillis = readOffsetMillis();
+    // The clock of the second gateway is a second behind that of the first.
+    recreateBucketAt(-500);
+    put("key", "BBBB");
+
+    assertThat(readWithDate(sentOffsetMillis)).isEqualTo(MODIFIED);
+  }
+
+  @Test
+  void distrustsADateOfABucketThatWasDeletedAfterTheClocksWereSetBack() throws IOException {
+    metadata.applyTick(SECOND_MILLIS);
+    recreateBucketAt(-600_000);
+    put("key", "BBBB");
+
+    assertThat(readWithDate(0)).isEqualTo(MODIFIED);
+  }
+
+  @Test
+  void keepsABucketWhileNoClocksAgree() throws IOException {
+    deleteObjects();
+    metadata.clocksAgree = false;
+
+    assertThat(send(sign("DELETE", "/" + BUCKET, "")).status()).isEqualTo(503);
+    metadata.clocksAgree = true;
+    put("key", "BBBB");
+    assertThat(metadata.objects).containsKey(key);
   }
 
   @Test
@@ -331,14 +366,23 @@ class DateConditionTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedFailure("The time of a bucket's creation is that of the coordinator's clock")
   void distrustsADateOfADeletedBucketIfTheCoordinatorClockIsSlow() throws IOException {
-    recreateBucket(System.currentTimeMillis() - 10_000);
+    recreateBucketAt(0);
+    assertThat(registry.current.get(BUCKET).createdMillis()).isLessThan(SECOND_MILLIS - 10_000);
     put("key", "BBBB");
-    Instant writeTime =
-        s3.listObjectsV2(request -> request.bucket(BUCKET)).contents().getFirst().lastModified();
 
-    assertThat(readWithDate(writeTime.toEpochMilli() - SECOND_MILLIS)).isEqualTo(MODIFIED);
+    assertThat(readWithDate(0)).isEqualTo(MODIFIED);
+  }
+
+  @Test
+  @ExpectedFailure("The date of a deleted bucket expires with its former ID")
+  void distrustsADateOfALongDeletedBucketAfterTheClocksAreSetBack() throws IOException {
+    metadata.applyTick(SECOND_MILLIS);
+    recreateBucketAt(0);
+    registry.getFormerIds(BUCKET).clear();
+    put("key", "BBBB");
+
+    assertThat(readWithDate(0)).isEqualTo(MODIFIED);
   }
 
   @Test
@@ -361,15 +405,17 @@ class DateConditionTest extends GatewayFixture {
             KeyRange.ALL, SECOND_MILLIS + startOffsetMillis, SECOND_MILLIS + endOffsetMillis));
   }
 
-  private void recreateBucket(long createdMillis) {
-    s3.deleteObject(request -> request.bucket(BUCKET).key("a"));
-    s3.deleteObject(request -> request.bucket(BUCKET).key("b"));
+  private void recreateBucketAt(long offsetMillis) {
+    metadata.fixedTimeMillis = SECOND_MILLIS + offsetMillis;
+    deleteObjects();
     s3.deleteBucket(request -> request.bucket(BUCKET));
     s3.createBucket(request -> request.bucket(BUCKET));
-    registry.current.compute(
-        BUCKET,
-        (name, bucket) -> new Bucket(name, bucket.id(), createdMillis, 0, false, List.of(), 0));
-    registry.fetchBucket(BUCKET).join();
+  }
+
+  private void deleteObjects() {
+    for (String name : List.of("a", "b", "key")) {
+      s3.deleteObject(request -> request.bucket(BUCKET).key(name));
+    }
   }
 
   /** Returns the version ID. */

@@ -75,6 +75,10 @@ final class FakeMetadata {
   volatile boolean admitting = true;
   volatile ObjectKey lastAdmittedKey;
   volatile boolean clocksAgree = true;
+
+  /** Replaces the gateway's time unless it is 0. */
+  volatile long fixedTimeMillis;
+
   volatile int wireVersion = WireVersions.VERSION_3;
   volatile boolean deadlinesExpired;
   volatile boolean allowsFailedProbes;
@@ -170,7 +174,9 @@ final class FakeMetadata {
 
       @Override
       public OptionalLong correctTime(long localMillis) {
-        return clocksAgree ? OptionalLong.of(localMillis) : OptionalLong.empty();
+        return clocksAgree
+            ? OptionalLong.of(fixedTimeMillis == 0 ? localMillis : fixedTimeMillis)
+            : OptionalLong.empty();
       }
 
       @Override

@@ -142,10 +142,11 @@ final class FakeRegistry implements BucketRegistry {
   }
 
   @Override
-  public CompletableFuture<Optional<Bucket>> finishDeletion(Bucket bucket, boolean delete) {
+  public CompletableFuture<Optional<Bucket>> finishDeletion(
+      Bucket bucket, boolean delete, long dateMillis) {
     beforeDeletion.run();
     if (delete) {
-      getFormerIds(bucket.name()).add(new FormerBucketId(bucket.id(), Long.MAX_VALUE));
+      getFormerIds(bucket.name()).add(new FormerBucketId(bucket.id(), Long.MAX_VALUE, dateMillis));
     }
     return update(bucket, old -> delete ? null : withDeletion(old, old.deletionAttempt(), false));
   }

@@ -98,9 +98,11 @@ final class RemoteBucketRegistry implements BucketRegistry {
   }
 
   @Override
-  public CompletableFuture<Optional<Bucket>> finishDeletion(Bucket bucket, boolean delete) {
+  public CompletableFuture<Optional<Bucket>> finishDeletion(
+      Bucket bucket, boolean delete, long dateMillis) {
     return executeCommand(
-        new Command.FinishDeletion(bucket.name(), bucket.id(), bucket.deletionAttempt(), delete));
+        new Command.FinishDeletion(
+            bucket.name(), bucket.id(), bucket.deletionAttempt(), delete, dateMillis));
   }
 
   @Override

@@ -16,9 +16,13 @@ public record DateLimits(Map<Integer, GroupStatus> statusesByGroupId) {
 
   /** Returns 0 unless an owner of {@code key} has reported a limit. */
   public long getLimitMillis(ObjectKey key) {
-    KeyRange range = KeyRange.ofKey(key);
+    return getMaxLimitMillis(KeyRange.ofKey(key));
+  }
+
+  /** Returns the highest limit that an owner of a part of {@code range} has reported, or 0. */
+  public long getMaxLimitMillis(KeyRange range) {
     return statusesByGroupId.values().stream()
-        .filter(status -> status.record().ownsRange(range))
+        .filter(status -> status.record().overlaps(range))
         .mapToLong(GroupStatus::dateLimitMillis)
         .max()
         .orElse(0);

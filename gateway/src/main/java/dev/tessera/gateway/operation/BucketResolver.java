@@ -12,7 +12,6 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketCall;
 import dev.tessera.protocol.cluster.BucketRegistry;
-import dev.tessera.protocol.cluster.FormerBucketId;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
@@ -21,6 +20,8 @@ import dev.tessera.rpc.WireVersions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -81,10 +82,8 @@ final class BucketResolver {
         : firstUseNanos;
   }
 
-  /** Returns whether another bucket has recently had the name of {@code bucket}. */
-  boolean isRecreated(Bucket bucket) {
-    return registry.getFormerIds(bucket.name()).stream()
-        .anyMatch(former -> former.id() != FormerBucketId.MISSING_BUCKET_ID);
+  RecreationDates getRecreationDates() {
+    return new RecreationDates(registry, metadata);
   }
 
   /** Reads one key, which fails if the ID is closed. */
@@ -239,6 +238,13 @@ final class BucketResolver {
     return completedFuture(bucket);
   }
 
+  /** Aborts the attempt if the dates of the bucket's objects have no known upper bound. */
+  private CompletableFuture<Optional<Bucket>> finishDeletion(Bucket bucket, boolean isClosed) {
+    OptionalLong dateMillis = getRecreationDates().computeLastDateMillis(bucket);
+    return registry.finishDeletion(
+        bucket, isClosed && dateMillis.isPresent(), dateMillis.orElse(0));
+  }
+
   /**
    * Decides the bucket's current attempt. The result is {@code OK} exactly if the bucket is gone.
    */
@@ -246,8 +252,7 @@ final class BucketResolver {
     return metadata
         .closeBucket(bucket.id(), bucket.deletionAttempt())
         .thenCompose(status ->
-            registry
-                .finishDeletion(bucket, status == MutationStatus.OK)
+            finishDeletion(bucket, status == MutationStatus.OK)
                 .thenCompose(survivor ->
                     survivor.isEmpty()
                         ? completedFuture(MutationStatus.OK)

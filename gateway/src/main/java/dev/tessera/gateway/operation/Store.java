@@ -124,7 +124,8 @@ record Store(
                             request,
                             bucket,
                             name,
-                            new RecreationDates(this)
+                            buckets
+                                .getRecreationDates()
                                 .markDateConflict(
                                     bucket, mutation.apply(ObjectKey.of(bucket.id(), name))),
                             guarded -> writeMutation(request, guarded))))

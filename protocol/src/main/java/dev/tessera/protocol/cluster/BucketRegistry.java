@@ -71,8 +71,15 @@ public interface BucketRegistry {
    * Decides attempt {@code bucket.deletionAttempt()} unless it is already decided. After its
    * deadline, it is aborted whatever {@code delete} is. Returns the bucket with that ID afterwards,
    * or nothing if it is gone.
+   *
+   * @param dateMillis becomes the {@link FormerBucketId#dateMillis} of a deleted bucket
    */
-  CompletableFuture<Optional<Bucket>> finishDeletion(Bucket bucket, boolean delete);
+  CompletableFuture<Optional<Bucket>> finishDeletion(
+      Bucket bucket, boolean delete, long dateMillis);
+
+  default CompletableFuture<Optional<Bucket>> finishDeletion(Bucket bucket, boolean delete) {
+    return finishDeletion(bucket, delete, 0);
+  }
 
   /** Returns the local copy of the recent IDs that precede any bucket returned for {@code name}. */
   List<FormerBucketId> getFormerIds(String name);

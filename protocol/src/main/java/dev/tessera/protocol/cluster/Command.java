@@ -44,7 +44,8 @@ public sealed interface Command {
 
   /** See {@link BucketRegistry#finishDeletion}. */
   @Tag(4)
-  record FinishDeletion(String name, long id, int attempt, boolean delete) implements Command {}
+  record FinishDeletion(String name, long id, int attempt, boolean delete, long dateMillis)
+      implements Command {}
 
   /** Adds a key. It has no effect if a key with the same ID and secret exists. */
   @Tag(5)
