@@ -2,7 +2,9 @@ package dev.tessera.coordinator;
 
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketCall;
+import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.Command;
+import dev.tessera.rpc.RpcException;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -24,11 +26,27 @@ final class RepeatedBucketCalls {
     // While its bucket exists, the earlier deletion is undecided or aborted, and must continue.
     if (earlierResult != null
         && !(command instanceof Command.StartDeletion start && start.id() == earlierResult.id())) {
+      if (call.mayReuseId() && !isInEffect(machine.getState(), command)) {
+        throw new RpcException(
+            RpcException.Code.ABORTED, "The command may be a retry or a new call with the same ID");
+      }
       return new Edit(List.of(), earlierResult);
     }
     Edit edit = evaluation.get();
     return edit.changes().isEmpty()
         ? edit
         : new Edit(edit.changes(), edit.bucket(), edit.events(), call);
+  }
+
+  /** Returns whether {@code state} is as a new call with {@code command} would leave it. */
+  private static boolean isInEffect(ClusterState state, Command command) {
+    return switch (command) {
+      case Command.CreateBucket create ->
+          !create.enablesLock()
+              && state.buckets().get(create.name()) instanceof Bucket bucket
+              && !bucket.deleting();
+      case Command.StartDeletion start -> !state.buckets().containsKey(start.name());
+      default -> false;
+    };
   }
 }

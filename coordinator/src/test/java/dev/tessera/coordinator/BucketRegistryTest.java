@@ -118,6 +118,21 @@ class BucketRegistryTest {
     assertThat(network.await(second.listBuckets())).containsExactly(bucket);
   }
 
+  @Test
+  void repeatsTheResultOfAReusedIdOnlyWhileItsChangeIsInEffect() {
+    BucketRegistry retry = first.withCall(new BucketCall(1, 2, 0, true));
+    Bucket bucket =
+        network.await(createAttempt(1, 1).createBucket("photos", NO_DEADLINE)).orElseThrow();
+    assertThat(network.await(retry.createBucket("photos", NO_DEADLINE))).contains(bucket);
+    network.await(
+        first.finishDeletion(
+            network.await(first.startDeletion(bucket, NO_DEADLINE)).orElseThrow(), true));
+
+    assertThatThrownBy(() -> network.await(retry.createBucket("photos", NO_DEADLINE)))
+        .matches(failure -> RpcException.hasCode(failure, RpcException.Code.ABORTED));
+    assertThat(network.await(second.listBuckets())).isEmpty();
+  }
+
   private BucketRegistry createAttempt(long callHash, int attemptNumber) {
     return first.withCall(new BucketCall(callHash, attemptNumber, 0));
   }

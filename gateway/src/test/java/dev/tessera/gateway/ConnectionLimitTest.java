@@ -38,6 +38,18 @@ class ConnectionLimitTest extends GatewayFixture {
   }
 
   @Test
+  void doesNotClaimThatAnSdkWriteBeyondTheLimitWasNotApplied() throws Exception {
+    String request = sign("PUT", "/photos/key", "content", "Expect", "100-continue");
+    try (RawConnection uploading = new RawConnection(address)) {
+      uploading.send(request.substring(0, request.indexOf("\r\n\r\n") + 4)).receiveHead();
+
+      assertThat(getOutcome(sign("DELETE", "/photos/key", ""))).isEqualTo("503 SlowDown");
+      assertThat(getOutcome(sign("DELETE", "/photos/key", "", "amz-sdk-invocation-id", "id")))
+          .isEqualTo("503 ServiceUnavailable");
+    }
+  }
+
+  @Test
   void evictsASignedUploadOnlyOnceItHasStalled() throws Exception {
     String request = sign("PUT", "/photos/key", "x".repeat(1 << 20), "Expect", "100-continue");
     try (RawConnection uploading = new RawConnection(address)) {

@@ -331,7 +331,8 @@ final class FakeMetadata {
             invocation.kind(),
             invocation.hasUniqueId(),
             invocation.response(),
-            invocation.signatureHash());
+            invocation.signatureHash(),
+            invocation.mayReuseId());
   }
 
   private ApplyResult applyCommand(GroupCommand command) {

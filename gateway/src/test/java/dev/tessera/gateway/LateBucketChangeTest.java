@@ -125,7 +125,13 @@ class LateBucketChangeTest extends GatewayFixture {
   @Test
   void acceptsEveryRetryWithOrWithoutAttemptNumber() throws IOException {
     for (int attemptNumber = 1; attemptNumber <= 3; attemptNumber++) {
-      assertThat(sendAttempt(attemptNumber, "PUT", "/photos?cors", CORS)).isEqualTo("200");
+      String[] headers = {
+        "amz-sdk-invocation-id",
+        "e5ba0094-4166-4fd2-0ba4-2a8fbdbb3b2b",
+        "amz-sdk-request",
+        "attempt=" + attemptNumber
+      };
+      assertThat(getOutcome(sign("PUT", "/photos?cors", CORS, headers))).isEqualTo("200");
       assertThat(getOutcome(sign("PUT", "/photos?cors", CORS, "amz-sdk-invocation-id", "other")))
           .isEqualTo("200");
     }

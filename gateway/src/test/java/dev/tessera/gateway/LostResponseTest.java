@@ -25,6 +25,8 @@ class LostResponseTest extends GatewayFixture {
   private static final String VERSIONING =
       "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>";
 
+  private String invocationId = CALL_UUID;
+
   @Test
   void doesNotReviveADeletedObject() throws IOException {
     assertThat(sendAttempt(1, "PUT", "/photos/key", "first")).isEqualTo("200");
@@ -153,7 +155,7 @@ class LostResponseTest extends GatewayFixture {
         "x-amz-metadata-directive",
         "REPLACE",
         "amz-sdk-invocation-id",
-        "id",
+        CALL_UUID,
         "amz-sdk-request",
         "attempt=" + attemptNumber
       };
@@ -259,6 +261,7 @@ class LostResponseTest extends GatewayFixture {
 
   @Test
   void dropsNoCallThatReusesTheIdOfARetriedCall() throws IOException {
+    invocationId = "id";
     assertThat(sendAttempt(1, "PUT", "/photos/key", "first")).isEqualTo("200");
     assertThat(sendAttempt(2, "PUT", "/photos/key", "second")).isEqualTo("200");
 
@@ -308,7 +311,6 @@ class LostResponseTest extends GatewayFixture {
         .isEqualTo("404 NoSuchKey");
     assertThat(getOutcome(signFirstAttempt(0, "DELETE", "/albums/key", "")))
         .isEqualTo("404 NoSuchBucket");
-    assertThat(registry.missingBucketCommandCount).hasValue(0);
   }
 
   @Test
@@ -330,36 +332,6 @@ class LostResponseTest extends GatewayFixture {
     put("key", "later");
 
     assertThat(getOutcome(request) + " " + getText("key")).isNotEqualTo("200 later");
-  }
-
-  @Test
-  void appliesEachCallOfForkedProcessesOfTheSdkForCpp() throws IOException {
-    assertThat(sendTwiceAroundAnOverwrite("aws-sdk-cpp/1.11 CRTS3NativeClient")).isEqualTo("first");
-  }
-
-  @Test
-  @ExpectedFailure("Its forked processes reuse IDs, so a repeated attempt equals a new call")
-  void appliesAnAttemptOnceThatTheSdkForCppSendsAgain() throws IOException {
-    assertThat(sendTwiceAroundAnOverwrite("aws-sdk-cpp/1.11")).isEqualTo("later");
-  }
-
-  @Test
-  @ExpectedFailure("The retry of a forked process equals that of the process whose ID it has")
-  void dropsNoCallOfAForkedProcessWhoseFirstAttemptWasLost() throws IOException {
-    String[] userAgent = {"User-Agent", "aws-sdk-cpp/1.11"};
-    sendAttempt(1, "PUT", "/photos/key", "first", userAgent);
-    put("key", "later");
-
-    assertThat(sendAttempt(2, "PUT", "/photos/key", "first", userAgent) + " " + getText("key"))
-        .isNotEqualTo("200 later");
-  }
-
-  private String sendTwiceAroundAnOverwrite(String userAgent) throws IOException {
-    String request = signFirstAttempt(0, "PUT", "/photos/key", "first", "User-Agent", userAgent);
-    getOutcome(request);
-    put("key", "later");
-    getOutcome(request);
-    return getText("key");
   }
 
   @ParameterizedTest
@@ -387,7 +359,6 @@ class LostResponseTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedFailure("A gateway records a rejection only for an attempt number above 1")
   void doesNotApplyADelayedAttemptWhoseRepetitionFoundNoSource() throws IOException {
     String copy =
         signFirstAttempt(0, "PUT", "/photos/key", "", "x-amz-copy-source", "/photos/source");
@@ -397,6 +368,65 @@ class LostResponseTest extends GatewayFixture {
 
     getOutcome(copy);
     assertThat(getText("key")).isEqualTo("later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CRTS3NativeClient", "Mozilla/5.0"})
+  void doesNotApplyADelayedAttemptWhoseRepetitionFoundNoBucket(String userAgent)
+      throws IOException {
+    String request = signFirstAttempt(0, "PUT", "/albums/key", "first", "User-Agent", userAgent);
+    assertThat(getOutcome(request)).isEqualTo("404 NoSuchBucket");
+    assertThat(getOutcome(request)).isEqualTo("404 NoSuchBucket");
+    s3.createBucket(creation -> creation.bucket("albums"));
+
+    assertThat(getOutcome(request)).isEqualTo(UNKNOWN);
+    assertThat(metadata.objects).isEmpty();
+  }
+
+  @Test
+  void doesNotApplyADelayedDeletionWhoseRepetitionFailedItsCondition() throws IOException {
+    put("key", "expected");
+    String etag = s3.headObject(request -> request.bucket(BUCKET).key("key")).eTag();
+    put("key", "other");
+    String entry = "<Delete><Object><Key>key</Key><ETag>" + etag + "</ETag></Object></Delete>";
+    String deletion = signFirstAttempt(0, "DELETE", "/photos/key", "", "If-Match", etag);
+    String batch = signFirstAttempt(0, "POST", "/photos?delete", entry);
+    assertThat(getOutcome(deletion)).isEqualTo("412 PreconditionFailed");
+    assertThat(getOutcome(batch)).isEqualTo("200 PreconditionFailed");
+    put("key", "expected");
+
+    assertThat(List.of(getOutcome(deletion), getOutcome(batch))).containsOnly(UNKNOWN);
+    assertThat(getText("key")).isEqualTo("expected");
+  }
+
+  @Test
+  void appliesOnlyTheNextAttemptOfARejectedBucketDeletion() throws IOException {
+    put("key", "first");
+    String deletion = signFirstAttempt(0, "DELETE", "/photos", "");
+    assertThat(getOutcome(deletion)).isEqualTo("409 BucketNotEmpty");
+    s3.deleteObject(request -> request.bucket(BUCKET).key("key"));
+
+    assertThat(getOutcome(deletion)).isEqualTo(UNKNOWN);
+    assertThat(registry.current).containsKey(BUCKET);
+    String[] retry = {"amz-sdk-invocation-id", CALL_UUID, "amz-sdk-request", "attempt=2"};
+    assertThat(getOutcome(sign("DELETE", "/photos", "", retry))).isEqualTo("204");
+  }
+
+  @Test
+  void appliesAnAttemptThatIsSentAgainAfterItsConnectionClosed() throws IOException {
+    String request = signFirstAttempt(0, "PUT", "/photos/key", "first", "Expect", "100-continue");
+    int bodyIndex = request.indexOf("\r\n\r\n") + 4;
+    metadata.writeDeadlines.clear();
+    try (RawConnection closed = new RawConnection(address)) {
+      closed.send(request.substring(0, bodyIndex)).receiveHead();
+    }
+    await().during(Duration.ofMillis(300)).until(metadata.writeDeadlines::isEmpty);
+
+    try (RawConnection connection = new RawConnection(address)) {
+      connection.send(request.substring(0, bodyIndex)).receiveHead();
+      assertThat(connection.send(request.substring(bodyIndex)).receive().getOutcome())
+          .isEqualTo("200");
+    }
   }
 
   @Test
@@ -413,11 +443,11 @@ class LostResponseTest extends GatewayFixture {
     assertThat(sendAttempt(1, "PUT", "/photos/key", "first")).isEqualTo("200");
     metadata.admitting = false;
     assertThat(sendAttempt(2, "PUT", "/photos/key", "first")).isEqualTo(UNKNOWN);
-    assertThat(sendAttempt(1, "PUT", "/photos/other", "first")).isEqualTo("503 SlowDown");
+    assertThat(sendAttempt(1, "PUT", "/photos/other", "first")).isEqualTo(UNKNOWN);
+    assertThat(getOutcome(sign("PUT", "/photos/other", "first"))).isEqualTo("503 SlowDown");
   }
 
   @Test
-  @ExpectedFailure("A gateway sheds a first attempt without looking for its call")
   void doesNotClaimThatAShedAttemptWasNotAppliedIfItIsSentAgain() throws IOException {
     String request = signFirstAttempt(0, "PUT", "/photos/key", "first");
     getOutcome(request);
@@ -456,7 +486,8 @@ class LostResponseTest extends GatewayFixture {
   private String signAttempt(
       int attemptNumber, String method, String target, String body, String... headers) {
     Stream<String> attemptHeaders =
-        Stream.of("amz-sdk-invocation-id", "id", "amz-sdk-request", "attempt=" + attemptNumber);
+        Stream.of(
+            "amz-sdk-invocation-id", invocationId, "amz-sdk-request", "attempt=" + attemptNumber);
     return sign(
         method,
         target,

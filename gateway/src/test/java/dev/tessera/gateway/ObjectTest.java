@@ -10,6 +10,7 @@ import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.s3.Digests;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -205,9 +206,10 @@ class ObjectTest extends GatewayFixture {
   }
 
   @Test
-  void mapsBackendFailures() {
+  void mapsBackendFailures() throws IOException {
     metadata.admitting = false;
-    assertError(503, "SlowDown", () -> put("key", createRandomBytes(5000)));
+    assertThat(getOutcome(sign("PUT", "/photos/key", "x".repeat(5000)))).isEqualTo("503 SlowDown");
+    assertError(503, "ServiceUnavailable", () -> put("key", createRandomBytes(5000)));
     assertThat(blobs.writtenBytes).hasValue(0);
     metadata.admitting = true;
     blobs.writePermit = failedFuture(new StorageFullException("full"));

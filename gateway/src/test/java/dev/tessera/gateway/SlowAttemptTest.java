@@ -74,7 +74,10 @@ class SlowAttemptTest extends GatewayFixture {
         body,
         Stream.concat(
                 Stream.of(
-                    "amz-sdk-invocation-id", "id", "amz-sdk-request", "attempt=" + attemptNumber),
+                    "amz-sdk-invocation-id",
+                    "e5ba0094-4166-4fd2-0ba4-2a8fbdbb3b2b",
+                    "amz-sdk-request",
+                    "attempt=" + attemptNumber),
                 Stream.of(headers))
             .toArray(String[]::new));
   }

@@ -8,8 +8,8 @@ import dev.tessera.gateway.metadata.BucketClosedException;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.cluster.FormerBucketId;
+import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.rpc.Futures;
-import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.Names;
 import dev.tessera.s3.Operation;
 import dev.tessera.s3.S3Error;
@@ -21,7 +21,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * Keeps the earlier attempts of an SDK call from applying after a retry has got a final response,
@@ -49,13 +49,18 @@ record AttemptFence(
 
   /** Fails if a later attempt has a record at key {@code name} under a former ID of the bucket. */
   CompletableFuture<?> checkFormerIds(Request request, String name) {
+    return checkFormerIds(request, name, key -> buckets.checkAttempt(request, key));
+  }
+
+  private CompletableFuture<?> checkFormerIds(
+      Request request, String name, Function<ObjectKey, CompletableFuture<Boolean>> check) {
     List<FormerBucketId> formerIds = registry.getFormerIds(request.head.bucket());
     if (formerIds.isEmpty()) {
       return completedFuture(true);
     }
     return Futures.collectAll(
         formerIds.stream()
-            .map(former -> checkFormerKey(request, ObjectKey.of(former.id(), name)))
+            .map(former -> ignoreClosedBucket(check.apply(ObjectKey.of(former.id(), name))))
             .toList());
   }
 
@@ -89,8 +94,30 @@ record AttemptFence(
         .exceptionallyCompose(failure ->
             Futures.unwrap(failure) instanceof CallAppliedException
                     && BUCKET_CHANGES.contains(request.operation)
-                ? completedFuture(createChangeResponse(request))
+                ? confirmEarlierChange(request)
+                    .thenCompose(isConfirmed ->
+                        isConfirmed
+                            ? completedFuture(createChangeResponse(request))
+                            : failedFuture(failure))
                 : failedFuture(failure));
+  }
+
+  /**
+   * Returns whether the recorded change stands for that of {@code request}. Under a reused ID it
+   * may be another call's, so its effect must still be there.
+   */
+  private CompletableFuture<Boolean> confirmEarlierChange(Request request) {
+    if (!buckets.mayReuseId(request)) {
+      return completedFuture(true);
+    }
+    boolean isCreation =
+        request.operation == Operation.CREATE_BUCKET
+            && !LockDocuments.parseFlag(request.head, LockDocuments.LOCK_ENABLED);
+    return isCreation || request.operation == Operation.DELETE_BUCKET
+        ? buckets
+            .existsAfterDeletion(request.head.bucket())
+            .thenApply(exists -> exists == isCreation)
+        : completedFuture(false);
   }
 
   private static S3Response createChangeResponse(Request request) {
@@ -102,7 +129,8 @@ record AttemptFence(
   }
 
   /**
-   * Returns {@code response}, but a final error of a retry only after it is recorded.
+   * Returns {@code response}, but a final error of a retry, or of a request that may be a
+   * repetition, only after it is recorded.
    *
    * @param name the object's key, which a bucket change ignores
    */
@@ -114,8 +142,8 @@ record AttemptFence(
         return failedFuture(failure);
       }
       S3Exception error = Failures.toS3Exception(failure, request.exchange.getRequestId());
-      if (isRetry && error.getError() == S3Error.SLOW_DOWN) {
-        // SlowDown promises that the write did not apply, but an earlier attempt may have.
+      if (error.getError() == S3Error.SLOW_DOWN) {
+        // SlowDown promises that the write did not apply, but another attempt may have.
         throw Failures.createUnavailable("The gateway is overloaded.");
       }
       String bucketName = request.head.bucket();
@@ -128,56 +156,87 @@ record AttemptFence(
           || status == 503) {
         return failedFuture(status == 503 ? failure : error);
       }
-      if (isRetry) {
-        return writeRecord(request, name).thenCompose(_ -> failedFuture(error));
+      // A record would abort the repetition that follows a redirect or a closed connection.
+      if (status == 307 || !request.isWaiting()) {
+        return failedFuture(error);
       }
-      return dependsOnState(request, status)
-          ? checkNotApplied(request, name).thenCompose(_ -> failedFuture(error))
-          : failedFuture(error);
+      if (error.getError() == S3Error.REQUEST_TIMEOUT && buckets.hasUniqueId(request)) {
+        // The SDK retries this error, and its retries equal repetitions.
+        throw Failures.createUnavailable(error.getDetail());
+      }
+      CompletableFuture<?> recorded;
+      if (request.operation == Operation.DELETE_OBJECTS && !name.isEmpty()) {
+        recorded = checkBatchEntry(request, name, status);
+      } else if (isRetry || !isStoredByGroup(request, status)) {
+        recorded = writeRecord(request, name, isRetry || !requiresPermission(status));
+      } else {
+        return failedFuture(error);
+      }
+      return recorded.thenCompose(_ -> failedFuture(error));
     });
   }
 
-  /** A group's 412 needs no check, because it has looked for the call before the condition. */
-  private static boolean dependsOnState(Request request, int status) {
-    return status == 404
-        || status == 409
-        || (status == 412 && request.head.headers().contains(AmzHeaders.COPY_SOURCE));
+  /** Aborts the repetitions of a DeleteObjects attempt whose response lists errors. */
+  CompletableFuture<?> recordBatchErrors(Request request) {
+    return buckets.mayBeRepeated(request) ? writeRecord(request, "", true) : completedFuture(true);
   }
 
-  /** Fails if the call has applied. A first or unnumbered attempt stores nothing by this. */
-  private CompletableFuture<?> checkNotApplied(Request request, String name) {
-    return checkAllIds(request, name, () -> completedFuture(true));
+  /** Returns whether {@code status} is a failed condition, which its group has recorded. */
+  private static boolean isStoredByGroup(Request request, int status) {
+    return status == 412
+        && (request.operation == Operation.PUT_OBJECT
+            || request.operation == Operation.COMPLETE_MULTIPART_UPLOAD);
   }
 
-  private CompletableFuture<?> writeRecord(Request request, String name) {
+  /** Returns whether only a caller that could also store rows by its writes gets {@code status}. */
+  private static boolean requiresPermission(int status) {
+    return status == 404 || status == 412 || status == 507;
+  }
+
+  /** A first attempt stores nothing by this, because that would abort other entries of the key. */
+  private CompletableFuture<?> checkBatchEntry(Request request, String name, int status) {
+    if (Invocations.isRetry(request)) {
+      reserveRecord(request, name);
+    } else if (status != 404) {
+      return completedFuture(true);
+    }
+    return checkAllIds(request, name, key -> buckets.checkAttempt(request, key));
+  }
+
+  private CompletableFuture<?> writeRecord(Request request, String name, boolean usesBudget) {
+    if (usesBudget) {
+      reserveRecord(request, name);
+    }
+    return checkAllIds(request, name, key -> buckets.rejectAttempt(request, key));
+  }
+
+  private void reserveRecord(Request request, String name) {
     // Unlike the rejection itself, a 503 promises nothing about earlier attempts.
     if (!budget.tryReserveRecord(request.getAccessKey().id(), name.getBytes(UTF_8).length)) {
-      throw Failures.createUnavailable("Too many retries of this access key were rejected.");
+      throw Failures.createUnavailable("Too many writes of this access key were rejected.");
     }
-    return checkAllIds(request, name, () -> writeRecordWithoutBucket(request, name));
   }
 
   private CompletableFuture<?> checkAllIds(
-      Request request, String name, Supplier<CompletableFuture<Boolean>> checkWithoutBucket) {
+      Request request, String name, Function<ObjectKey, CompletableFuture<Boolean>> check) {
     if (BUCKET_CHANGES.contains(request.operation)) {
-      return buckets.checkAttempt(request);
+      return check.apply(Mutation.CheckAttempt.ORDER_CHECK.key());
     }
     return buckets
-        .withBucket(
-            request.head.bucket(),
-            bucket -> buckets.checkAttempt(request, ObjectKey.of(bucket.id(), name)))
+        .withBucket(request.head.bucket(), bucket -> check.apply(ObjectKey.of(bucket.id(), name)))
         .exceptionallyCompose(failure ->
             Failures.hasError(failure, S3Error.NO_SUCH_BUCKET)
-                ? checkWithoutBucket.get()
+                ? check
+                    .apply(ObjectKey.of(FormerBucketId.MISSING_BUCKET_ID, name))
+                    .thenCompose(_ -> recordMissingBucket(request))
                 : failedFuture(failure))
         // The rejection would be wrong if an earlier attempt had applied in a bucket that is gone.
-        .thenCompose(_ -> checkFormerIds(request, name));
+        .thenCompose(_ -> checkFormerIds(request, name, check));
   }
 
-  private CompletableFuture<Boolean> writeRecordWithoutBucket(Request request, String name) {
-    return buckets
-        .checkAttempt(request, ObjectKey.of(FormerBucketId.MISSING_BUCKET_ID, name))
-        .thenCompose(_ -> missingBuckets.recordMissingBucket(request.head.bucket()))
+  private CompletableFuture<Boolean> recordMissingBucket(Request request) {
+    return missingBuckets
+        .recordMissingBucket(request.head.bucket())
         .thenApply(created -> {
           if (created.isPresent()) {
             throw Failures.createUnavailable("The bucket was created during the request.");
@@ -187,12 +246,10 @@ record AttemptFence(
   }
 
   /** A group looks for the record before it finds the bucket closed. */
-  private CompletableFuture<Boolean> checkFormerKey(Request request, ObjectKey key) {
-    return buckets
-        .checkAttempt(request, key)
-        .exceptionallyCompose(failure ->
-            Futures.unwrap(failure) instanceof BucketClosedException
-                ? completedFuture(true)
-                : failedFuture(failure));
+  private static CompletableFuture<Boolean> ignoreClosedBucket(CompletableFuture<Boolean> check) {
+    return check.exceptionallyCompose(failure ->
+        Futures.unwrap(failure) instanceof BucketClosedException
+            ? completedFuture(true)
+            : failedFuture(failure));
   }
 }

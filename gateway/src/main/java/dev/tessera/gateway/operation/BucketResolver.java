@@ -110,7 +110,11 @@ final class BucketResolver {
           if (request.exchange.canProbeClient()) {
             request.minProofNanos = System.nanoTime();
           }
-          return writeCheck(request, Mutation.CheckAttempt.ORDER_CHECK, request)
+          return writeCheck(
+                  request,
+                  Mutation.CheckAttempt.ORDER_CHECK,
+                  request,
+                  Invocations.findCheckedInvocation(request, metadata))
               .thenCompose(_ -> request.recheckAuthorization())
               .thenApply(_ -> deadlineMillis);
         });
@@ -123,13 +127,31 @@ final class BucketResolver {
     return invocation != null && metadata.allowsWireVersion(WireVersions.VERSION_3)
         ? attributed.withCall(
             new BucketCall(
-                invocation.callHash(), invocation.attemptNumber(), invocation.signatureHash()))
+                invocation.callHash(),
+                invocation.attemptNumber(),
+                invocation.signatureHash(),
+                invocation.mayReuseId()))
         : attributed;
   }
 
   /** See {@link Invocations#mayBeRepeated}. */
   boolean mayBeRepeated(Request request) {
     return Invocations.mayBeRepeated(request, metadata);
+  }
+
+  /** Returns whether a repetition of {@code request} gets the results of its applied mutations. */
+  boolean hasUniqueCall(Request request) {
+    return mayBeRepeated(request) && !mayReuseId(request);
+  }
+
+  /** See {@link Invocations#mayReuseId}. */
+  boolean mayReuseId(Request request) {
+    return Invocations.mayReuseId(request.head.headers(), metadata);
+  }
+
+  /** See {@link Invocations#hasUniqueId}. */
+  boolean hasUniqueId(Request request) {
+    return Invocations.hasUniqueId(request.head.headers(), metadata);
   }
 
   /** Records that the request's bucket change has succeeded, so that no retry repeats it. */
@@ -149,21 +171,34 @@ final class BucketResolver {
 
   /** Records the request's attempt at {@code key}, or fails if a later one has a record there. */
   CompletableFuture<Boolean> checkAttempt(Request request, ObjectKey key) {
-    return Invocations.canIdentifyRetries(request, metadata)
-        ? writeCheck(request, new Mutation.CheckAttempt(key), null)
-        : completedFuture(true);
+    Invocation invocation = Invocations.findCheckedInvocation(request, metadata);
+    return invocation == null
+        ? completedFuture(true)
+        : writeCheck(request, new Mutation.CheckAttempt(key), null, invocation);
+  }
+
+  /** Like {@link #checkAttempt}, but also aborts the repetitions of the request's own attempt. */
+  CompletableFuture<Boolean> rejectAttempt(Request request, ObjectKey key) {
+    Invocation invocation = Invocations.findCheckedInvocation(request, metadata);
+    return invocation != null && mayBeRepeated(request)
+        ? writeCheck(
+            request,
+            new Mutation.CheckAttempt(key),
+            null,
+            invocation.withKind(Invocation.Kind.REJECTION))
+        : checkAttempt(request, key);
   }
 
   private CompletableFuture<Boolean> writeCheck(
-      Request request, Mutation.CheckAttempt check, @Nullable ClientConnection connection) {
+      Request request,
+      Mutation.CheckAttempt check,
+      @Nullable ClientConnection connection,
+      @Nullable Invocation invocation) {
     if (request.deadline == null) {
       request.deadline = metadata.createDeadline(); // It was rejected before its last byte.
     }
     return metadata
-        .writeMutation(
-            check,
-            request.createWriteSource(
-                connection, Invocations.findCheckedInvocation(request, metadata)))
+        .writeMutation(check, request.createWriteSource(connection, invocation))
         .thenApply(result -> {
           Failures.checkStatus(result.status());
           return true;

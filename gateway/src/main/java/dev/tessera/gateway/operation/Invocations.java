@@ -90,7 +90,15 @@ final class Invocations {
         kind,
         hasUniqueId,
         hasCallRows ? findResponseDetails(request, mutation) : null,
-        hashSignature(headers, metadata));
+        hashSignature(headers, metadata),
+        mayReuseId(headers, metadata));
+  }
+
+  /** Returns whether a numbered attempt that equals a retry may also belong to a new call. */
+  static boolean mayReuseId(HttpHeaders headers, MetadataClient metadata) {
+    return metadata.allowsWireVersion(WireVersions.VERSION_3)
+        && parseAttemptNumber(headers) > 0
+        && !hasRandomId(headers);
   }
 
   static boolean hasCallRow(Request request, MetadataClient metadata) {
@@ -120,7 +128,7 @@ final class Invocations {
     return authorization != null
             && metadata.allowsWireVersion(WireVersions.VERSION_3)
             && parseAttemptNumber(headers) > 0
-            && hasRandomId(headers)
+            && (hasRandomId(headers) || isSdkForCpp(headers))
         ? computeHash(authorization.getBytes(UTF_8))
         : 0;
   }
@@ -129,7 +137,7 @@ final class Invocations {
    * Returns whether an SDK draws a new ID for each call, but does not count its attempts. The AWS
    * CRT repeats {@code attempt=1}, and the legacy retry mode of the SDK for Ruby sends no number.
    */
-  private static boolean hasUniqueId(HttpHeaders headers, MetadataClient metadata) {
+  static boolean hasUniqueId(HttpHeaders headers, MetadataClient metadata) {
     String userAgent = headers.get(HttpHeaderNames.USER_AGENT, "");
     return hasRandomId(headers)
         && metadata.allowsWireVersion(WireVersions.VERSION_3)
@@ -142,8 +150,11 @@ final class Invocations {
    * equal its repeated attempts, and must not be dropped.
    */
   private static boolean hasRandomId(HttpHeaders headers) {
-    return UUID_FORM.matcher(headers.get(INVOCATION_ID, "")).matches()
-        && !headers.get(HttpHeaderNames.USER_AGENT, "").contains("aws-sdk-cpp");
+    return UUID_FORM.matcher(headers.get(INVOCATION_ID, "")).matches() && !isSdkForCpp(headers);
+  }
+
+  private static boolean isSdkForCpp(HttpHeaders headers) {
+    return headers.get(HttpHeaderNames.USER_AGENT, "").contains("aws-sdk-cpp");
   }
 
   private static @Nullable ResponseDetails findResponseDetails(Request request, Mutation mutation) {

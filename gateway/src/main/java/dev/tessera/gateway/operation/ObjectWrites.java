@@ -26,6 +26,7 @@ import dev.tessera.s3.server.S3Response;
 import dev.tessera.s3.xml.XmlElement;
 import dev.tessera.s3.xml.XmlWriter;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -138,7 +139,13 @@ record ObjectWrites(Store store) {
                 List<CompletableFuture<Deletion>> deletions =
                     objects.stream().map(object -> deleteListedObject(request, object)).toList();
                 return CompletableFuture.allOf(deletions.toArray(CompletableFuture<?>[]::new))
-                    .thenApply(_ -> createDeleteResult(objects, deletions, isQuiet));
+                    .thenCompose(_ -> {
+                      checkRedirects(request, deletions);
+                      S3Response response = createDeleteResult(objects, deletions, isQuiet);
+                      return deletions.stream().allMatch(done -> done.resultNow().error() == null)
+                          ? completedFuture(response)
+                          : store.attempts().recordBatchErrors(request).thenApply(_ -> response);
+                    });
               };
           // One admission covers the batch, because SDKs do not retry the errors of single keys. A
           // denied key must not count against its prefix.
@@ -224,6 +231,24 @@ record ObjectWrites(Store store) {
                 ? new Deletion(result.version(), null)
                 : new Deletion(
                     null, Failures.toS3Exception(failure, request.exchange.getRequestId())));
+  }
+
+  /**
+   * Redirects the whole request if an entry needs that as its proof. The repetition must not apply
+   * an entry again, which only the rows of an SDK call can prevent.
+   */
+  private void checkRedirects(Request request, List<CompletableFuture<Deletion>> deletions) {
+    List<@Nullable S3Exception> errors = new ArrayList<>();
+    deletions.forEach(deletion -> errors.add(deletion.resultNow().error()));
+    for (S3Exception error : errors) {
+      if (error != null && error.getError() == S3Error.TEMPORARY_REDIRECT) {
+        boolean mayHaveApplied =
+            errors.stream().anyMatch(other -> other == null || other.getError().getStatus() >= 500);
+        throw mayHaveApplied && !store.buckets().hasUniqueCall(request)
+            ? Failures.createUnavailable("Some keys may not be deleted.")
+            : error;
+      }
+    }
   }
 
   private static S3Response createDeleteResult(

@@ -84,12 +84,11 @@ final class Request implements Requester, ClientConnection {
 
   @Override
   public CompletableFuture<Boolean> probeClient() {
-    // The redirect is the proof of the repeated request. It promises that nothing was applied,
-    // which does not hold for the other keys of DeleteObjects.
-    if (exchange.needsRedirectForProof() && operation != Operation.DELETE_OBJECTS) {
+    // The redirect is the proof of the repeated request.
+    if (exchange.needsRedirectForProof()) {
       return CompletableFuture.failedFuture(
           S3Error.TEMPORARY_REDIRECT
-              .withMessage("The write was not applied. Repeat the request.")
+              .withMessage("Repeat the request.")
               // The dot segment keeps a target that starts with two slashes from naming a host.
               .addHeader("Location", "/." + exchange.getRequest().uri()));
     }

@@ -44,6 +44,7 @@ final class BatchTransaction {
   private final Map<Long, BucketFence> fences = new HashMap<>();
   private final Set<Long> changedFences = new TreeSet<>();
   private final GarbageBlobs garbage = new GarbageBlobs();
+  private boolean isFull;
 
   BatchTransaction(
       KeyValueView store,
@@ -74,16 +75,42 @@ final class BatchTransaction {
         batch.maxReadBytes() == 0 ? Long.MAX_VALUE : view.getByteCount() + batch.maxReadBytes();
   }
 
-  MutationResult applyMutation(Mutation mutation) {
+  /** Precedes the reads for each mutation, so that its own reads cannot keep it from applying. */
+  void beginMutation() {
     // Every replica must stop at the same mutation, so the reads of a mutation are part of the log
     // format. BatchLimitTest pins them.
-    if (view.getByteCount() >= readLimitBytes) {
+    isFull = view.getByteCount() >= readLimitBytes;
+  }
+
+  MutationResult applyMutation(Mutation mutation) {
+    if (isFull) {
       return MutationResult.of(MutationStatus.BATCH_FULL);
     }
     // The cached row of a key that has moved differs between replicas, so it must not be read.
     return dateConflicts == null || !record.ownsRange(KeyRange.ofKey(mutation.key()))
         ? evaluateMutation(mutation)
         : dateConflicts.trackWrite(mutation, () -> evaluateMutation(mutation));
+  }
+
+  /** The group owns the key of {@code mutation}. A full batch applies nothing more. */
+  MutationEffect predictEffect(Mutation mutation) {
+    return isFull
+        ? MutationEffect.NONE
+        : new EffectPredictor(objects, versionRows, uploads)
+            .predictEffect(mutation, getFence(mutation.key().getBucketId()).getSettings());
+  }
+
+  /** Returns whether {@code mutation} may succeed on a full disk without freeing space. */
+  boolean succeedsWithoutFreeingSpace(Mutation mutation) {
+    // The first three fail on a full disk. A completion and new settings can lead to free space.
+    return !(mutation instanceof Mutation.PutObject
+            || mutation instanceof Mutation.PutPart
+            || mutation instanceof Mutation.CreateUpload
+            || mutation instanceof Mutation.CompleteUpload
+            || mutation instanceof Mutation.ChangeSettings)
+        && !isFull
+        && record.ownsRange(KeyRange.ofKey(mutation.key()))
+        && !new EffectPredictor(objects, versionRows, uploads).hasDeletionTarget(mutation);
   }
 
   private MutationResult evaluateMutation(Mutation mutation) {

@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A client may reuse an invocation ID. So a request succeeds without an effect only if it is a
  * retry for certain: its attempt number is higher, it has the same signature, or its SDK is known
- * to have unique IDs.
+ * to have unique IDs. {@link ReusedIdRules} decides for clients of which none of that is proof.
  *
  * <p>A call has one row for each of its keys, which moves with that key. Rows are removed only by
  * age. A row of the same kind keeps the dates of a key's deleted object for {@link DateConflicts}.
@@ -45,8 +46,8 @@ public final class CallHistory {
    *
    * @param expiryMillis on the group's clock; relative to that clock in a range move
    * @param finalAttemptNumber the last attempt that has got a final result
-   * @param mutations at most two: DeleteObjects may name a key and its null version, and one may be
-   *     rejected
+   * @param mutations the last content, or both deletions if DeleteObjects names a key and its null
+   *     version; and the last rejections. Under a reused ID, those of several calls.
    * @param deletedDates the dates of the key's last deleted object, or null
    */
   record Call(
@@ -59,7 +60,8 @@ public final class CallHistory {
    * A mutation whose result was {@code OK}, unless it has a {@code rejection}.
    *
    * @param attemptNumber 0 if it is unknown, or says nothing about later requests
-   * @param rejection the status of a failed condition, for repetitions with the same attempt number
+   * @param rejection the status of a failed condition, for repetitions with the same attempt
+   *     number, or {@code ATTEMPT_ABORTED} after any other error response
    */
   record AppliedMutation(
       long hash,
@@ -75,7 +77,20 @@ public final class CallHistory {
           result.version(),
           invocation.response(),
           invocation.signatureHash(),
-          result.status() == MutationStatus.OK ? null : result.status());
+          invocation.kind() == Invocation.Kind.REJECTION
+              ? MutationStatus.ATTEMPT_ABORTED
+              : result.status() == MutationStatus.OK ? null : result.status());
+    }
+
+    AppliedMutation withAttemptNumber(int number) {
+      return new AppliedMutation(hash, number, version, response, signatureHash, rejection);
+    }
+
+    /** A repetition that its gateway rejects too gets that error again. */
+    boolean abortsRepetition(Invocation invocation) {
+      return rejection == MutationStatus.ATTEMPT_ABORTED
+          && invocation.kind() != Invocation.Kind.REJECTION
+          && isRepeatedBy(invocation);
     }
 
     boolean isRetriedBy(Invocation invocation) {
@@ -102,7 +117,8 @@ public final class CallHistory {
   }
 
   /** Returns the result that another attempt has decided, or null if {@code mutation} may apply. */
-  @Nullable MutationResult findResult(Mutation mutation, Invocation invocation) {
+  @Nullable MutationResult findResult(
+      Mutation mutation, Invocation invocation, Supplier<MutationEffect> effect) {
     byte[] row = selectRow(mutation, invocation);
     Call call = readCall(row);
     if (invocation.kind() == Invocation.Kind.RENEWAL) {
@@ -114,24 +130,41 @@ public final class CallHistory {
     byte[] keyRow = RowKeys.getCallRow(mutation.key(), invocation.callHash());
     Call keyCall = Arrays.equals(row, keyRow) ? call : readCall(keyRow);
     int number = invocation.attemptNumber();
-    List<AppliedMutation> mutations = resolveReusedNumber(mutation, invocation, call.mutations());
+    boolean isOvertaken =
+        number != 0 && number < Math.max(call.finalAttemptNumber(), keyCall.finalAttemptNumber());
+    List<AppliedMutation> mutations =
+        invocation.mayReuseId()
+            ? call.mutations().stream()
+                .map(applied ->
+                    ReusedIdRules.updateNumber(applied, mutation, invocation, isOvertaken))
+                .toList()
+            : resolveReusedNumber(mutation, invocation, call.mutations());
     if (!mutations.equals(call.mutations())) {
       putCall(row, call.finalAttemptNumber(), mutations);
     }
+    if (isOvertaken) {
+      return MutationResult.of(MutationStatus.ATTEMPT_ABORTED);
+    }
     MutationResult result =
-        number != 0 && number < Math.max(call.finalAttemptNumber(), keyCall.finalAttemptNumber())
-            ? MutationResult.of(MutationStatus.ATTEMPT_ABORTED)
+        invocation.mayReuseId()
+            ? ReusedIdRules.findResult(mutation, invocation, mutations, effect)
             : findAppliedResult(mutation, invocation, mutations);
-    if (result != null && number > call.finalAttemptNumber()) {
+    // An abort is no final result, and its number would overtake the next calls of a reused ID.
+    if (result != null
+        && number > call.finalAttemptNumber()
+        && !(invocation.mayReuseId() && result.status() == MutationStatus.ATTEMPT_ABORTED)) {
       putCall(row, number, mutations);
     }
-    return result;
+    return result == null
+            && keyCall.mutations().stream().anyMatch(stored -> stored.abortsRepetition(invocation))
+        ? MutationResult.of(MutationStatus.ATTEMPT_ABORTED)
+        : result;
   }
 
   /**
    * Handles a request that has the attempt number of an applied one, but is not the same request.
-   * Its own retries must not get that result. If its client may reuse IDs, it is a new call.
-   * Otherwise it may also be a retry that was signed again, so all of them are refused.
+   * Its own retries must not get that result. Without a signature, it is a new call. Otherwise it
+   * may also be a retry that was signed again, so all of them are refused.
    */
   private static List<AppliedMutation> resolveReusedNumber(
       Mutation mutation, Invocation invocation, List<AppliedMutation> mutations) {
@@ -157,7 +190,8 @@ public final class CallHistory {
       boolean hasSameContent = applied.hash() == invocation.hash();
       MutationStatus rejection = applied.rejection();
       if (rejection != null) {
-        if (applied.isRepeatedBy(invocation)
+        if (rejection != MutationStatus.ATTEMPT_ABORTED
+            && applied.isRepeatedBy(invocation)
             && (hasSameContent || hasVaryingContent(mutation, invocation))) {
           return MutationResult.of(rejection);
         }
@@ -177,38 +211,65 @@ public final class CallHistory {
   }
 
   /** Returns whether each attempt derives {@code mutation} from the state that it has read. */
-  private static boolean hasVaryingContent(Mutation mutation, Invocation invocation) {
+  static boolean hasVaryingContent(Mutation mutation, Invocation invocation) {
     return mutation instanceof Mutation.ChangeSettings
         || (invocation.kind() == Invocation.Kind.COPY
             && !(mutation instanceof Mutation.CheckAttempt));
   }
 
-  /** Records that {@code mutation} was evaluated, with a final {@code result}. */
+  /** Returns whether {@link #addResult} stores a row for a result with {@code status}. */
+  static boolean needsRow(Mutation mutation, Invocation invocation, MutationStatus status) {
+    return RetryHistory.FINAL_STATUSES.contains(status)
+        && (isApplied(mutation, invocation, status)
+            || storesRejection(mutation, invocation)
+            || invocation.attemptNumber() > 1);
+  }
+
+  private static boolean isApplied(
+      Mutation mutation, Invocation invocation, MutationStatus status) {
+    return status == MutationStatus.OK
+        && (!(mutation instanceof Mutation.CheckAttempt)
+            || invocation.kind() == Invocation.Kind.FINISHED_CHANGE);
+  }
+
+  /** Attempt numbers cannot keep a delayed repetition from applying after a rejection. */
+  private static boolean storesRejection(Mutation mutation, Invocation invocation) {
+    return (mutation instanceof Mutation.PutObject
+            || mutation instanceof Mutation.CompleteUpload
+            || invocation.kind() == Invocation.Kind.REJECTION)
+        && (invocation.hasUniqueId() || invocation.signatureHash() != 0);
+  }
+
+  /** Records that {@code mutation} was evaluated, with a {@code result} that {@link #needsRow}. */
   void addResult(Mutation mutation, Invocation invocation, MutationResult result) {
-    boolean isApplied =
-        result.status() == MutationStatus.OK
-            && (!(mutation instanceof Mutation.CheckAttempt)
-                || invocation.kind() == Invocation.Kind.FINISHED_CHANGE);
-    // Attempt numbers cannot keep a delayed repetition from applying after this rejection.
-    boolean storesRejection =
-        !isApplied
-            && (mutation instanceof Mutation.PutObject
-                || mutation instanceof Mutation.CompleteUpload)
-            && (invocation.hasUniqueId() || invocation.signatureHash() != 0);
-    if (!isApplied && !storesRejection && invocation.attemptNumber() <= 1) {
-      return;
-    }
+    boolean isApplied = isApplied(mutation, invocation, result.status());
+    boolean storesRejection = !isApplied && storesRejection(mutation, invocation);
     byte[] row = selectRow(mutation, invocation);
     Call call = readCall(row);
     List<AppliedMutation> mutations = new ArrayList<>(call.mutations());
-    if (isApplied) {
+    if (invocation.mayReuseId() && (isApplied || storesRejection)) {
+      // The other calls with this ID may still be sent again.
+      AppliedMutation added = AppliedMutation.of(invocation, result);
+      mutations.removeIf(applied ->
+          applied.hash() == added.hash()
+              && applied.signatureHash() == added.signatureHash()
+              && applied.attemptNumber() == added.attemptNumber()
+              && applied.rejection() == added.rejection());
+      mutations.add(added);
+      if (mutations.size() > ReusedIdRules.MAX_CALL_COUNT) {
+        mutations.removeFirst();
+      }
+    } else if (isApplied) {
       boolean isDeletion =
           mutation instanceof Mutation.DeleteObject || mutation instanceof Mutation.DeleteVersion;
       // Other content has replaced the earlier one, so a further request for that must apply.
       mutations.removeIf(applied -> !isDeletion || applied.hash() == invocation.hash());
       mutations.add(AppliedMutation.of(invocation, result));
     } else if (storesRejection) {
-      mutations.removeIf(applied -> applied.rejection() != null);
+      mutations.removeIf(applied ->
+          applied.rejection() != null
+              && (invocation.kind() != Invocation.Kind.REJECTION
+                  || applied.hash() == invocation.hash()));
       mutations.add(AppliedMutation.of(invocation, result));
     }
     putCall(row, Math.max(call.finalAttemptNumber(), invocation.attemptNumber()), mutations);

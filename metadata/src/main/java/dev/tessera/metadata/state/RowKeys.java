@@ -22,6 +22,9 @@ final class RowKeys {
   /** Its value is {@link GroupStateMachine#getOutvotedVersion}. */
   static final byte[] OUTVOTED_VERSION = {'X'};
 
+  /** The state of the {@link FullDiskCallBudget}. */
+  static final byte[] CALL_BUDGET = {'L'};
+
   static final byte BUCKET_FENCES = 'B';
   static final byte CHANGE_LOG = 'C';
   static final byte GARBAGE = 'G';

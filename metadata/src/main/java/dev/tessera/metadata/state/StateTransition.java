@@ -129,13 +129,14 @@ final class StateTransition {
     BatchTransaction transaction =
         new BatchTransaction(
             view, buffer, record, minGeneration, batch, calls, dateLimitMillis, dates);
+    FullDiskCallBudget budget = batch.diskFull() ? new FullDiskCallBudget(view, clockMillis) : null;
     writeResults = new ArrayList<>(batch.requests().size());
     int mutationCount = 0;
     for (WriteRequest request : batch.requests()) {
       int firstIndex = mutationCount;
       IntPredicate isStale =
           index -> Arrays.binarySearch(batch.staleIndexes(), firstIndex + index) >= 0;
-      writeResults.add(applyRequest(request, isStale, transaction, calls));
+      writeResults.add(applyRequest(request, isStale, transaction, calls, budget));
       mutationCount += request.mutations().size();
     }
     for (int index = 0; index < writeResults.size(); index++) {
@@ -145,6 +146,9 @@ final class StateTransition {
     versionRows.addAll(calls.listChangedRows());
     calls.saveTo(changes);
     dates = transaction.getDates();
+    if (budget != null) {
+      budget.saveTo(changes);
+    }
     garbage = garbage.appendBlobs(transaction.saveTo(changes), clockMillis, changes);
     history.saveBatch(version, clockMillis, changes);
     retries.saveBatch(version, clockMillis, changes);
@@ -155,7 +159,11 @@ final class StateTransition {
    * Checks the request ID before range ownership: the range may have moved since the first attempt.
    */
   private WriteResult applyRequest(
-      WriteRequest request, IntPredicate isStale, BatchTransaction transaction, CallHistory calls) {
+      WriteRequest request,
+      IntPredicate isStale,
+      BatchTransaction transaction,
+      CallHistory calls,
+      @Nullable FullDiskCallBudget budget) {
     List<MutationResult> earlierResult = history.findResult(request.id());
     if (earlierResult != null) {
       return new WriteResult.Applied(0, earlierResult, new ArrayList<>());
@@ -169,18 +177,19 @@ final class StateTransition {
       WriteRequest.Origin origin = request.findOrigin(index);
       WriteRequest.Invocation invocation = origin == null ? null : origin.invocation();
       Mutation mutation = request.mutations().get(index);
+      transaction.beginMutation();
       MutationResult result =
-          invocation == null ? null : findCallResult(mutation, invocation, calls);
+          invocation == null ? null : findCallResult(mutation, invocation, transaction, calls);
       if (result != null) {
         repeatedIndexes.add(index);
       } else if (isStale.test(index)) {
         result = MutationResult.of(MutationStatus.STALE_STAMP);
+      } else if (invocation != null && invocation.kind() != null) {
+        result = applyCall(mutation, invocation, transaction, calls, budget);
       } else {
         result = transaction.applyMutation(mutation);
-        if (invocation != null && invocation.kind() == null) {
+        if (invocation != null) {
           retries.addResult(invocation, mutation, result, clockMillis);
-        } else if (invocation != null && RetryHistory.FINAL_STATUSES.contains(result.status())) {
-          calls.addResult(mutation, invocation, result);
         }
       }
       results.add(result);
@@ -189,11 +198,42 @@ final class StateTransition {
     return new WriteResult.Applied(version, results, repeatedIndexes);
   }
 
+  /** Applies {@code mutation} and stores its row, or neither. {@code budget} is for a full disk. */
+  private static MutationResult applyCall(
+      Mutation mutation,
+      WriteRequest.Invocation invocation,
+      BatchTransaction transaction,
+      CallHistory calls,
+      @Nullable FullDiskCallBudget budget) {
+    boolean isCharged =
+        budget != null
+            && CallHistory.needsRow(mutation, invocation, MutationStatus.OK)
+            && transaction.succeedsWithoutFreeingSpace(mutation);
+    if (budget != null && isCharged && !budget.tryReserveRow(mutation.key())) {
+      return MutationResult.of(MutationStatus.ATTEMPT_ABORTED);
+    }
+    MutationResult result = transaction.applyMutation(mutation);
+    if (!CallHistory.needsRow(mutation, invocation, result.status())) {
+      return result;
+    }
+    if (budget != null
+        && !isCharged
+        && result.status() != MutationStatus.OK
+        && !budget.tryReserveRow(mutation.key())) {
+      return MutationResult.of(MutationStatus.ATTEMPT_ABORTED);
+    }
+    calls.addResult(mutation, invocation, result);
+    return result;
+  }
+
   private @Nullable MutationResult findCallResult(
-      Mutation mutation, WriteRequest.Invocation invocation, CallHistory calls) {
+      Mutation mutation,
+      WriteRequest.Invocation invocation,
+      BatchTransaction transaction,
+      CallHistory calls) {
     MutationResult result = retries.findResult(invocation);
     return result == null && record.ownsRange(KeyRange.ofKey(mutation.key()))
-        ? calls.findResult(mutation, invocation)
+        ? calls.findResult(mutation, invocation, () -> transaction.predictEffect(mutation))
         : result;
   }
 

@@ -12,7 +12,6 @@ import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.protocol.metadata.WriteResult;
-import dev.tessera.rpc.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -83,7 +82,6 @@ class CallHistoryTest {
   }
 
   @Test
-  @ExpectedFailure("Each deletion of an SDK stores a row, without which its attempts are unordered")
   void boundsTheRowsOfDeletionsOfMissingKeysOnAFullDisk() {
     group.diskFull = true;
     int deletionCount = 10_000;
@@ -91,6 +89,29 @@ class CallHistoryTest {
       sendAttempt(group, new Mutation.DeleteObject(createKey("key" + index), Condition.NONE), 1);
     }
     assertThat(group.countCallRows()).isLessThan(deletionCount);
+  }
+
+  @Test
+  void refusesOnlyTheCallsThatFreeNoSpaceUntilTheBudgetOfAFullDiskReturns() {
+    group.write(PUT);
+    group.diskFull = true;
+    for (int index = 0; index < 10_000; index++) {
+      sendAttempt(group, new Mutation.DeleteObject(createKey("key" + index), Condition.NONE), 1);
+    }
+    group.restart();
+    int rowCount = group.countCallRows();
+    Mutation missing = new Mutation.DeleteObject(createKey("missing"), Condition.NONE);
+    Mutation rejected = new Mutation.DeleteObject(createKey("key"), new Condition("other", false));
+    for (Mutation mutation : List.of(missing, rejected, CHECK)) {
+      assertThat(sendAttempt(group, mutation, 2).getStatuses())
+          .containsExactly(MutationStatus.ATTEMPT_ABORTED);
+    }
+    assertThat(group.countCallRows()).isEqualTo(rowCount);
+    assertThat(sendAttempt(group, CHECK, 1).getStatuses()).containsExactly(MutationStatus.OK);
+    assertThat(sendAttempt(group, DELETE, 1).getStatuses()).containsExactly(MutationStatus.OK);
+
+    group.apply(new GroupCommand.Tick(1_000));
+    assertThat(sendAttempt(group, missing, 3).getStatuses()).containsExactly(MutationStatus.OK);
   }
 
   @Test

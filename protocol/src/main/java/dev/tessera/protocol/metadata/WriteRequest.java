@@ -47,7 +47,9 @@ public record WriteRequest(
    *     attemptNumber} is 0; needs a {@code kind}
    * @param response what this attempt will report; needs a {@code kind}
    * @param signatureHash equal if an HTTP client or a proxy sends this attempt again; 0 without a
-   *     {@code kind}, or if the client may reuse its IDs
+   *     {@code kind}, or if the client may send a constant ID
+   * @param mayReuseId whether another call may have the same ID, content and signature; needs a
+   *     {@code kind} and an {@code attemptNumber}
    */
   public record Invocation(
       long hash,
@@ -56,7 +58,8 @@ public record WriteRequest(
       @Nullable Kind kind,
       boolean hasUniqueId,
       @Nullable ResponseDetails response,
-      long signatureHash) {
+      long signatureHash,
+      boolean mayReuseId) {
     public static final int MAX_ATTEMPT_NUMBER = 999_999;
 
     /**
@@ -73,7 +76,12 @@ public record WriteRequest(
       /** A {@link Mutation.CheckAttempt} that stands for a bucket change which has succeeded. */
       FINISHED_CHANGE,
       /** A {@link Mutation.CheckAttempt} that only postpones the expiry of its call's row. */
-      RENEWAL
+      RENEWAL,
+      /**
+       * A {@link Mutation.CheckAttempt} that stands for an error response. It also aborts the
+       * repetitions of its own attempt.
+       */
+      REJECTION
     }
 
     public Invocation(long hash, int attemptNumber, long callHash) {
@@ -82,6 +90,23 @@ public record WriteRequest(
 
     public Invocation(long hash, int attemptNumber, long callHash, @Nullable Kind kind) {
       this(hash, attemptNumber, callHash, kind, false, null, 0);
+    }
+
+    /** Creates an attempt whose ID is not reused. */
+    public Invocation(
+        long hash,
+        int attemptNumber,
+        long callHash,
+        @Nullable Kind kind,
+        boolean hasUniqueId,
+        @Nullable ResponseDetails response,
+        long signatureHash) {
+      this(hash, attemptNumber, callHash, kind, hasUniqueId, response, signatureHash, false);
+    }
+
+    public Invocation withKind(Kind newKind) {
+      return new Invocation(
+          hash, attemptNumber, callHash, newKind, hasUniqueId, response, signatureHash, mayReuseId);
     }
   }
 

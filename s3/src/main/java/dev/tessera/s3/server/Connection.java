@@ -422,7 +422,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             new RequestBody(this, request, wireLength, channel.alloc()),
             loop.createRequestId());
     exchange = started;
-    if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
+    if (mayWrite(request)) {
       loop.countWrite();
     }
     if (rejection == null) {
@@ -434,9 +434,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private @Nullable S3Exception findRejection(HttpRequest request) {
     S3Exception framingError = RequestDecoder.findFramingError(request);
-    return slot != null || framingError != null
-        ? framingError
-        : S3Error.SLOW_DOWN.withMessage("The server has reached its connection limit.");
+    if (slot != null || framingError != null) {
+      return framingError;
+    }
+    // SlowDown promises that a write did not apply, but another attempt of an SDK call may have.
+    boolean isSdkWrite = mayWrite(request) && request.headers().contains("amz-sdk-invocation-id");
+    return (isSdkWrite ? S3Error.SERVICE_UNAVAILABLE : S3Error.SLOW_DOWN)
+        .withMessage("The server has reached its connection limit.");
+  }
+
+  private static boolean mayWrite(HttpRequest request) {
+    return !request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD);
   }
 
   private void addContent(Exchange current, HttpContent content) {

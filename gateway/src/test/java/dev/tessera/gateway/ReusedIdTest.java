@@ -1,0 +1,222 @@
+package dev.tessera.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.rpc.ExpectedFailure;
+import java.io.IOException;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
+
+/**
+ * Forked processes of the SDK for C++ draw the same IDs. So the first attempt of one equals a
+ * request that libcurl has sent again, and its second attempt equals the retry of another.
+ */
+class ReusedIdTest extends GatewayFixture {
+  private static final String UNKNOWN = "503 ServiceUnavailable";
+  private static final String VERSIONING =
+      "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>";
+
+  private Instant signingTime = Instant.now();
+  private String userAgent = "aws-sdk-cpp/1.11";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"aws-sdk-cpp/1.11", "aws-sdk-cpp/1.11 CRTS3NativeClient"})
+  void appliesEachCallThatIsSignedInAnotherSecond(String agent) throws IOException {
+    userAgent = agent;
+    sendPut(1, "first");
+    put("key", "later");
+    advanceSigningTime();
+
+    assertThat(sendPut(1, "first")).isEqualTo("200");
+    assertThat(getText("key")).isEqualTo("first");
+  }
+
+  @Test
+  void appliesAnAttemptOnceThatTheSdkForCppSendsAgain() throws IOException {
+    sendPut(1, "first");
+    put("key", "later");
+
+    assertThat(List.of(sendPut(1, "first"), sendPut(2, "first"), sendPut(3, "first")))
+        .containsOnly(UNKNOWN);
+    assertThat(getText("key")).isEqualTo("later");
+    advanceSigningTime();
+    assertThat(sendPut(1, "first")).as("the next call").isEqualTo("200");
+  }
+
+  @Test
+  void doesNotDeleteALaterObject() throws IOException {
+    String batch = "<Delete><Object><Key>key</Key></Object></Delete>";
+    for (int requestCount = 1; requestCount <= 2; requestCount++) {
+      assertThat(sendAttempt(1, "DELETE", "/photos/key", "")).isEqualTo("204");
+      assertThat(sendAttempt(1, "POST", "/photos?delete", batch)).isEqualTo("200");
+    }
+    put("key", "later");
+
+    assertThat(sendAttempt(1, "DELETE", "/photos/key", "")).isEqualTo(UNKNOWN);
+    assertThat(sendAttempt(1, "POST", "/photos?delete", batch)).isEqualTo(UNKNOWN);
+    assertThat(getText("key")).isEqualTo("later");
+  }
+
+  @Test
+  void doesNotUndoTheCallOfAnotherProcessWithTheSameId() throws IOException {
+    sendPut(1, "first");
+    assertThat(sendPut(1, "later")).isEqualTo("200");
+
+    assertThat(List.of(sendPut(1, "first"), sendPut(2, "first"))).containsOnly(UNKNOWN);
+    assertThat(getText("key")).isEqualTo("later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"aws-sdk-cpp/1.11", "script"})
+  void dropsNoCallOfAForkedProcessWhoseFirstAttemptWasLost(String agent) throws IOException {
+    userAgent = agent;
+    sendPut(1, "first");
+    put("key", "later");
+    advanceSigningTime();
+
+    assertThat(sendPut(2, "first")).isEqualTo(UNKNOWN);
+    assertThat(getText("key")).isEqualTo("later");
+  }
+
+  @Test
+  void acceptsEachAttemptWhileTheKeyHasItsContent() throws IOException {
+    assertThat(List.of(sendPut(1, "first"), sendPut(1, "first"), sendPut(2, "first")))
+        .containsOnly("200");
+    assertThat(sendPut(3, "first", "x-amz-meta-owner", "other")).isEqualTo(UNKNOWN);
+  }
+
+  @Test
+  void appliesTheRetryOfACallThatAnEarlierCallHasOvertaken() throws IOException {
+    sendPut(1, "first");
+    sendPut(2, "first");
+    for (int callCount = 1; callCount <= 3; callCount++) {
+      put("key", "later");
+      advanceSigningTime();
+      assertThat(List.of(sendPut(1, "first"), sendPut(2, "first"))).containsExactly(UNKNOWN, "200");
+      assertThat(getText("key")).isEqualTo("first");
+    }
+  }
+
+  @Test
+  void neitherGrantsNorDeniesAConditionTwice() throws IOException {
+    assertThat(sendPut(1, "first", "If-None-Match", "*")).isEqualTo("200");
+    assertThat(sendPut(1, "first", "If-None-Match", "*")).isEqualTo(UNKNOWN);
+    assertThat(sendPut(2, "first", "If-None-Match", "*")).isEqualTo(UNKNOWN);
+  }
+
+  @Test
+  void givesNoCallTheRejectionOfAnother() throws IOException {
+    put("key", "old");
+    assertThat(sendPut(1, "first", "If-None-Match", "*")).isEqualTo("412 PreconditionFailed");
+    s3.deleteObject(request -> request.bucket(BUCKET).key("key"));
+
+    assertThat(sendPut(1, "first", "If-None-Match", "*")).isEqualTo(UNKNOWN);
+    assertThat(metadata.objects).isEmpty();
+    assertThat(sendPut(2, "first", "If-None-Match", "*")).isEqualTo("200");
+  }
+
+  @Test
+  void addsAVersionForEachFirstAttemptAndNoneForARetry() throws IOException {
+    getOutcome(sign("PUT", "/photos?versioning", VERSIONING.formatted("Enabled")));
+    assertThat(List.of(sendPut(1, "first"), sendPut(1, "first"), sendPut(2, "first")))
+        .containsExactly("200", "200", UNKNOWN);
+    assertThat(s3.listObjectVersions(request -> request.bucket(BUCKET)).versions()).hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure("A refusal would fail forked processes that write a directory marker together")
+  void addsOneVersionForAnAttemptThatIsSentAgain() throws IOException {
+    getOutcome(sign("PUT", "/photos?versioning", VERSIONING.formatted("Enabled")));
+    sendPut(1, "first");
+    sendPut(1, "first");
+    assertThat(s3.listObjectVersions(request -> request.bucket(BUCKET)).versions()).hasSize(1);
+  }
+
+  @Test
+  void repeatsAPartOrTagsOnlyWhileTheyAreStored() throws IOException {
+    put("key", "first");
+    String part =
+        "/photos/key?partNumber=1&uploadId="
+            + s3.createMultipartUpload(request -> request.bucket(BUCKET).key("key")).uploadId();
+    String tags = "<Tagging><TagSet><Tag><Key>a</Key><Value>%s</Value></Tag></TagSet></Tagging>";
+    for (String target : List.of(part, "/photos/key?tagging")) {
+      assertThat(sendAttempt(1, "PUT", target, tags.formatted("first"))).isEqualTo("200");
+      assertThat(sendAttempt(2, "PUT", target, tags.formatted("first"))).isEqualTo("200");
+      getOutcome(sign("PUT", target, tags.formatted("later")));
+      assertThat(sendAttempt(3, "PUT", target, tags.formatted("first"))).isEqualTo(UNKNOWN);
+    }
+  }
+
+  @Test
+  void repeatsTheResultOfAnAbortedUpload() throws IOException {
+    String target =
+        "/photos/key?uploadId="
+            + s3.createMultipartUpload(request -> request.bucket(BUCKET).key("key")).uploadId();
+    for (int attemptNumber : new int[] {1, 1, 2}) {
+      assertThat(sendAttempt(attemptNumber, "DELETE", target, "")).isEqualTo("204");
+    }
+  }
+
+  @Test
+  void confirmsABucketChangeOnlyWhileItIsInEffect() throws IOException {
+    for (int attemptNumber : new int[] {1, 1, 2}) {
+      assertThat(sendAttempt(attemptNumber, "PUT", "/albums", "")).isEqualTo("200");
+    }
+    assertThat(sendAttempt(1, "DELETE", "/albums", "")).isEqualTo("204");
+    assertThat(sendAttempt(1, "DELETE", "/albums", "")).isEqualTo("204");
+    assertThat(sendAttempt(3, "PUT", "/albums", "")).isEqualTo(UNKNOWN);
+
+    s3.createBucket(request -> request.bucket("albums"));
+    assertThat(sendAttempt(1, "DELETE", "/albums", "")).isEqualTo(UNKNOWN);
+    assertThat(sendAttempt(2, "DELETE", "/albums", "")).isEqualTo(UNKNOWN);
+    assertThat(registry.current).containsKey("albums");
+  }
+
+  @Test
+  void neitherDropsNorRepeatsASuspensionOfVersioning() throws IOException {
+    String target = "/photos?versioning";
+    assertThat(sendAttempt(1, "PUT", target, VERSIONING.formatted("Suspended"))).isEqualTo("200");
+    getOutcome(sign("PUT", target, VERSIONING.formatted("Enabled")));
+
+    for (int attemptNumber = 1; attemptNumber <= 2; attemptNumber++) {
+      assertThat(sendAttempt(attemptNumber, "PUT", target, VERSIONING.formatted("Suspended")))
+          .isEqualTo(UNKNOWN);
+    }
+  }
+
+  private void advanceSigningTime() {
+    signingTime = signingTime.plusSeconds(1);
+  }
+
+  private String sendPut(int attemptNumber, String body, String... headers) throws IOException {
+    return sendAttempt(attemptNumber, "PUT", "/photos/key", body, headers);
+  }
+
+  private String sendAttempt(
+      int attemptNumber, String method, String target, String body, String... headers)
+      throws IOException {
+    Stream<String> attemptHeaders =
+        Stream.of(
+            "amz-sdk-invocation-id",
+            "E5BA0094-4166-4FD2-0BA4-2A8FBDBB3B2B",
+            "amz-sdk-request",
+            "attempt=" + attemptNumber,
+            "User-Agent",
+            userAgent);
+    Clock clock = Clock.fixed(signingTime, ZoneOffset.UTC);
+    return getOutcome(
+        sign(
+            options -> options.putProperty(HttpSigner.SIGNING_CLOCK, clock),
+            method,
+            target,
+            body,
+            Stream.concat(attemptHeaders, Stream.of(headers)).toArray(String[]::new)));
+  }
+}
