@@ -18,6 +18,12 @@ final class BucketCommands {
   /** Every node holds all configuration documents, so their total is limited. */
   static final int MAX_TOTAL_CONFIGURATION_CHARS = 2_000_000;
 
+  /** Each former ID of a name costs every SDK write to it a check. */
+  static final int MAX_FORMER_ID_COUNT_PER_NAME = 1_024;
+
+  /** Every node holds all former IDs. The existing buckets can still be deleted beyond this. */
+  static final int MAX_FORMER_ID_COUNT = 50_000;
+
   private BucketCommands() {}
 
   static Edit createBucket(
@@ -29,6 +35,7 @@ final class BucketCommands {
     if (state.buckets().size() >= MAX_BUCKET_COUNT) {
       throw Edit.createRejection("The cluster has its maximum bucketCount=" + MAX_BUCKET_COUNT);
     }
+    checkFormerIdCounts(state, name);
     Bucket bucket = new Bucket(name, id, nowMillis, 0, false, List.of(), 0, command.enablesLock());
     return state.formerBucketIds().containsKey(FormerBucketId.ANY_NAME)
         ? new Edit(
@@ -37,6 +44,18 @@ final class BucketCommands {
                 new StateChange.PutBucket(bucket)),
             toResult(bucket))
         : putBucket(bucket);
+  }
+
+  /** A former ID that was removed early would let an SDK call apply again. */
+  private static void checkFormerIdCounts(ClusterState state, String name) {
+    int nameCount = state.formerBucketIds().getOrDefault(name, List.of()).size();
+    int totalCount = state.formerBucketIds().values().stream().mapToInt(List::size).sum();
+    if (nameCount >= MAX_FORMER_ID_COUNT_PER_NAME || totalCount >= MAX_FORMER_ID_COUNT) {
+      throw new RpcException(
+          RpcException.Code.ABORTED,
+          "Too many buckets were deleted recently: bucket=%s has formerIdCount=%d of totalCount=%d"
+              .formatted(name, nameCount, totalCount));
+    }
   }
 
   static Edit finishCreation(ClusterState state, Command.FinishCreation command) {

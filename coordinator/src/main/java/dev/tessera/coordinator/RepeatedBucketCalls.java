@@ -41,10 +41,10 @@ final class RepeatedBucketCalls {
   /** Returns whether {@code state} is as a new call with {@code command} would leave it. */
   private static boolean isInEffect(ClusterState state, Command command) {
     return switch (command) {
-      case Command.CreateBucket create ->
-          !create.enablesLock()
-              && state.buckets().get(create.name()) instanceof Bucket bucket
-              && !bucket.deleting();
+      case Command.CreateBucket create -> {
+        Bucket bucket = state.buckets().get(create.name());
+        yield bucket != null && !bucket.deleting() && !create.enablesLock();
+      }
       case Command.StartDeletion start -> !state.buckets().containsKey(start.name());
       default -> false;
     };

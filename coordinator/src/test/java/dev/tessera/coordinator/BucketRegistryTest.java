@@ -12,7 +12,6 @@ import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.FormerBucketId;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.object.Attribute;
-import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.RpcException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -168,15 +167,18 @@ class BucketRegistryTest {
   }
 
   @Test
-  void keepsTheNewestEightFormerIdsForTheRetentionOfCalls() {
-    List<Long> ids = recreateBucketAndWait(9);
-    assertThat(second.getFormerIds("photos"))
-        .extracting(FormerBucketId::id)
-        .containsAll(ids.subList(1, ids.size()));
+  void refusesToRecreateABucketUntilItsFormerIdsExpire() {
+    List<Long> ids = recreateBucketAndWait(BucketCommands.MAX_FORMER_ID_COUNT_PER_NAME);
+    assertThatThrownBy(() -> network.await(first.createBucket("photos", NO_DEADLINE)))
+        .matches(failure -> RpcException.hasCode(failure, RpcException.Code.ABORTED));
+    assertThat(second.getFormerIds("photos")).extracting(FormerBucketId::id).isEqualTo(ids);
+    assertThat(network.await(first.createBucket("albums", NO_DEADLINE))).isPresent();
+
+    network.runFor(33 * 60_000);
+    assertThat(network.await(first.createBucket("photos", NO_DEADLINE))).isPresent();
   }
 
   @Test
-  @ExpectedFailure("Each former ID costs every SDK write a check, so a name keeps only eight")
   void keepsEveryFormerIdForTheRetentionOfCalls() {
     List<Long> ids = recreateBucketAndWait(9);
     assertThat(second.getFormerIds("photos")).extracting(FormerBucketId::id).containsAll(ids);

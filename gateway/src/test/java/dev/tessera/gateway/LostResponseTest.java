@@ -90,6 +90,18 @@ class LostResponseTest extends GatewayFixture {
   }
 
   @Test
+  void findsACallUnderEachOfManyFormerIds() throws IOException {
+    for (int index = 0; index < 130; index++) {
+      assertThat(sendAttempt(1, "DELETE", "/photos/key" + index, "")).isEqualTo("204");
+      s3.deleteBucket(request -> request.bucket(BUCKET));
+      s3.createBucket(request -> request.bucket(BUCKET));
+    }
+    for (int index = 0; index < 130; index++) {
+      assertThat(sendAttempt(2, "DELETE", "/photos/key" + index, "")).isEqualTo(UNKNOWN);
+    }
+  }
+
+  @Test
   void doesNotRepeatTheCreationOrDeletionOfABucket() throws IOException {
     assertThat(sendAttempt(1, "PUT", "/albums", "")).isEqualTo("200");
     assertThat(sendAttempt(1, "DELETE", "/albums", "")).isEqualTo("204");

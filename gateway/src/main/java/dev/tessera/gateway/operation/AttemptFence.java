@@ -36,6 +36,12 @@ record AttemptFence(
     BucketResolver buckets,
     MissingBucketRecorder missingBuckets,
     RejectionBudget budget) {
+  /** The former IDs that one key checks at once. */
+  private static final int MAX_CHECK_COUNT = 128;
+
+  /** The same for DeleteObjects, whose 1,000 keys must not fill their event loop's write queue. */
+  private static final int MAX_BATCH_CHECK_COUNT = 8;
+
   private static final Set<Operation> BUCKET_CHANGES =
       EnumSet.of(
           Operation.CREATE_BUCKET,
@@ -55,13 +61,23 @@ record AttemptFence(
   private CompletableFuture<?> checkFormerIds(
       Request request, String name, Function<ObjectKey, CompletableFuture<Boolean>> check) {
     List<FormerBucketId> formerIds = registry.getFormerIds(request.head.bucket());
-    if (formerIds.isEmpty()) {
-      return completedFuture(true);
+    int pageSize =
+        request.operation == Operation.DELETE_OBJECTS && !name.isEmpty()
+            ? MAX_BATCH_CHECK_COUNT
+            : MAX_CHECK_COUNT;
+    CompletableFuture<?> checked = completedFuture(true);
+    for (int start = 0; start < formerIds.size(); start += pageSize) {
+      List<FormerBucketId> page =
+          formerIds.subList(start, Math.min(formerIds.size(), start + pageSize));
+      checked =
+          checked.thenCompose(_ ->
+              Futures.collectAll(
+                  page.stream()
+                      .map(former ->
+                          ignoreClosedBucket(check.apply(ObjectKey.of(former.id(), name))))
+                      .toList()));
     }
-    return Futures.collectAll(
-        formerIds.stream()
-            .map(former -> ignoreClosedBucket(check.apply(ObjectKey.of(former.id(), name))))
-            .toList());
+    return checked;
   }
 
   /** Checks a call whose keys are in its body. Its rejection is recorded at the empty key. */

@@ -26,11 +26,7 @@ record EffectPredictor(ObjectChanges objects, VersionRows versions, UploadChange
           case Mutation.DeleteVersion delete ->
               isUnconditional(delete.condition(), settings)
                   && findVersion(key, delete.versionId()) == null;
-          case Mutation.PutPart put ->
-              uploads.findPart(key, put.uploadId(), put.part().number())
-                      instanceof PartRecord stored
-                  && stored.summary().etag().equals(put.part().summary().etag())
-                  && Objects.equals(stored.checksum(), put.part().checksum());
+          case Mutation.PutPart put -> hasEqualPart(put);
           case Mutation.SetTags set ->
               hasVersion(key, set.versionId(), stored -> stored.tags().equals(set.tags()));
           case Mutation.SetRetention set ->
@@ -85,8 +81,15 @@ record EffectPredictor(ObjectChanges objects, VersionRows versions, UploadChange
   }
 
   private boolean isLatestVersionNull(ObjectKey key) {
-    return findVersion(key, null) instanceof ObjectRecord latest
-        && latest.getVersion().id().isNull();
+    ObjectRecord latest = findVersion(key, null);
+    return latest != null && latest.getVersion().id().isNull();
+  }
+
+  private boolean hasEqualPart(Mutation.PutPart put) {
+    PartRecord stored = uploads.findPart(put.key(), put.uploadId(), put.part().number());
+    return stored != null
+        && stored.summary().etag().equals(put.part().summary().etag())
+        && Objects.equals(stored.checksum(), put.part().checksum());
   }
 
   private boolean hasVersion(
