@@ -7,11 +7,13 @@ import dev.tessera.metadata.leader.GroupLeader;
 import dev.tessera.metadata.leader.HandoverBackoff;
 import dev.tessera.metadata.leader.LeaderTerm;
 import dev.tessera.metadata.leader.NodeContext;
+import dev.tessera.metadata.leader.ReplicaRpc;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.metadata.state.GroupStateMachine;
 import dev.tessera.metadata.state.MoveState;
 import dev.tessera.metadata.state.RangeRows;
+import dev.tessera.metadata.state.ReplicatedReads;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.EpochRecord;
@@ -58,7 +60,7 @@ public final class GroupReplica {
   GroupReplica(int groupId, NodeContext node) {
     this.groupId = groupId;
     this.node = node;
-    stateMachine = new GroupStateMachine(new Events(), node.rowCache());
+    stateMachine = new GroupStateMachine(new Events(), node.rowCache(), node.readExecutor());
   }
 
   public StateMachine<ApplyResult> getStateMachine() {
@@ -136,6 +138,18 @@ public final class GroupReplica {
           RpcException.Code.UNAVAILABLE, "The replica of groupId=" + groupId + " is starting");
     }
     return currentLog.awaitReadIndex();
+  }
+
+  /** The entry with {@code requestId} has committed, which a ReadIndex tells a follower at once. */
+  CompletableFuture<ReplicaRpc.RangeDigest> readRangeDigest(long requestId) {
+    ReplicatedReads reads = stateMachine.getReplicatedReads();
+    return (reads.hasRequest(requestId) ? completedFuture(Empty.INSTANCE) : awaitReadIndex())
+        .thenCompose(_ -> reads.awaitResult(requestId))
+        .thenApply(result -> {
+          ReplicatedLog<ApplyResult> currentLog = log;
+          return new ReplicaRpc.RangeDigest(
+              result.digest(), currentLog == null || currentLog.isUnverifiedCopy());
+        });
   }
 
   @Nullable RangeMove getLastMove() {

@@ -142,6 +142,12 @@ public final class MetadataService {
         request -> getLeader(request.groupId()).prepareAdoption(request.id()));
     server.register(MoveRpc.RELAYED_ADOPT, scheduler, this::adoptRange);
     server.register(
+        ReplicaRpc.READ_RANGE_DIGEST,
+        request -> {
+          checkNodeId(request.nodeId());
+          return getReplica(request.groupId()).readRangeDigest(request.requestId());
+        });
+    server.register(
         ReplicaRpc.CONFIRM_REMOVAL,
         scheduler,
         request -> getLeader(request.groupId()).confirmRemoval(request));

@@ -44,6 +44,17 @@ public interface ReplicatedLog<R> {
   }
 
   /**
+   * Returns whether this replica has installed a snapshot since a comparison last found all
+   * replicas equal. Its rows then are no evidence for those of the snapshot's source.
+   */
+  default boolean isUnverifiedCopy() {
+    return false;
+  }
+
+  /** On the leader: starts a comparison of the replicas, after the one that may be running. */
+  default void requestComparison() {}
+
+  /**
    * On the leader: copies the group to {@code node} as a learner, removes the voters that have
    * failed, and then makes {@code node} a voter. Idempotent.
    */

@@ -62,6 +62,12 @@ final class Administrator {
     }
   }
 
+  /** Like {@link #moveRange(ObjectKey)}, without writes. A group must own {@code key}. */
+  void moveIdleRange(ObjectKey key) {
+    SimulatedGroup source = cluster.getGroup(cluster.findOwnerId(key));
+    requestMove(source, drawRange(source, key), drawOtherGroup(source));
+  }
+
   /**
    * Caches {@code key}, moves it away, overwrites it, and moves it back, so that a cache entry of
    * the owner predates a write that the owner's witness never saw.
@@ -98,6 +104,11 @@ final class Administrator {
             clients.write(
                 simulator.drawElement(cluster.getGateways()),
                 workload.createPut(key, Condition.NONE)));
+    return requestMove(source, range, destination);
+  }
+
+  private CompletableFuture<Empty> requestMove(
+      SimulatedGroup source, KeyRange range, SimulatedGroup destination) {
     return callNode(
         source.getLeader().getSelf(),
         MoveRpc.MOVE_RANGE,

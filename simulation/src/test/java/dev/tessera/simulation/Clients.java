@@ -80,8 +80,33 @@ final class Clients {
   CompletableFuture<MutationStatus> write(
       GatewayNode gateway, Mutation mutation, boolean mayDisconnect) {
     writes.recordRequest(mutation);
-    SimulatedConnection connection =
-        selectConnection(gateway.getProcess(), mutation, mayDisconnect);
+    return sendWrite(
+        gateway,
+        mutation,
+        selectConnection(gateway.getProcess(), mutation, mayDisconnect),
+        mayDisconnect);
+  }
+
+  /** Disconnects the client of {@code mutation} now. The result delivers its request. */
+  Runnable delayAbandonedWrite(GatewayNode gateway, Mutation mutation) {
+    SimulatedProcess process = gateway.getProcess();
+    SimulatedConnection connection = new SimulatedConnection(simulator, process.getServerThread());
+    connection.disconnect();
+    long disconnectTime = simulator.nextSequence();
+    return () -> {
+      if (process.isAlive() && availabilityInvariant == null) {
+        writes.recordRequest(mutation);
+        writes.recordDisconnect(mutation, disconnectTime);
+        sendWrite(gateway, mutation, connection, /* mayDisconnect= */ false);
+      }
+    };
+  }
+
+  private CompletableFuture<MutationStatus> sendWrite(
+      GatewayNode gateway,
+      Mutation mutation,
+      SimulatedConnection connection,
+      boolean mayDisconnect) {
     long callHash = simulator.nextSequence();
     WriteRequest.Invocation invocation =
         simulator.drawBoolean(0.3) ? createAttempt(callHash, 1) : null;

@@ -3,8 +3,7 @@ package dev.tessera.simulation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.disk.InMemoryKeyValueStore;
-import dev.tessera.disk.WriteSet;
+import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.metadata.leader.MoveRpc;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
@@ -13,63 +12,178 @@ import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.Scheduler;
-import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class DivergedLeaderTest {
   private static final ObjectKey KEY = ObjectKey.of(1, "moved");
-  private static final byte[] OBJECT_ROW =
-      ByteBuffer.allocate(1 + KEY.bytes().length).put((byte) 'O').put(KEY.bytes()).array();
+  private static final byte[] OBJECT_ROW = LostRow.getObjectRow(KEY);
+  private static final byte[] VALUE = encodeObject("etag");
   private static final int TIMEOUT_MILLIS = 10_000;
+
+  private final Simulator simulator = new Simulator(1, false);
+  private final Cluster cluster =
+      new Cluster(simulator, new SimulatedNetwork(simulator, (_, _, _) -> _ -> {}));
+  private SimulatedGroup source;
+  private SimulatedReplica leader;
+  private List<SimulatedReplica> followers;
+
+  @BeforeEach
+  void storeTheRowOnAllReplicas() {
+    cluster.start();
+    simulator.runFor(8_000);
+    source = cluster.getGroup(cluster.findOwnerId(KEY));
+    leader = source.getLeader();
+    followers = source.getVotingReplicas().stream().filter(each -> !each.equals(leader)).toList();
+    source.getVotingReplicas().forEach(replica -> setRow(replica, VALUE));
+  }
 
   @Test
   void moveCopiesARowThatAllReplicasHave() {
-    assertThat(moveRow(/* leaderHasRow= */ true)).isTrue();
+    assertRowMoves();
+    assertThat(leader.isComparisonRequested()).isFalse();
   }
 
   @Test
-  @ExpectedFailure("A range move copies the rows of the leader alone")
   void moveKeepsARowThatOnlyTheLeaderHasLost() {
-    assertThat(moveRow(/* leaderHasRow= */ false)).isTrue();
+    setRow(leader, null);
+
+    assertMoveIsAborted(followers);
+    assertThat(leader.isComparisonRequested()).isTrue();
   }
 
-  /** Returns whether a replica of the key's owner has the row after a request to move it. */
-  private static boolean moveRow(boolean leaderHasRow) {
-    Simulator simulator = new Simulator(1, false);
-    Cluster cluster = new Cluster(simulator, new SimulatedNetwork(simulator, (_, _, _) -> _ -> {}));
-    cluster.start();
-    simulator.runFor(8_000);
-    SimulatedGroup source = cluster.getGroup(cluster.findOwnerId(KEY));
-    source.getVotingReplicas().stream()
-        .filter(replica -> leaderHasRow || !replica.equals(source.getLeader()))
-        .forEach(replica -> putRow(replica.getStore()));
+  @Test
+  void moveKeepsARowThatHasChangedOnTheLeader() {
+    setRow(leader, encodeObject("etah"));
 
-    StorageNode node = source.getLeader().getNode();
+    assertMoveIsAborted(followers);
+  }
+
+  @Test
+  void moveCompletesBesideADivergedFollowerAndRequestsAComparison() {
+    setRow(followers.getFirst(), null);
+
+    assertRowMoves();
+    assertThat(leader.isComparisonRequested()).isTrue();
+  }
+
+  @Test
+  void moveCompletesWhileAFollowerIsDown() {
+    followers.getFirst().getNode().crash();
+
+    assertRowMoves();
+  }
+
+  @Test
+  void moveCompletesWhileAFollowerAppliesNoEntries() {
+    followers.getFirst().stallApplication(2 * TIMEOUT_MILLIS);
+
+    assertRowMoves();
+  }
+
+  @Test
+  void moveKeepsARowThatTheLeaderHasLostWhileAFollowerIsDown() {
+    setRow(leader, null);
+    followers.getFirst().getNode().crash();
+
+    assertMoveIsAborted(List.of(followers.getLast()));
+  }
+
+  @Test
+  void copyOfADivergedLeaderVerifiesNoMove() {
+    setRow(leader, null);
+    setRow(followers.getFirst(), null);
+    followers.getFirst().markUnverifiedCopy();
+
+    assertMoveIsAborted(List.of(followers.getLast()));
+  }
+
+  @Test
+  void sourceOfAnUnverifiedLeaderVerifiesNoMove() {
+    setRow(leader, null);
+    setRow(followers.getFirst(), null);
+    leader.markUnverifiedCopy();
+
+    assertMoveIsAborted(List.of(followers.getLast()));
+  }
+
+  @Test
+  void moveCompletesIfAllReplicasAgreeAlthoughTwoAreCopies() {
+    followers.forEach(SimulatedReplica::markUnverifiedCopy);
+
+    assertRowMoves();
+  }
+
+  @Test
+  void readReturnsARowThatAllReplicasHave() {
+    assertThat(readObject()).isPresent();
+  }
+
+  @Test
+  @ExpectedFailure("A read is answered from the rows of one replica")
+  void readReturnsARowThatOnlyTheLeaderHasLost() {
+    setRow(leader, null);
+
+    assertThat(readObject()).isPresent();
+  }
+
+  private Optional<ObjectRecord> readObject() {
+    CompletableFuture<Optional<ObjectRecord>> object =
+        cluster
+            .getGateways()
+            .getFirst()
+            .sendRequest(client -> client.getObject(KEY, Requester.ALWAYS_WAITING));
+    simulator.runFor(TIMEOUT_MILLIS);
+    return object.resultNow();
+  }
+
+  private void assertRowMoves() {
+    requestMove();
+    assertThat(cluster.findOwnerId(KEY)).isEqualTo(getDestinationId());
+    assertThat(cluster.getGroup(getDestinationId()).getStore().get(OBJECT_ROW)).isEqualTo(VALUE);
+  }
+
+  private void assertMoveIsAborted(List<SimulatedReplica> intactReplicas) {
+    requestMove();
+    assertThat(cluster.findOwnerId(KEY)).isEqualTo(source.getId());
+    assertThat(source.getState().moves().isMoving()).isFalse();
+    assertThat(intactReplicas)
+        .allSatisfy(replica -> assertThat(replica.getStore().get(OBJECT_ROW)).isEqualTo(VALUE));
+  }
+
+  /** First lets the destination replace a leader that has crashed. */
+  private void requestMove() {
+    simulator.runFor(2_000);
+    StorageNode node = leader.getNode();
     Scheduler thread = node.getProcess().getServerThread();
     MoveRpc.MoveRequest request =
-        new MoveRpc.MoveRequest(source.getId(), KeyRange.ofKey(KEY), source.getId() == 1 ? 2 : 1);
+        new MoveRpc.MoveRequest(source.getId(), KeyRange.ofKey(KEY), getDestinationId());
     completedFuture(node.createClient(thread))
         .thenComposeAsync(
             client -> client.call(node.getAddress(), MoveRpc.MOVE_RANGE, request, TIMEOUT_MILLIS),
             thread);
     simulator.runFor(TIMEOUT_MILLIS);
-
-    return cluster.getGroup(cluster.findOwnerId(KEY)).getVotingReplicas().stream()
-        .anyMatch(replica -> replica.getStore().get(OBJECT_ROW) != null);
   }
 
-  private static void putRow(InMemoryKeyValueStore store) {
-    ObjectRecord object =
+  private int getDestinationId() {
+    return source.getId() == 1 ? 2 : 1;
+  }
+
+  private static void setRow(SimulatedReplica replica, byte[] value) {
+    LostRow.writeRow(replica.getStore(), OBJECT_ROW, value);
+  }
+
+  private static byte[] encodeObject(String etag) {
+    return ObjectRecord.CODEC.encode(
         new ObjectRecord(
-            new ObjectSummary(1, 0, "etag"),
+            new ObjectSummary(1, 0, etag),
             new Content(new byte[1], List.of()),
             List.of(),
             List.of(),
             null,
-            null);
-    WriteSet changes = new WriteSet();
-    changes.put(OBJECT_ROW, ObjectRecord.CODEC.encode(object));
-    store.write(changes, store.getAppliedIndex());
+            null));
   }
 }

@@ -17,6 +17,8 @@ enum Fault {
   RESTART_STORAGE_BEHIND_WITNESS,
   /** A PUT waits in a paused gateway while its client retries elsewhere and deletes the object. */
   BUFFER_WRITE_IN_PAUSED_GATEWAY,
+  /** A client abandons the end of an upload, which arrives after a later part has committed. */
+  DELAY_UPLOAD_END,
   PARTITION_NODES,
   JUMP_CLOCK,
   REDELIVER_REQUESTS,

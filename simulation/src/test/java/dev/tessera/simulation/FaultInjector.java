@@ -67,6 +67,7 @@ final class FaultInjector {
       }
       case RESTART_STORAGE_BEHIND_WITNESS -> restartStorageBehindWitness(group, witness);
       case BUFFER_WRITE_IN_PAUSED_GATEWAY -> bufferWrite();
+      case DELAY_UPLOAD_END -> workload.delayUploadEnd(gateway);
       case PARTITION_NODES -> nodes.partitionNode(node, drawPeers(), nodes.drawDurationMillis());
       case JUMP_CLOCK -> {
         if (node.getProcess().isRunning()) {

@@ -7,6 +7,7 @@ import static dev.tessera.simulation.Fault.CRASH_ALL_WITNESSES;
 import static dev.tessera.simulation.Fault.CRASH_LEADER;
 import static dev.tessera.simulation.Fault.CRASH_NODE;
 import static dev.tessera.simulation.Fault.CRASH_WITNESS;
+import static dev.tessera.simulation.Fault.DELAY_UPLOAD_END;
 import static dev.tessera.simulation.Fault.DELETE_BUCKET;
 import static dev.tessera.simulation.Fault.DEPOSE_LEADER;
 import static dev.tessera.simulation.Fault.FAIL_REPLICA;
@@ -56,6 +57,7 @@ public enum Scenario {
       PAUSE_NODE,
       PAUSE_WITNESS_AND_GATEWAY,
       BUFFER_WRITE_IN_PAUSED_GATEWAY,
+      DELAY_UPLOAD_END,
       JUMP_CLOCK,
       STALL_REPLICAS),
   MOVES(MOVE_RANGE, MOVE_RANGE, MOVE_RANGE_AND_BACK, MOVE_RANGE_AND_BACK, RAISE_GENERATION),
@@ -91,7 +93,9 @@ public enum Scenario {
   /** Slots, floors and high watermarks are overwritten, and their checksums are not. */
   FAULTY_MEMORY,
   /** See {@link LeaderFaults}. */
-  LEADER_FAILOVER(PAUSE_NODE, PARTITION_NODES);
+  LEADER_FAILOVER(PAUSE_NODE, PARTITION_NODES),
+  /** See {@link LostRow}. */
+  DIVERGED_LEADER(MOVE_RANGE);
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<Fault> faults;
@@ -112,7 +116,7 @@ public enum Scenario {
       return List.of(scenario, LEADER_FAILOVER);
     }
     if (scenario == MOVES) {
-      return List.of(scenario, BALANCING);
+      return List.of(scenario, BALANCING, DIVERGED_LEADER);
     }
     return scenario.corruptsTable()
         ? Stream.of(values()).filter(Scenario::corruptsTable).toList()

@@ -46,6 +46,8 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   private long stallEndMillis;
   private boolean closed;
   private boolean failsNextProposal;
+  private boolean isUnverifiedCopy;
+  private boolean isComparisonRequested;
 
   /** The term that this replica won and has not stepped down from, or 0. */
   private long electedTerm;
@@ -119,6 +121,25 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   /** Reports the next proposal as failed, although it stays in the log. */
   void failNextProposal() {
     failsNextProposal = true;
+  }
+
+  /** The simulation runs no comparison, so its own snapshots leave no such mark. */
+  void markUnverifiedCopy() {
+    isUnverifiedCopy = true;
+  }
+
+  boolean isComparisonRequested() {
+    return isComparisonRequested;
+  }
+
+  @Override
+  public boolean isUnverifiedCopy() {
+    return isUnverifiedCopy;
+  }
+
+  @Override
+  public void requestComparison() {
+    isComparisonRequested = true;
   }
 
   /** Applies the result of a comparison that has outvoted another replica. */

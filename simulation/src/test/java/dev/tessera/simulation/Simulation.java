@@ -1,6 +1,7 @@
 package dev.tessera.simulation;
 
 import dev.tessera.metadata.leader.MoveRpc;
+import dev.tessera.metadata.leader.ReplicaRpc;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.MetadataRpc;
@@ -32,6 +33,7 @@ public final class Simulation {
           MetadataRpc.READ_CHANGE_LOG,
           MetadataRpc.WRITE,
           MetadataRpc.DESCRIBE_GROUPS,
+          ReplicaRpc.READ_RANGE_DIGEST,
           MoveRpc.IMPORT,
           MoveRpc.PREPARE_ADOPTION,
           MoveRpc.ADOPT);
@@ -63,6 +65,7 @@ public final class Simulation {
   private final GroupChecker groups;
   private final Clients clients;
   private final Workload workload;
+  private final Administrator administrator;
   private final BucketDeleter bucketDeleter;
   private final VersioningChanges versioning;
   private final NodeFaults nodeFaults;
@@ -81,7 +84,7 @@ public final class Simulation {
     groups = new GroupChecker(cluster, writes.getModel());
     clients = new Clients(cluster, reads, writes);
     workload = new Workload(cluster, clients, writes.getModel());
-    Administrator administrator = new Administrator(cluster, workload, clients);
+    administrator = new Administrator(cluster, workload, clients);
     bucketDeleter = new BucketDeleter(cluster, clients, writes.getModel(), administrator);
     nodeFaults = new NodeFaults(cluster, workload);
     injector =
@@ -144,6 +147,13 @@ public final class Simulation {
       corruptWitness();
     } else if (scenario == Scenario.LEADER_FAILOVER) {
       LeaderFaults.injectFaults(cluster, nodeFaults);
+    } else if (scenario == Scenario.DIVERGED_LEADER) {
+      workload.stop();
+      versioning.stop();
+      // The retries of SDKs follow within 2 s.
+      simulator.runFor(3_000);
+      awaitConvergence();
+      LostRow.moveFromDivergedLeader(cluster, administrator, writes.getModel());
     } else if (scenario == Scenario.RECOVERY) {
       new RecoveryFaults(cluster, injector, RecoveryCase.selectCase(seed))
           .runCase(this::checkDegradedService);

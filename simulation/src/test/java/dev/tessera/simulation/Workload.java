@@ -105,6 +105,19 @@ final class Workload {
     }
   }
 
+  /** Delivers an abandoned abort to {@code gateway} after a later part of its upload. */
+  void delayUploadEnd(GatewayNode gateway) {
+    if (!model.getUploads().isEmpty()) {
+      ReferenceModel.OpenUpload upload = simulator.drawElement(model.getUploads());
+      Runnable delivery =
+          clients.delayAbandonedWrite(
+              gateway, new Mutation.AbortUpload(upload.key(), upload.record().uploadId()));
+      clients
+          .write(simulator.drawElement(cluster.getGateways()), createPart(upload))
+          .thenRun(delivery);
+    }
+  }
+
   Mutation createPut(ObjectKey key, Condition condition) {
 
     Content content = new Content(new byte[0], createBlobs());
@@ -182,11 +195,7 @@ final class Workload {
       return new Mutation.AbortUpload(upload.key(), uploadId);
     }
     if (choice > 2 || upload.parts().isEmpty()) {
-      return new Mutation.PutPart(
-          upload.key(),
-          uploadId,
-          new PartRecord(
-              simulator.drawInt(1, 2), createSummary(upload.key()), createBlobs(), null));
+      return createPart(upload);
     }
     List<PartRecord> parts =
         upload.parts().values().stream().limit(simulator.drawInt(1, 2)).toList();
@@ -204,6 +213,13 @@ final class Workload {
                     .map(part -> new ObjectRecord.Part(part.number(), 1, null))
                     .toList()));
     return new Mutation.CompleteUpload(upload.key(), object, drawCondition(upload.key()));
+  }
+
+  private Mutation createPart(ReferenceModel.OpenUpload upload) {
+    return new Mutation.PutPart(
+        upload.key(),
+        upload.record().uploadId(),
+        new PartRecord(simulator.drawInt(1, 2), createSummary(upload.key()), createBlobs(), null));
   }
 
   private Condition drawCondition(ObjectKey key) {

@@ -9,6 +9,7 @@ import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.metadata.state.GroupStateMachine;
+import dev.tessera.metadata.state.ReplicatedReads;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.rpc.Empty;
@@ -150,6 +151,11 @@ public final class LeaderTerm {
         return reader.apply(snapshot);
       }
     });
+  }
+
+  /** See {@link ReplicatedReads#awaitResult}. */
+  CompletableFuture<ReplicatedReads.Result> awaitReplicatedRead(long requestId) {
+    return completeOnScheduler(stateMachine.getReplicatedReads().awaitResult(requestId));
   }
 
   <T> CompletableFuture<T> readStore(Function<KeyValueStore, T> reader) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.MoveState;
+import dev.tessera.metadata.state.RangeRead;
 import dev.tessera.metadata.state.RangeRows;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
@@ -28,7 +29,7 @@ final class RangeCopy {
   private static final int MAX_DIRTY_KEY_COUNT = 1_000_000;
   private static final long MAX_DIRTY_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-  private final LeaderTerm term;
+  private final VerifiedRangeReader reader;
   private final GroupCaller destination;
   private final MoveState.MoveId id;
   private final MoveState.Outgoing move;
@@ -42,7 +43,7 @@ final class RangeCopy {
   private boolean trackingLost;
 
   RangeCopy(LeaderTerm term, GroupCaller destination, MoveState.Outgoing move) {
-    this.term = term;
+    this.reader = new VerifiedRangeReader(term);
     this.destination = destination;
     this.id = new MoveState.MoveId(term.getGroupId(), move.number());
     this.move = move;
@@ -100,7 +101,9 @@ final class RangeCopy {
     dirtyVersionRows.removeFrom(
         afterRow == null ? new byte[0] : Arrays.copyOf(afterRow, afterRow.length + 1));
     Futures.onComplete(
-        term.readSnapshot(view -> RangeRows.readVersionPage(view, move.range(), afterRow))
+        reader
+            .readPage(new RangeRead.VersionScan(move.range(), afterRow))
+            .thenApply(RangeRows.Page::chunk)
             .thenCompose(chunk ->
                 chunk.rows().isEmpty()
                     ? completedFuture(chunk.rows())
@@ -126,11 +129,12 @@ final class RangeCopy {
       // These keys are already applied, so the snapshots of this page and of later ones have them.
       dirtyKeys.removeFrom(unscanned.start());
       Futures.onComplete(
-          term.readSnapshot(view -> RangeRows.readPage(view, unscanned))
+          reader
+              .readPage(new RangeRead.ObjectScan(unscanned))
               .thenCompose(page -> sendPage(page).thenApply(_ -> page.end())),
           pageEnd -> copyNextChunk(new KeyRange(pageEnd, unscanned.end()), copied),
           copied::completeExceptionally);
-    } else if (countDirty() > MAX_CHUNK_KEY_COUNT / 2) {
+    } else if (countDirty() > getMaxTailCount()) {
       Futures.onComplete(
           copyDirtyKeys(), _ -> copyNextChunk(unscanned, copied), copied::completeExceptionally);
     } else {
@@ -138,24 +142,37 @@ final class RangeCopy {
     }
   }
 
+  /** A verified round takes about twice as long, so twice as many writes arrive during it. */
+  private int getMaxTailCount() {
+    return reader.isVerifying() ? MAX_CHUNK_KEY_COUNT : MAX_CHUNK_KEY_COUNT / 2;
+  }
+
   private CompletableFuture<Empty> copyDirtyKeys() {
     List<ObjectKey> keys = dirtyKeys.removeFirst(MAX_CHUNK_KEY_COUNT);
     List<byte[]> rows = dirtyVersionRows.removeFirst(MAX_CHUNK_KEY_COUNT);
-    return term.readSnapshot(view -> RangeRows.readKeys(view, move.range(), keys))
-        .thenCompose(page -> {
+    return reader
+        .readPages(
+            List.of(
+                new RangeRead.KeyLookup(move.range(), keys),
+                new RangeRead.VersionLookup(move.range(), rows)))
+        .thenCompose(pages -> {
+          RangeRows.Page page = pages.getFirst();
           keys.subList(page.chunk().replacedKeys().size(), keys.size()).forEach(dirtyKeys::add);
-          return sendPage(page);
-        })
-        .thenCompose(_ -> rows.isEmpty() ? completedFuture(Empty.INSTANCE) : copyDirtyRows(rows));
+          return sendPage(page).thenCompose(_ -> sendDirtyRows(rows, pages.getLast().chunk()));
+        });
   }
 
   private CompletableFuture<Empty> copyDirtyRows(List<byte[]> rows) {
-    return term.readSnapshot(view -> RangeRows.readVersionRows(view, rows))
-        .thenCompose(chunk -> {
-          rows.subList(chunk.rows().size() + chunk.removedRows().size(), rows.size())
-              .forEach(dirtyVersionRows::add);
-          return sendChunk(chunk);
-        });
+    return reader
+        .readPage(new RangeRead.VersionLookup(move.range(), rows))
+        .thenCompose(page -> sendDirtyRows(rows, page.chunk()));
+  }
+
+  /** {@code chunk} has the first of {@code rows}, and the others stay dirty. */
+  private CompletableFuture<Empty> sendDirtyRows(List<byte[]> rows, RangeRows.Chunk chunk) {
+    rows.subList(chunk.rows().size() + chunk.removedRows().size(), rows.size())
+        .forEach(dirtyVersionRows::add);
+    return rows.isEmpty() ? completedFuture(Empty.INSTANCE) : sendChunk(chunk);
   }
 
   /** The rest of a page comes from later snapshots. A key that changes meanwhile stays dirty. */
@@ -171,8 +188,7 @@ final class RangeCopy {
       Futures.onComplete(sendChunk(page.chunk()), sent::complete, sent::completeExceptionally);
     } else {
       Futures.onComplete(
-          sendChunk(page.chunk())
-              .thenCompose(_ -> term.readSnapshot(view -> RangeRows.readUploadPage(view, rest))),
+          sendChunk(page.chunk()).thenCompose(_ -> reader.readPage(new RangeRead.UploadScan(rest))),
           next -> sendPage(next, sent),
           sent::completeExceptionally);
     }

@@ -17,7 +17,17 @@ public final class ReplicaRpc {
   public static final RpcMethod<Empty, ClockReading> READ_WALL_CLOCK =
       RpcMethod.of(69, "readWallClock", Empty.class, ClockReading.class);
 
+  /** From the leader to each voter, after a {@code ReadRange} has committed. */
+  public static final RpcMethod<DigestRequest, RangeDigest> READ_RANGE_DIGEST =
+      RpcMethod.of(65, "readRangeDigest", DigestRequest.class, RangeDigest.class);
+
   private ReplicaRpc() {}
+
+  /** The {@code ReadRange} with {@code requestId}, on the replica of {@code nodeId}. */
+  public record DigestRequest(int groupId, int nodeId, long requestId) {}
+
+  /** The SHA-256 of the pages that a replica has read, and whether it is an unverified copy. */
+  public record RangeDigest(byte[] digest, boolean isUnverifiedCopy) {}
 
   /** A node's wall clock. */
   public record ClockReading(long millis) {}

@@ -134,4 +134,11 @@ public sealed interface GroupCommand {
    */
   @Tag(21)
   record ExpireCalls(byte[] afterRow, byte[] lastRow) implements GroupCommand {}
+
+  /**
+   * Changes no row. Each replica runs {@code reads} at this log index, so that the leader can
+   * verify the rows of a move. Needs wire version 3.
+   */
+  @Tag(30)
+  record ReadRange(long requestId, List<RangeRead> reads) implements GroupCommand {}
 }

@@ -6,6 +6,7 @@ import dev.tessera.disk.WriteSet;
 import dev.tessera.raft.StateMachine;
 import dev.tessera.rpc.RpcException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +29,19 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   private volatile @Nullable KeyValueStore store;
   private volatile GroupState state = GroupState.INITIAL;
 
+  private final ReplicatedReads replicatedReads;
   private final ObjectRowCache rowCache;
   private volatile CacheGeneration cachedRows;
   private volatile long outvotedVersion;
 
+  /** Creates a state machine that runs each {@code ReadRange} inside {@link #apply}. */
   public GroupStateMachine(Listener listener, ObjectRowCache rowCache) {
+    this(listener, rowCache, Runnable::run);
+  }
+
+  /** {@code readExecutor} runs the reads of {@link #getReplicatedReads}. */
+  public GroupStateMachine(Listener listener, ObjectRowCache rowCache, Executor readExecutor) {
+    this.replicatedReads = new ReplicatedReads(readExecutor);
     this.rowCache = rowCache;
     cachedRows = rowCache.startGeneration(0);
     this.listener = listener;
@@ -46,6 +55,10 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   /** Returns the last version at which an outvoted replica may have served wrong rows, or 0. */
   public long getOutvotedVersion() {
     return outvotedVersion;
+  }
+
+  public ReplicatedReads getReplicatedReads() {
+    return replicatedReads;
   }
 
   public KeyValueStore getStore() {
@@ -118,6 +131,11 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
       cachedRows.close();
       current.write(changes, index);
       cachedRows = rowCache.startGeneration(result.state().version());
+    }
+    if (command instanceof GroupCommand.ReadRange read) {
+      replicatedReads.startRead(read, current);
+    } else if (command instanceof GroupCommand.FinishMove) {
+      replicatedReads.discardResult();
     }
     publishState(result.state());
     return result;

@@ -85,6 +85,7 @@ final class StateTransition {
       case GroupCommand.FinishMove finish -> finishMove(finish.number());
       case GroupCommand.BeginImport begin -> accepted = beginImport(begin);
       case GroupCommand.ImportChunk chunk -> accepted = importChunk(chunk);
+      case GroupCommand.ReadRange _ -> {}
       case GroupCommand.AbortImport abort -> abortImport(abort.id());
       case GroupCommand.ExpireCalls expire ->
           CallHistory.deleteExpiredRows(

@@ -62,6 +62,7 @@ final class ComparisonLeader {
       return;
     }
     if (pass == null) {
+      replica.markPassStarted();
       pass = new ComparisonPass();
     }
     if (request != null) {

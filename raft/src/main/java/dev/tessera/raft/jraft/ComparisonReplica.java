@@ -45,6 +45,8 @@ final class ComparisonReplica implements AutoCloseable {
 
   private volatile long nextPassNanos;
   private volatile boolean lacksMajority;
+  private volatile boolean isPassRequested;
+  private volatile boolean isUnverifiedCopy;
 
   ComparisonReplica(
       String groupName,
@@ -57,6 +59,7 @@ final class ComparisonReplica implements AutoCloseable {
     this.host = host;
     this.store = store;
     copyMarker = disk.getStoreDirectory().resolveSibling("unverified-copy");
+    isUnverifiedCopy = !Files.notExists(copyMarker);
     this.stateMachine = stateMachine;
     this.failure = failure;
     hashExecutor = Threads.createPool("raft-compare-" + groupName, 1, MAX_QUEUED_PAGES);
@@ -65,7 +68,23 @@ final class ComparisonReplica implements AutoCloseable {
 
   /** Returns whether this replica should start a pass if it leads. */
   boolean isPassDue() {
-    return System.nanoTime() - nextPassNanos >= 0;
+    return isPassRequested || System.nanoTime() - nextPassNanos >= 0;
+  }
+
+  /**
+   * Makes a pass due until the next one starts. The result of a running pass does not cancel it.
+   */
+  void requestPass() {
+    isPassRequested = true;
+  }
+
+  void markPassStarted() {
+    isPassRequested = false;
+  }
+
+  /** See {@link PageReport#isCopy}. */
+  boolean isUnverifiedCopy() {
+    return isUnverifiedCopy;
   }
 
   /** Returns whether the last pass found different rows and no majority of equal replicas. */
@@ -81,6 +100,7 @@ final class ComparisonReplica implements AutoCloseable {
 
   /** Call it on the apply thread before a snapshot replaces the rows. */
   void prepareSnapshotInstallation() throws IOException {
+    isUnverifiedCopy = true;
     DurableFiles.replaceFile(copyMarker, new byte[0]);
     storeId = STORE_IDS.nextLong();
   }
@@ -113,7 +133,7 @@ final class ComparisonReplica implements AutoCloseable {
             request.requestId(),
             host.identity().getSelf().id(),
             hashedStoreId,
-            !Files.notExists(copyMarker),
+            isUnverifiedCopy,
             hasher.hashPage(request.startKey(), request.maxBytes(), stateMachine::isComparedTable));
     host.scheduler()
         .execute(() ->
@@ -129,6 +149,7 @@ final class ComparisonReplica implements AutoCloseable {
       nextPassNanos = System.nanoTime() + host.settings().scrubPeriod().toNanos();
       if (result.equalStoreIds().contains(storeId)) {
         Files.deleteIfExists(copyMarker);
+        isUnverifiedCopy = false;
       }
       return;
     }

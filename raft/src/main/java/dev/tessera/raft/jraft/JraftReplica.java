@@ -286,6 +286,16 @@ final class JraftReplica<R> implements RaftReplica<R> {
   }
 
   @Override
+  public boolean isUnverifiedCopy() {
+    return comparison.isUnverifiedCopy();
+  }
+
+  @Override
+  public void requestComparison() {
+    comparison.requestPass();
+  }
+
+  @Override
   public CompletableFuture<R> propose(byte[] entry, long term) {
     if (entry.length == 0 || entry.length > MAX_ENTRY_BYTES) {
       return failedFuture(

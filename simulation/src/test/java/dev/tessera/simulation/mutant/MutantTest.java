@@ -135,6 +135,7 @@ class MutantTest {
           new Mutant(Rule.CALLS_SAVED, MOVES, EXACTLY_ONCE),
           new Mutant(Rule.CALLS_MOVE_WITH_RANGE, MOVES, EXACTLY_ONCE),
           new Mutant(Rule.DIRTY_CALL_COPY, MOVES, EXACTLY_ONCE),
+          new Mutant(Rule.MOVED_ROWS_VERIFIED, Scenario.DIVERGED_LEADER, P1_DURABILITY),
           new Mutant(Rule.DIRTY_KEY_COPY, MOVES, P1_DURABILITY),
           new Mutant(Rule.DIRTY_VERSION_COPY, MOVES, P1_DURABILITY),
           new Mutant(Rule.SETTINGS_IN_EVERY_RANGE, MOVES, Invariant.BUCKET_SETTINGS),

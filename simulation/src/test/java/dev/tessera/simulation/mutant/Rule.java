@@ -200,6 +200,9 @@ enum Rule {
   CALLS_SAVED(skipStatement("StateTransition", "calls.saveTo(changes);")),
   CALLS_MOVE_WITH_RANGE(skipStatement("RangeRows", "page.addRows(RowKeys.getCallRows(range)")),
   DIRTY_CALL_COPY(skipStatement("StateTransition", "versionRows.addAll(calls.listChangedRows());")),
+  MOVED_ROWS_VERIFIED(
+      replaceValue(
+          "VerifiedRangeReader", "Arrays.equals(response.digest(), expectedDigest)", "true")),
   DIRTY_KEY_COPY(skipStatement("RangeCopy", "dirtyKeys.add(mutation.key());")),
   DIRTY_VERSION_COPY(skipStatement("RangeCopy", "dirtyVersionRows.add(row);")),
   SETTINGS_IN_EVERY_RANGE(
