@@ -46,10 +46,16 @@ final class ComparisonLeader {
   void addReport(PageReport report) {
     if (request != null && request.id() == report.requestId()) {
       request.reportsByNodeId().put(report.nodeId(), report);
+    } else if (report.requestId() == PageReport.UNSOLICITED_ID
+        && driver.getLeaderTerm() != 0
+        && pass == null
+        // Such a result has already scheduled the next pass.
+        && !replica.lacksMajority()) {
+      replica.requestPass();
     }
   }
 
-  /** Evaluates the last page if all voters have reported it, and requests the next one. */
+  /** Runs on every replica. A leader evaluates the last page, and requests the next one. */
   void runStep() {
     long term = driver.getLeaderTerm();
     if (term != passTerm) {
@@ -58,6 +64,10 @@ final class ComparisonLeader {
       request = null;
     }
     List<NodeRef> voters = driver.getVoters();
+    NodeRef leader = driver.getLeader();
+    if (leader != null && voters.contains(self)) {
+      replica.reportCopy(leader);
+    }
     if (term == 0 || voters.size() < 2 || (pass == null && !replica.isPassDue())) {
       return;
     }

@@ -7,6 +7,7 @@ import dev.tessera.disk.store.RocksDbStore;
 import dev.tessera.raft.StateMachine;
 import dev.tessera.raft.jraft.ComparisonEntry.HashPage;
 import dev.tessera.raft.jraft.ComparisonEntry.PassResult;
+import dev.tessera.rpc.NodeRef;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,8 @@ final class ComparisonReplica implements AutoCloseable {
   /** The pause before the first pass, and after one that found a difference. */
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  private static final long COPY_REPORT_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** A replay of the log would otherwise hash every page of the earlier passes. */
   private static final int MAX_QUEUED_PAGES = 1;
 
@@ -42,6 +45,9 @@ final class ComparisonReplica implements AutoCloseable {
 
   /** Confined to the apply thread. */
   private long storeId = STORE_IDS.nextLong();
+
+  /** Confined to the control thread. */
+  private long nextCopyReportNanos = System.nanoTime();
 
   private volatile long nextPassNanos;
   private volatile boolean lacksMajority;
@@ -85,6 +91,26 @@ final class ComparisonReplica implements AutoCloseable {
   /** See {@link PageReport#isCopy}. */
   boolean isUnverifiedCopy() {
     return isUnverifiedCopy;
+  }
+
+  /**
+   * Asks {@code leader} for a pass while this replica is an unverified copy. Until that pass, it
+   * has no vote, and a second copy would replace the last independent rows. Needs the control
+   * thread.
+   */
+  void reportCopy(NodeRef leader) {
+    if (isUnverifiedCopy && System.nanoTime() - nextCopyReportNanos >= 0) {
+      nextCopyReportNanos = System.nanoTime() + COPY_REPORT_PERIOD_NANOS;
+      sendReport(
+          leader,
+          new PageReport(
+              groupName,
+              PageReport.UNSOLICITED_ID,
+              host.identity().getSelf().id(),
+              /* storeId= */ 0,
+              /* isCopy= */ true,
+              new PageHasher.PageDigest(new byte[0], new byte[0])));
+    }
   }
 
   /** Returns whether the last pass found different rows and no majority of equal replicas. */
@@ -135,10 +161,13 @@ final class ComparisonReplica implements AutoCloseable {
             hashedStoreId,
             isUnverifiedCopy,
             hasher.hashPage(request.startKey(), request.maxBytes(), stateMachine::isComparedTable));
+    sendReport(request.leader(), report);
+  }
+
+  private void sendReport(NodeRef leader, PageReport report) {
     host.scheduler()
         .execute(() ->
-            host.client()
-                .call(request.leader().address(), PageReport.SEND, report, REPORT_TIMEOUT_MILLIS));
+            host.client().call(leader.address(), PageReport.SEND, report, REPORT_TIMEOUT_MILLIS));
   }
 
   private void applyResult(long index, PassResult result) throws IOException {

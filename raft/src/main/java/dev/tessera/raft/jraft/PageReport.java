@@ -13,6 +13,9 @@ import dev.tessera.rpc.RpcMethod;
  */
 record PageReport(
     String groupName, long requestId, int nodeId, long storeId, boolean isCopy, PageDigest digest) {
+  /** The {@code requestId} of a report without a page, by which a copy asks for a pass. */
+  static final long UNSOLICITED_ID = 0;
+
   static final RpcMethod<PageReport, Empty> SEND =
       RpcMethod.of(3, "raft.reportPage", PageReport.class, Empty.class);
 }

@@ -108,6 +108,30 @@ class DivergenceTest {
   }
 
   @Test
+  void requestStartsAPassBeforeTheScrubPeriodEnds() throws IOException {
+    postponePeriodicPasses();
+    plantRow(followers.getFirst(), EXTRA_KEY);
+
+    leader.replica.requestComparison();
+
+    waitUntil(followers.getFirst().failure::isDone);
+  }
+
+  /** Until that pass, a second copy of the leader would erase the last intact rows unnoticed. */
+  @Test
+  void copyStartsAPassBeforeTheScrubPeriodEnds() throws IOException {
+    postponePeriodicPasses();
+    group.nodes.forEach(node -> node.host.setComparisonAllowed(false));
+    TestNode copy = followers.getFirst();
+    replaceWithCopy(copy);
+    assertThat(copy.replica.isUnverifiedCopy()).isTrue();
+
+    allowComparisons();
+
+    waitUntil(() -> !copy.replica.isUnverifiedCopy());
+  }
+
+  @Test
   void ignoresATableThatTheStateMachineExcludes() {
     plantRow(leader, (char) RowStateMachine.UNCOMPARED_TABLE + EXTRA_KEY);
     allowComparisons();
@@ -185,6 +209,24 @@ class DivergenceTest {
     for (TestNode each : group.nodes) {
       waitUntil(() -> TestGroup.hasSucceeded(each.replica.awaitReadIndex()));
     }
+  }
+
+  /** Restarts the nodes, and runs the pass after which the next is due in an hour. */
+  private void postponePeriodicPasses() throws IOException {
+    for (TestNode node : group.nodes) {
+      node.scrubPeriod = Duration.ofHours(1);
+      group.restartNode(node);
+      group.assertComplete(node);
+    }
+    allowComparisons();
+    waitUntil(() -> {
+      leader = group.awaitLeader();
+      if (leader.countPasses() == 0) {
+        leader.replica.requestComparison();
+      }
+      return group.nodes.stream().allMatch(node -> node.countPasses() > 0);
+    });
+    followers = group.getOthers(leader);
   }
 
   private void allowComparisons() {
