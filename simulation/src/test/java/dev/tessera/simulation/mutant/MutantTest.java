@@ -141,7 +141,10 @@ class MutantTest {
           new Mutant(Rule.SETTINGS_IN_EVERY_RANGE, MOVES, Invariant.BUCKET_SETTINGS),
           new Mutant(Rule.SETTINGS_MOVE_WITH_RANGE, MOVES, Invariant.BUCKET_SETTINGS),
           new Mutant(Rule.FAILED_PROPOSAL_ABORTS_COPY, MOVES, P1_DURABILITY),
-          new Mutant(Rule.FAILURE_DURING_START_MOVE_ABORTS_COPY, MOVES, P1_DURABILITY),
+          new Mutant(
+              List.of(Rule.FAILURE_DURING_START_MOVE_ABORTS_COPY, Rule.MOVE_READS_IN_LOG),
+              MOVES,
+              P1_DURABILITY),
           new Mutant(Rule.CHUNK_IMPORTED_ONCE, MOVES, P1_DURABILITY),
           new Mutant(Rule.IMPORT_BEGINS_ONCE, MOVES, SINGLE_OWNER),
           new Mutant(
@@ -207,6 +210,11 @@ class MutantTest {
               "one advance is in flight, and a failed one ends the epoch"),
           new RedundantRule(
               Rule.HEDGE_SENT_TO_LEADER, LAGGING_REPLICAS, "any other replica rejects the hedge"),
+          new RedundantRule(
+              Rule.FAILURE_DURING_START_MOVE_ABORTS_COPY,
+              MOVES,
+              "the failed batch precedes the first ReadRange in the log"),
+          new RedundantRule(Rule.MOVE_READS_IN_LOG, MOVES, "no replica diverges"),
           new RedundantRule(
               Rule.RANGE_CLEARED_BEFORE_IMPORT,
               MOVES,

@@ -200,6 +200,8 @@ enum Rule {
   CALLS_SAVED(skipStatement("StateTransition", "calls.saveTo(changes);")),
   CALLS_MOVE_WITH_RANGE(skipStatement("RangeRows", "page.addRows(RowKeys.getCallRows(range)")),
   DIRTY_CALL_COPY(skipStatement("StateTransition", "versionRows.addAll(calls.listChangedRows());")),
+  /** Without it, a move reads as it does before wire version 3. */
+  MOVE_READS_IN_LOG(replaceValue("VerifiedRangeReader", "!isVerifying()", "true")),
   MOVED_ROWS_VERIFIED(
       replaceValue(
           "VerifiedRangeReader", "Arrays.equals(response.digest(), expectedDigest)", "true")),
