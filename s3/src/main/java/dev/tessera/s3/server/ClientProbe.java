@@ -12,6 +12,7 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -55,6 +56,7 @@ final class ClientProbe {
   private long lastSendNanos;
   private int sentPrefixLength;
   private boolean hasSentInterimResponse;
+  private boolean isLwpConnection;
   private CompletableFuture<Boolean> lastProbe = FAILED_PROBE;
   private @Nullable ResetOnClose resetOnClose;
 
@@ -63,6 +65,15 @@ final class ClientProbe {
     this.channel = channel;
     proofNanos = findHandshakeNanos();
     lastSendNanos = proofNanos;
+  }
+
+  /** Call it for each request of the connection, in their order. */
+  void recordRequest(HttpRequest request) {
+    isLwpConnection |= LwpRequests.startsLwpConnection(request.headers());
+  }
+
+  ProbeMethod selectMethod(HttpRequest request) {
+    return ProbeMethod.selectMethod(request.method(), request.headers(), isLwpConnection);
   }
 
   /** Returns the part of a response's {@code head} that no probe has sent. The caller sends it. */

@@ -31,6 +31,7 @@ public final class Exchange {
     this.body = body;
     this.requestId = requestId;
     this.keepAliveRequested = HttpUtil.isKeepAlive(request);
+    connection.getProbe().recordRequest(request);
   }
 
   public HttpRequest getRequest() {
@@ -78,13 +79,13 @@ public final class Exchange {
     return connection.getProbe().canSendProbe(selectProbeMethod());
   }
 
-  /** Returns whether no probe is safe for this client, a browser that follows redirects. */
+  /** Returns whether no probe is safe for this client. */
   public boolean needsRedirectForProof() {
     return selectProbeMethod() == ProbeMethod.NONE;
   }
 
   private ProbeMethod selectProbeMethod() {
-    return ProbeMethod.selectMethod(request.method(), request.headers());
+    return connection.getProbe().selectMethod(request);
   }
 
   private boolean isAwaitingResponse() {

@@ -15,13 +15,32 @@ final class LwpRequests {
 
   private LwpRequests() {}
 
-  /** Returns false only if {@code headers} rule LWP out. */
+  /**
+   * Returns whether {@code headers} are those of LWP, or of a client that closes its connection.
+   */
+  static boolean isFromLwp(HttpHeaders headers) {
+    // The first two also pass through a proxy that changes the order or the case.
+    return headers.get(HttpHeaderNames.USER_AGENT, "").contains("libwww-perl")
+        || headers.get(HttpHeaderNames.TE, "").contains("deflate")
+        || (headers.containsValue(HttpHeaderNames.CONNECTION, "close", true)
+            && hasLwpOrder(headers));
+  }
+
+  /** LWP sends {@code Keep-Alive} in the first request of a persistent connection, and no other. */
+  static boolean startsLwpConnection(HttpHeaders headers) {
+    return headers.contains("keep-alive", "300", false) && hasLwpOrder(headers);
+  }
+
+  /**
+   * Returns whether {@code headers} may be those of an LWP with {@code PeerHTTPVersion} 1.1, which
+   * sends no {@code Keep-Alive}. If it sends no agent name either, it equals the many clients that
+   * send only the required headers (see journal/interim-response-read-as-final.md).
+   */
   static boolean mayBeFromLwp(HttpHeaders headers) {
-    // These also pass through a proxy that changes the order or the case.
-    if (headers.get(HttpHeaderNames.USER_AGENT, "").contains("libwww-perl")
-        || headers.get(HttpHeaderNames.TE, "").contains("deflate")) {
-      return true;
-    }
+    return headers.contains(HttpHeaderNames.USER_AGENT) && hasLwpOrder(headers);
+  }
+
+  private static boolean hasLwpOrder(HttpHeaders headers) {
     int previousRank = 0;
     for (Map.Entry<String, String> header : headers) {
       String name = header.getKey();

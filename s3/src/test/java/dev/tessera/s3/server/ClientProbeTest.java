@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessera.rpc.ExpectedFailure;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -18,7 +19,10 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -181,7 +185,8 @@ class ClientProbeTest {
             new DefaultHttpHeaders()
                 .add("Host", host)
                 .add("Connection", "keep-alive")
-                .add(name, value));
+                .add(name, value),
+            false);
     assertThat(method).isEqualTo(expectedMethod);
     int probeCount = 0;
     while (sendProbe(method).join()) {
@@ -203,27 +208,51 @@ class ClientProbeTest {
     assertThat(
             ProbeMethod.selectMethod(
                 HttpMethod.PUT,
-                new DefaultHttpHeaders().add("Host", "host").add("User-Agent", "uploader")))
+                new DefaultHttpHeaders().add("Host", "host").add("User-Agent", "uploader"),
+                false))
         .isNotEqualTo(STATUS_LINE_PREFIX);
   }
 
   @ParameterizedTest
   @CsvSource({
-    "Host Content-Length, INTERIM_RESPONSE",
-    "Connection Accept-Encoding Authorization Host User-Agent X-Amz-Date Content-Length, INTERIM_RESPONSE",
-    "Keep-Alive Connection Date Host If-Match Content-Type Amz-Sdk-Request Origin, INTERIM_RESPONSE",
+    "Connection:close Host Content-Length, INTERIM_RESPONSE",
+    "Connection:close Accept-Encoding Authorization Host User-Agent X-Amz-Date Content-Length, INTERIM_RESPONSE",
+    "Keep-Alive:300 Connection Date Host If-Match Content-Type Amz-Sdk-Request Origin, INTERIM_RESPONSE",
+    "Authorization Host User-Agent X-Amz-Date Content-Length, NONE",
+    "Host Content-Length, STATUS_LINE_PREFIX",
+    "Host, STATUS_LINE_PREFIX",
     "host content-length, STATUS_LINE_PREFIX",
     "Host User-Agent Accept Content-Length, STATUS_LINE_PREFIX",
     "Host User-Agent Content-Length Authorization X-Amz-Date, STATUS_LINE_PREFIX",
-    "Host Connection Content-Length, STATUS_LINE_PREFIX",
+    "Host Connection:close Keep-Alive:300 Content-Length, STATUS_LINE_PREFIX",
     "Content-Length Host User-Agent, STATUS_LINE_PREFIX",
     "X-Amz-Date Host, STATUS_LINE_PREFIX"
   })
-  void sendsAPartialStatusLineOnlyIfTheHeaderOrderRulesLwpOut(
-      String names, ProbeMethod expectedMethod) {
-    DefaultHttpHeaders headers = new DefaultHttpHeaders();
-    Arrays.stream(names.split(" ")).forEach(name -> headers.add(name, "value"));
-    assertThat(ProbeMethod.selectMethod(HttpMethod.PUT, headers)).isEqualTo(expectedMethod);
+  void sendsAnInterimResponseOnlyToLwp(String headers, ProbeMethod expectedMethod) {
+    assertThat(receiveRequest(headers)).isEqualTo(expectedMethod);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Host Content-Length", "Host User-Agent Content-Length"})
+  void recognizesLwpByTheFirstRequestOfItsConnection(String headers) {
+    receiveRequest("Keep-Alive:300 Connection:Keep-Alive Host");
+    assertThat(receiveRequest(headers)).isEqualTo(ProbeMethod.INTERIM_RESPONSE);
+  }
+
+  @Test
+  @ExpectedFailure("Its request equals that of a client for which only a partial line works")
+  void sendsNoPartialStatusLineToLwpWithoutAnyOptionalHeader() {
+    assertThat(receiveRequest("Host Content-Length")).isNotEqualTo(STATUS_LINE_PREFIX);
+  }
+
+  /** Takes headers of the form {@code NAME} or {@code NAME:VALUE}, separated by spaces. */
+  private ProbeMethod receiveRequest(String headers) {
+    HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, "/");
+    Arrays.stream(headers.split(" "))
+        .map(header -> (header + ":value").split(":", 3))
+        .forEach(parts -> request.headers().add(parts[0], parts[1]));
+    probe.recordRequest(request);
+    return probe.selectMethod(request);
   }
 
   private CompletableFuture<Boolean> sendProbe(ProbeMethod method) {

@@ -1,0 +1,20 @@
+# A presigned PUT got the 200 of another request
+
+**Found by** a model that tested the clients, on dfb80b8e. f76dcc0 does not have it.
+
+**Symptom.** Without a fault, the Netty client of the SDK for Java sent 1,600 presigned PUTs. 21 new keys got 200 and did not exist, 111 requests got status 100, and 72 got 503.
+
+**Cause.** Its requests have only `Host` and `Content-Length`, in LWP's order, so [the gateway took them for LWP's](unrecognized-lwp.md) and probed with `100 Continue`.
+The client took that for the response, and reused the connection. Its next PUT read the first one's 200.
+
+**Rule.** Only a client that has shown a trait of LWP gets an interim response. Besides its agent name and `TE`, LWP sends `Connection: close`, or `Keep-Alive: 300` in the first request of a connection.
+A client that asks to close its connection has no next request to mislead.
+
+An application can suppress both with the socket option `PeerHTTPVersion`. So a request with LWP's order and any `User-Agent` gets no probe, but a 307.
+
+**What remains.** If the application also removes `TE` and the agent name, its request equals that of the Netty client. It gets a partial status line, and reports 200 if its gateway fails before the commit.
+No probe suits both clients. Refusing would fail every minimal client's overwrite of a key that another connection wrote, and each of its slow uploads to a busy group, without any fault.
+
+**Tests.** `ClientProbeTest.sendsAnInterimResponseOnlyToLwp`, and an expected failure for the rest. On real processes, all 1,600 PUTs get 200 and exist, and LWP loses none of 3,240 uploads through gateway faults.
+
+**Cost.** A client that is not LWP, but has its header order and a `User-Agent`, gets 307 instead of a probe. None of the tested clients does.
