@@ -10,8 +10,10 @@
 | That list, and `100 Continue` for the rest | Not built. Some minimal clients take it for the response, and are then off by one. |
 | **A partial status line only if the head rules LWP out** | Chosen. `HTTP::Headers` fixes the order of the headers and the case of `Host`, in which SDKs, browsers and curl differ. |
 
-**Test.** `ClientProbeTest.sendsAPartialStatusLineOnlyIfTheHeaderOrderRulesLwpOut`. On real processes, those three writes now end in an error.
+This fix [lost writes of another client](interim-response-read-as-final.md), and was narrowed.
 
-**Cost.** A request that happens to have LWP's order, such as a presigned PUT with only `Host` and `Content-Length`, gets one `100 Continue` instead of five probes, and so 503 on a contended key.
+**Test.** `ClientProbeTest.recognizesLwpByTheFirstRequestOfItsConnection`. On real processes, those three writes now end in an error.
+
+**Cost.** A request with LWP's order and `Connection: close` gets one `100 Continue` instead of five probes, and so 503 on a contended key.
 
 **What remains.** Another client that ignores a reset and accepts HTTP/0.9 would be misled too. None of those measured does.
