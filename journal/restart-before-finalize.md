@@ -24,21 +24,33 @@ A node of f76dcc0 would still prefer the lower ID, so the command refuses to res
 
 | Rejected | Why |
 |---|---|
-| Wait for `upgrade finalize` | It adds no sequence to earlier moves, and a lost node of the previous release can block it. |
+| Wait for `upgrade finalize` | It adds no sequence to earlier moves. |
 | The minimum upload generation, which an adoption raises | An earlier restart of a group in between lowers it. |
 | The time of the survivor's last append | A lagging replica receives old entries late. |
 
-## What remains
+## Claims that nothing orders
 
-If the range passed through a third group, or the earlier owner has restarted before, nothing may order the claims. Those groups then stay sealed, their leaders log `The restart erases nothing and waits`,
-and no command chooses between them. `RestartRangesTest.finishesIfARangeHasPassedThroughAThirdGroup` is an expected failure.
+If the range passed through a third group, or the earlier owner has restarted before, no record may order the claims. Those groups stayed sealed, and no command chose between them.
+
+Another run of `group restart` now names the range, and offers two plan IDs, one for each group as its keeper. The confirmed one adds the range to the other group's `GroupRestart.yieldedRanges`, which the audit log records.
+
+- The command names both groups' restarts, so the coordinator rejects the opposite choice afterwards.
+- A yielded range applies only to claims without a sequence, so it cannot affect a later adoption.
+- A leader decides again if a choice arrives before it has proposed its `Open`. Without that, a random history lost a range on both sides: the keeper had decided to drop it, by evidence that ended with a third group's restart.
+  That `Open` could still be proposed in the milliseconds in which the choice travels to the leader, if the decision has been pending since before the operator's previous run of the command.
+- The new component needs wire version 3, so `upgrade finalize` no longer counts nodes that a restart has declared lost.
+
+| Rejected | Why |
+|---|---|
+| Choose by group ID once the operator accepts | It is wrong half of the time, although the nodes' logs name the last owner. |
+| Let the yielding group wait until the keeper has the range | Opposite choices for two ranges of the same groups would wait for each other. |
 
 ## Tests
 
-`RestartHistoryTest` runs 3,000 random histories without sequences. With two groups, every restart finishes with the latest owner. With four, 102 wait and none erases the latest owner; the old rule fails at the fourth seed.
-`RestartRangesTest` has the single cases, `VoterResetTest` the index, and `RestartPlanTest` the refusal. The simulation does not restart groups.
+`RestartHistoryTest` runs 3,000 random histories without sequences. With two groups, every restart finishes with the latest owner. With four, some wait and none erases the latest owner; the old rule fails at the fourth seed. With an operator's choices, all finish.
+`RestartRangesTest` has the single cases, `VoterResetTest` the index, `RestartPlanTest` the refusal and the choices, `DecommissionTest` two opposite choices, and `WireVersionCommandsTest` the lost node. The simulation does not restart groups.
 The former expected failure `keepsARangeThatItHasAdoptedBeforeWireVersion3` has the same assertion, but the other group now reports the end of its surviving log. With its former input, which lacks that, the restart waits.
 
 ## Cost
 
-The wait above, where the old rule served and was wrong whenever the later owner had the higher ID.
+`GroupRestart.yieldedRanges`, and the wait for an operator, where the old rule served and was wrong whenever the later owner had the higher ID.

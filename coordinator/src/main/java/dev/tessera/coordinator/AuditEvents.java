@@ -136,7 +136,11 @@ final class AuditEvents {
           Category.NODE,
           "RestartGroup",
           "group-" + group.id(),
-          "survivorIds=" + restart.survivors().stream().map(NodeRef::id).toList());
+          "survivorIds="
+              + restart.survivors().stream().map(NodeRef::id).toList()
+              + (restart.yieldedRanges().isEmpty()
+                  ? ""
+                  : " yieldedRanges=" + restart.yieldedRanges()));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tessera.coordinator;
 import dev.tessera.coordinator.placement.ClusterView;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.StateChange;
+import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import java.util.List;
 
@@ -10,15 +11,22 @@ import java.util.List;
 final class WireVersionCommands {
   private WireVersionCommands() {}
 
-  /** A node that is down counts too, because it must read the Raft log when it returns. */
+  /**
+   * A node that is down counts too, because it must read the Raft log when it returns. One that a
+   * group restart has declared lost never returns under its ID.
+   */
   static Edit raiseVersion(ClusterView view, int version) {
     if (version <= view.getMap().wireVersion()) {
       return Edit.NONE;
     }
+    List<NodeRef> lostNodes =
+        view.getMap().groups().stream().flatMap(group -> group.getLostNodes().stream()).toList();
     List<String> outdatedNames =
         view
             .getNodes(node ->
-                node.health() != NodeHealth.SUPERSEDED && node.info().maxWireVersion() < version)
+                node.health() != NodeHealth.SUPERSEDED
+                    && !lostNodes.contains(node.info().ref())
+                    && node.info().maxWireVersion() < version)
             .stream()
             .map(node -> node.info().name())
             .distinct()

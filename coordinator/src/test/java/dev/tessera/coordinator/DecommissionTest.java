@@ -4,6 +4,7 @@ import static dev.tessera.coordinator.SimulatedCluster.ADDRESSES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
 import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
 import dev.tessera.protocol.cluster.Command;
@@ -14,6 +15,7 @@ import dev.tessera.rpc.NodeRef;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,6 +103,29 @@ class DecommissionTest {
         new Command.RestartGroups(List.of(new Command.RestartGroups.Request(group.id(), restart))));
 
     assertThat(cluster.getStatus().map().groups().getFirst().restart()).isEqualTo(restart);
+  }
+
+  @Test
+  void acceptsOnlyOneOfTwoOppositeChoicesOfARange() {
+    List<GroupPlacement> groups = cluster.getStatus().map().groups().subList(0, 2);
+    GroupRestart first = new GroupRestart(1_000, 1, groups.getFirst().replicas(), List.of());
+    GroupRestart second = new GroupRestart(1_000, 1, groups.getLast().replicas(), List.of());
+    BiFunction<GroupRestart, GroupRestart, Command> createCommand =
+        (left, right) ->
+            new Command.RestartGroups(
+                List.of(
+                    new Command.RestartGroups.Request(groups.getFirst().id(), left),
+                    new Command.RestartGroups.Request(groups.getLast().id(), right)));
+    cluster.execute(createCommand.apply(first, second));
+
+    cluster.execute(createCommand.apply(first, second.withYieldedRange(KeyRange.ALL)));
+
+    assertThatThrownBy(() ->
+            cluster.execute(createCommand.apply(first.withYieldedRange(KeyRange.ALL), second)))
+        .hasMessageContaining("has changed");
+    assertThat(cluster.getStatus().map().groups().subList(0, 2))
+        .extracting(GroupRestart::listYieldedRanges)
+        .containsExactly(List.of(), List.of(KeyRange.ALL));
   }
 
   @Test

@@ -72,7 +72,7 @@ public record Diagnosis(Health health, List<String> advice) {
                     leader.groupId() == group.id()
                         && group.isRestarting(leader.record().epoch())))) {
       advice.add(
-          "A restart is copying metadata groups to their new replicas. If one of those nodes has failed, repeat 'tessera group restart'.");
+          "A restart is copying metadata groups to their new replicas. If one of those nodes has failed, or the restart does not end, repeat 'tessera group restart'.");
     }
     if (countLive(status, Role.GATEWAY) == 0) {
       advice.add("No gateway is running. Start one.");

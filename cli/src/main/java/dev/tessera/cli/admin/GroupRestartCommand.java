@@ -8,18 +8,19 @@ import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
+import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.WireVersions;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -48,9 +49,24 @@ public final class GroupRestartCommand extends AdminCommand {
   @Override
   protected void runCommand(Connection connection, PrintWriter output) {
     ClusterStatus status = connection.admin().getFormedStatus().join();
-    RestartPlan plan = createPlan(connection, status);
+    List<NodeInfo> liveNodes =
+        status.nodes().stream()
+            .filter(node ->
+                node.info().role() == NodeInfo.Role.STORAGE && node.health() == NodeHealth.LIVE)
+            .map(NodeStatus::info)
+            .toList();
+    Set<NodeRef> liveRefs = liveNodes.stream().map(NodeInfo::ref).collect(Collectors.toSet());
+    List<ReplicaState> replicas = fetchReplicas(connection, status, liveRefs);
+    List<GroupPlacement> groups = status.map().groups();
+    RestartPlan plan = RestartPlan.of(groups, liveRefs, replicas);
+    plan.checkWireVersions(groups, liveNodes, replicas);
     if (plan.groups().isEmpty()) {
-      output.println("No metadata group needs a restart. Nothing was changed.");
+      List<RangeChoice> choices = RangeChoice.listChoices(groups, replicas);
+      if (choices.isEmpty()) {
+        output.println("No metadata group needs a restart. Nothing was changed.");
+      } else {
+        confirmChoice(connection, status.map(), choices, output);
+      }
       return;
     }
     printPlan(plan, status.map(), output);
@@ -66,36 +82,52 @@ public final class GroupRestartCommand extends AdminCommand {
         "\nThe restart has begun. Each group serves once it has 3 replicas; watch 'tessera status'.");
   }
 
-  private static RestartPlan createPlan(Connection connection, ClusterStatus status) {
-    Set<NodeRef> liveNodes = new HashSet<>();
-    List<CompletableFuture<RestartRpc.ReplicaStates>> calls = new ArrayList<>();
-    for (NodeStatus node : status.nodes()) {
-      NodeInfo info = node.info();
-      if (info.role() != NodeInfo.Role.STORAGE) {
-        continue;
-      }
-      if (node.health() == NodeHealth.LIVE) {
-        liveNodes.add(info.ref());
-        if (node.groupCount() > 0) {
-          calls.add(describeReplicas(connection, info));
-        }
-      }
+  private void confirmChoice(
+      Connection connection, ClusterMap map, List<RangeChoice> choices, PrintWriter output) {
+    RangeChoice first = choices.getFirst();
+    output.printf(
+        """
+        The restart waits, because groups %d and %d both claim the range from %s to %s.
+        It moved before 'tessera upgrade finalize', and their replicas do not show which has the newer objects.
+        The last 'Moved range' for it in the storage nodes' logs names its last owner.
+
+        """,
+        first.keeper().id(), first.yielder().id(), first.range().start(), first.range().end());
+    for (RangeChoice choice : choices) {
+      output.printf(
+          "--accept-data-loss=%s keeps the objects of group %d in that range, and erases those of group %d.%n",
+          choice.computeId(), choice.keeper().id(), choice.yielder().id());
     }
-    List<ReplicaState> replicas =
-        calls.stream()
-            .flatMap(call -> call.join().replicas().stream())
-            .filter(replica -> liveNodes.contains(replica.node()))
-            .distinct()
-            .toList();
-    RestartPlan plan = RestartPlan.of(status.map().groups(), liveNodes, replicas);
-    plan.checkWireVersions(
-        status.map().groups(),
+    output.flush();
+    if (!map.allowsWireVersion(WireVersions.VERSION_3)) {
+      throw new CommandException(
+          "Nothing was changed. Run 'tessera upgrade finalize' before you choose");
+    }
+    RangeChoice confirmed =
+        choices.stream()
+            .filter(choice -> choice.computeId().equals(confirmedPlanId))
+            .findAny()
+            .orElseThrow(() ->
+                new CommandException(
+                    "Nothing was changed. Repeat the command with one of these options"));
+    connection.admin().executeCommand(confirmed.toCommand()).join();
+    output.printf(
+        "%nGroup %d keeps the range. Repeat the command to check for another one.%n",
+        confirmed.keeper().id());
+  }
+
+  private static List<ReplicaState> fetchReplicas(
+      Connection connection, ClusterStatus status, Set<NodeRef> liveNodes) {
+    List<CompletableFuture<RestartRpc.ReplicaStates>> calls =
         status.nodes().stream()
-            .map(NodeStatus::info)
-            .filter(node -> liveNodes.contains(node.ref()))
-            .toList(),
-        replicas);
-    return plan;
+            .filter(node -> liveNodes.contains(node.info().ref()) && node.groupCount() > 0)
+            .map(node -> describeReplicas(connection, node.info()))
+            .toList();
+    return calls.stream()
+        .flatMap(call -> call.join().replicas().stream())
+        .filter(replica -> liveNodes.contains(replica.node()))
+        .distinct()
+        .toList();
   }
 
   private static CompletableFuture<RestartRpc.ReplicaStates> describeReplicas(
@@ -104,13 +136,21 @@ public final class GroupRestartCommand extends AdminCommand {
         .loop()
         .call(
             node.ref().address(),
-            RestartRpc.DESCRIBE_REPLICAS,
+            node.maxWireVersion() >= WireVersions.VERSION_3
+                ? RestartRpc.DESCRIBE_MOVE_HISTORIES
+                : RestartRpc.DESCRIBE_REPLICAS,
             Empty.INSTANCE,
             DESCRIBE_TIMEOUT_MILLIS);
   }
 
   private static void printPlan(RestartPlan plan, ClusterMap map, PrintWriter output) {
     for (GroupPlan group : plan.groups()) {
+      if (group.restart().lastTerm() == 0) {
+        output.printf(
+            "Group %d restarts empty from %s, which has never received a log entry.%n",
+            group.groupId(), formatNode(map, group.newest().node()));
+        continue;
+      }
       long ageMillis = group.newest().log().lastAppendAgeMillis();
       output.printf(
           "Group %d restarts from %s, which last received a log entry %s.%n",

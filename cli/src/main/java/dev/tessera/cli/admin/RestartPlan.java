@@ -43,8 +43,7 @@ record RestartPlan(List<GroupPlan> groups) {
     for (GroupPlacement group : placements) {
       List<ReplicaState> running =
           replicas.stream().filter(replica -> replica.groupId() == group.id()).toList();
-      ReplicaState newest =
-          running.stream().filter(replica -> replica.log().isIntact()).max(LOG_ORDER).orElse(null);
+      ReplicaState newest = listSurvivors(group, running).stream().max(LOG_ORDER).orElse(null);
       if (newest == null) {
         throw new CommandException(
             "Group %d has no running replica with an intact log. Start one of the nodes at %s"
@@ -105,6 +104,25 @@ record RestartPlan(List<GroupPlan> groups) {
         groups.stream()
             .map(group -> new RestartGroups.Request(group.groupId(), group.restart()))
             .toList());
+  }
+
+  /**
+   * Returns the replicas with an intact log. Without one, a first voter that has never received an
+   * entry is as good as one that lags, unlike an empty replacement.
+   */
+  private static List<ReplicaState> listSurvivors(
+      GroupPlacement group, List<ReplicaState> running) {
+    List<ReplicaState> intact =
+        running.stream().filter(replica -> replica.log().isIntact()).toList();
+    return intact.isEmpty()
+        ? running.stream()
+            .filter(replica ->
+                !replica.log().abstaining()
+                    && replica.log().voters().contains(replica.node())
+                    && group.initialVoters().contains(replica.node())
+                    && group.replicas().contains(replica.node()))
+            .toList()
+        : intact;
   }
 
   private static boolean canRecover(
@@ -178,11 +196,11 @@ record RestartPlan(List<GroupPlan> groups) {
         new GroupRestart(
             firstEpoch,
             newest.log().lastTerm(),
-            running.stream()
-                .filter(replica -> replica.log().isIntact())
+            listSurvivors(group, running).stream()
                 .map(ReplicaState::node)
                 .sorted(Comparator.comparingInt(NodeRef::id))
                 .toList(),
-            Stream.concat(group.getLostNodes().stream(), lostNodes.stream()).toList()));
+            Stream.concat(group.getLostNodes().stream(), lostNodes.stream()).toList(),
+            GroupRestart.listYieldedRanges(group)));
   }
 }

@@ -1,16 +1,16 @@
 package dev.tessera.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
+import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.raft.LogRecovery.LogSummary;
-import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
 import java.util.Set;
@@ -63,7 +63,6 @@ class RestartPlanTest {
   }
 
   @Test
-  @ExpectedFailure("A group that has never had a leader has no intact log, which refuses the plan")
   void restartsAGroupBesideOneThatLostTwoReplicasBeforeItsFirstElection() {
     List<GroupPlacement> placements =
         List.of(GROUP, new GroupPlacement(2, VOTERS, List.of(), VOTERS, 0));
@@ -71,7 +70,61 @@ class RestartPlanTest {
     List<ReplicaState> replicas =
         List.of(SURVIVOR, new ReplicaState(FIRST, 2, false, EpochRecord.INITIAL, null, empty));
 
-    assertThatNoException().isThrownBy(() -> RestartPlan.of(placements, Set.of(FIRST), replicas));
+    RestartPlan plan = RestartPlan.of(placements, Set.of(FIRST), replicas);
+
+    assertThat(plan.groups()).extracting(RestartPlan.GroupPlan::groupId).containsExactly(1, 2);
+    assertThat(plan.groups().getLast().restart())
+        .isEqualTo(
+            new GroupRestart(
+                GroupRestart.SKIPPED_EPOCH_COUNT, 0, List.of(FIRST), List.of(SECOND, THIRD)));
+  }
+
+  @Test
+  void rejectsAnEmptyReplicaThatIsAReplacementOrHasDiscardedItsLog() {
+    NodeRef replacement = new NodeRef(4, "replacement");
+    List<GroupPlacement> moved = List.of(GROUP.withReplicas(List.of(replacement, SECOND, THIRD)));
+    for (NodeRef node : List.of(FIRST, replacement)) {
+      List<ReplicaState> replicas =
+          List.of(createFollower(node, new LogSummary(0, 0, VOTERS, false, -1)));
+      assertThatThrownBy(() -> RestartPlan.of(moved, Set.of(node), replicas))
+          .hasMessageContaining("no running replica");
+    }
+    assertThatThrownBy(() ->
+            createPlan(
+                Set.of(FIRST), createFollower(FIRST, new LogSummary(0, 0, VOTERS, true, -1))))
+        .hasMessageContaining("no running replica");
+  }
+
+  @Test
+  void offersEitherGroupAsTheKeeperOfARangeWithUnorderedClaims() {
+    GroupRestart restart = new GroupRestart(1_000, 4, List.of(FIRST), List.of());
+    GroupPlacement first = GROUP.withRestart(restart);
+    GroupPlacement second = new GroupPlacement(2, VOTERS, List.of(), VOTERS, 0, restart);
+    EpochRecord record =
+        new EpochRecord(
+            1,
+            true,
+            1,
+            FIRST,
+            List.of(new OwnedRange(KeyRange.ALL, 0)),
+            EpochRecord.INITIAL.witness(),
+            VOTERS);
+    List<ReplicaState> leaders =
+        List.of(
+            new ReplicaState(FIRST, 1, true, record, null, INTACT),
+            new ReplicaState(FIRST, 2, true, record, null, INTACT));
+
+    List<RangeChoice> choices = RangeChoice.listChoices(List.of(first, second), leaders);
+
+    assertThat(choices)
+        .containsExactly(
+            new RangeChoice(KeyRange.ALL, first, second),
+            new RangeChoice(KeyRange.ALL, second, first));
+    assertThat(choices).extracting(RangeChoice::computeId).doesNotHaveDuplicates();
+    GroupPlacement yielded =
+        second.withRestart(choices.getFirst().toCommand().requests().getLast().restart());
+    assertThat(RangeChoice.listChoices(List.of(first, yielded), leaders)).isEmpty();
+    assertThat(RangeChoice.listChoices(List.of(first, second), leaders.subList(0, 1))).isEmpty();
   }
 
   @Test

@@ -7,12 +7,14 @@ import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Places restarted groups on live nodes, and decommissions the nodes that they have lost. */
 public final class RestartPlanner {
@@ -29,13 +31,23 @@ public final class RestartPlanner {
     }
     NodePool pool = new NodePool(view.getNodes(ObservedNode::acceptsGroups), replicaCounts, random);
     List<StateChange> changes = new ArrayList<>();
+    // A choice between two claims of a range amends restarts that are under way.
+    boolean isChoice =
+        command.requests().stream()
+            .anyMatch(
+                request -> addsYieldedRange(groups.get(request.groupId()), request.restart()));
     for (RestartGroups.Request request : command.requests()) {
       GroupPlacement group = groups.get(request.groupId());
       GroupRestart restart = request.restart();
+      if (isChoice) {
+        changes.addAll(planChoice(view, group, request));
+        continue;
+      }
       if (group == null
           || (group.restart() != null && group.restart().firstEpoch() >= restart.firstEpoch())
+          || !restart.yieldedRanges().equals(GroupRestart.listYieldedRanges(group))
           || !restart.survivors().stream().allMatch(view::isLive)) {
-        throw createRejection("groupId=" + request.groupId() + " has changed; repeat the command");
+        throw createOutdatedRejection(request);
       }
       changes.add(
           new StateChange.PutGroup(
@@ -43,6 +55,29 @@ public final class RestartPlanner {
       restart.lostNodes().forEach(lost -> decommissionNode(view, lost, changes));
     }
     return changes.stream().distinct().toList();
+  }
+
+  private static boolean addsYieldedRange(@Nullable GroupPlacement group, GroupRestart restart) {
+    return group != null
+        && !GroupRestart.listYieldedRanges(group).containsAll(restart.yieldedRanges());
+  }
+
+  private static List<StateChange> planChoice(
+      ClusterView view, @Nullable GroupPlacement group, RestartGroups.Request request) {
+    GroupRestart restart = request.restart();
+    if (!view.getMap().allowsWireVersion(WireVersions.VERSION_3)) {
+      throw createRejection("A choice between two groups needs 'tessera upgrade finalize' first");
+    }
+    if (group == null
+        || !restart.withYieldedRanges(GroupRestart.listYieldedRanges(group)).equals(group.restart())
+        || !restart.yieldedRanges().containsAll(GroupRestart.listYieldedRanges(group))) {
+      throw createOutdatedRejection(request);
+    }
+    return List.of(new StateChange.PutGroup(group.withRestart(restart)));
+  }
+
+  private static RpcException createOutdatedRejection(RestartGroups.Request request) {
+    return createRejection("groupId=" + request.groupId() + " has changed; repeat the command");
   }
 
   private static void decommissionNode(ClusterView view, NodeRef lost, List<StateChange> changes) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
+import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.KeyRange;
@@ -42,19 +43,37 @@ final class RestartEpoch {
 
   /** Returns the record of the opened epoch. A failure is delayed, because the caller retries. */
   CompletableFuture<EpochRecord> openEpoch(CompletableFuture<WitnessIdentity> witness) {
+    List<List<KeyRange>> yieldedRanges = listYieldedRanges();
     return checkVoters()
         .thenCompose(_ -> fenceSurvivors())
         .thenCompose(_ -> decideRanges())
         .thenCombine(witness, this::createOpen)
         .thenCompose(open ->
             term.propose(new GroupCommand.Tick(restart.firstEpoch() * CLOCK_MILLIS_PER_EPOCH))
-                .thenCompose(_ -> term.propose(open)))
+                .thenCompose(_ -> proposeOpen(open, yieldedRanges)))
         .thenApply(result -> result.state().record())
         .exceptionallyCompose(failure -> {
           CompletableFuture<EpochRecord> delayed = new CompletableFuture<>();
           term.schedule(RETRY_DELAY_MILLIS, () -> delayed.completeExceptionally(failure));
           return delayed;
         });
+  }
+
+  /** A decision from before an operator's choice could drop a range that was chosen to stay. */
+  private CompletableFuture<ApplyResult> proposeOpen(
+      GroupCommand.Open open, List<List<KeyRange>> yieldedRanges) {
+    return listYieldedRanges().equals(yieldedRanges)
+        ? term.propose(open)
+        : failedFuture(
+            new RpcException(
+                RpcException.Code.UNAVAILABLE,
+                "The restart decides again, because yieldedRanges have changed"));
+  }
+
+  private List<List<KeyRange>> listYieldedRanges() {
+    return term.getNode().clusterMap().get().groups().stream()
+        .map(GroupRestart::listYieldedRanges)
+        .toList();
   }
 
   /** The group stays sealed until then, so that no write is acknowledged with a single copy. */

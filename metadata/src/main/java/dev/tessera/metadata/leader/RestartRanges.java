@@ -18,15 +18,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives every key exactly one owner again, after a restarted group has lost range moves. Of several
  * claims on a range the latest wins, which every restarting group computes alike. If their order is
- * unknown, the groups wait and erase nothing. The restarting group with the lowest ID takes what
- * nobody claims, unless another has imported rows of it.
+ * unknown, the groups erase nothing until an operator has chosen one. The restarting group with the
+ * lowest ID takes what nobody claims, unless another has imported rows of it.
  */
-final class RestartRanges {
+public final class RestartRanges {
   /** The ownership of a group that has lost nothing, or has finished its restart. */
   private static final long CURRENT_SEQUENCE = Long.MAX_VALUE;
 
@@ -41,13 +43,31 @@ final class RestartRanges {
    *
    * @param origin the owner, or the source of the handoff
    * @param sequence 0 if the range has moved only before wire version 3
+   * @param yieldedRanges those that an operator has given to another claim
    */
   private record Claim(
-      int groupId, KeyRange range, long sequence, boolean isHandOff, Report origin) {}
+      int groupId,
+      KeyRange range,
+      long sequence,
+      boolean isHandOff,
+      Report origin,
+      List<KeyRange> yieldedRanges) {}
 
   /** One group, as its leader has reported it. */
   private record Report(
       int groupId, boolean restarting, EpochRecord record, MoveState moves, long restartIndex) {}
+
+  /**
+   * Two {@code groups} claim {@code range}, and no record shows which claim is the later one.
+   *
+   * @param restartingGroupIds those of the two that have yet to decide their ranges
+   */
+  public record Conflict(
+      KeyRange range, List<GroupPlacement> groups, List<Integer> restartingGroupIds) {
+    public GroupPlacement getOtherGroup(GroupPlacement group) {
+      return groups.getFirst().equals(group) ? groups.getLast() : groups.getFirst();
+    }
+  }
 
   private RestartRanges() {}
 
@@ -77,7 +97,7 @@ final class RestartRanges {
       groups.forEach(
           group -> reportsById.computeIfAbsent(group.id(), _ -> getReport(group, survey)));
       reports.addAll(reportsById.values());
-      reportsById.values().forEach(report -> addClaims(report, reportsById, claims));
+      reportsById.values().forEach(report -> addClaims(report, reportsById, groups, claims));
     }
     List<KeyRange> ranges = new ArrayList<>(selectUnclaimed(own, reports, claims));
     for (Claim claim : claims) {
@@ -97,6 +117,36 @@ final class RestartRanges {
         incoming != null && !keepsIncoming);
   }
 
+  /**
+   * Returns a conflict for which a restart waits, or null. Throws {@code UNAVAILABLE} unless {@code
+   * leaders} has every group.
+   */
+  public static @Nullable Conflict findConflict(
+      List<GroupPlacement> groups, List<ReplicaState> leaders) {
+    Map<Integer, Report> reportsById = new TreeMap<>();
+    groups.forEach(group -> reportsById.put(group.id(), getReport(group, leaders)));
+    List<Claim> claims = new ArrayList<>();
+    reportsById.values().forEach(report -> addClaims(report, reportsById, groups, claims));
+    for (Claim claim : claims) {
+      for (Claim other : claims) {
+        KeyRange range = findUnorderedRange(claim, other, claims);
+        List<GroupPlacement> pair =
+            groups.stream()
+                .filter(group -> group.id() == claim.groupId || group.id() == other.groupId)
+                .toList();
+        List<Integer> restartingIds =
+            pair.stream()
+                .map(GroupPlacement::id)
+                .filter(id -> Objects.requireNonNull(reportsById.get(id)).restarting)
+                .toList();
+        if (range != null && !restartingIds.isEmpty()) {
+          return new Conflict(range, pair, restartingIds);
+        }
+      }
+    }
+    return null;
+  }
+
   /** Returns a {@link MoveState#sequence} that orders the restart after every move. */
   static long computeNextSequence(GroupState state, List<ReplicaState> leaders) {
     return 1
@@ -107,10 +157,21 @@ final class RestartRanges {
   }
 
   private static void addClaims(
-      Report report, Map<Integer, Report> reportsById, List<Claim> claims) {
+      Report report,
+      Map<Integer, Report> reportsById,
+      List<GroupPlacement> groups,
+      List<Claim> claims) {
     long sequence = report.restarting ? report.moves.sequence() : CURRENT_SEQUENCE;
     listRanges(report)
-        .forEach(range -> claims.add(new Claim(report.groupId, range, sequence, false, report)));
+        .forEach(range ->
+            claims.add(
+                new Claim(
+                    report.groupId,
+                    range,
+                    sequence,
+                    false,
+                    report,
+                    findYieldedRanges(groups, report.groupId, sequence))));
     Outgoing move = report.moves.outgoing();
     if (move != null && move.phase() == MoveState.Phase.HANDED_OFF) {
       MoveState.MoveId id = new MoveState.MoveId(report.groupId, move.number());
@@ -122,27 +183,63 @@ final class RestartRanges {
         boolean isCurrent =
             destination == null || (!destination.restarting && destination.moves.isImporting(id));
         long moveSequence = move.sequence() == 0 && isCurrent ? CURRENT_SEQUENCE : move.sequence();
-        claims.add(new Claim(move.destinationGroupId(), move.range(), moveSequence, true, report));
+        claims.add(
+            new Claim(
+                move.destinationGroupId(),
+                move.range(),
+                moveSequence,
+                true,
+                report,
+                findYieldedRanges(groups, move.destinationGroupId(), moveSequence)));
       }
     }
   }
 
+  /** A claim with a sequence arose after any choice of an operator, and needs none. */
+  private static List<KeyRange> findYieldedRanges(
+      List<GroupPlacement> groups, int groupId, long sequence) {
+    return groups.stream()
+        .filter(group -> group.id() == groupId && sequence == 0)
+        .flatMap(group -> GroupRestart.listYieldedRanges(group).stream())
+        .toList();
+  }
+
   /** Throws if a claim that may be either earlier or later overlaps the result. */
   private static List<KeyRange> subtractLaterClaims(Claim claim, List<Claim> claims) {
-    List<Claim> others = claims.stream().filter(other -> other.groupId != claim.groupId).toList();
-    List<KeyRange> remaining =
-        KeyRange.subtractAll(
-            List.of(claim.range),
-            others.stream().filter(other -> isLater(other, claim)).map(Claim::range).toList());
-    for (Claim other : others) {
-      if (!isLater(claim, other) && remaining.stream().anyMatch(other.range::overlaps)) {
+    for (Claim other : claims) {
+      KeyRange range = findUnorderedRange(claim, other, claims);
+      if (range != null) {
         throw new RpcException(
             RpcException.Code.UNAVAILABLE,
-            "The restart erases nothing and waits, because it is unknown whether range=%s of groupId=%d or range=%s of groupId=%d has the newer objects"
-                .formatted(claim.range, claim.groupId, other.range, other.groupId));
+            "The restart erases nothing and waits, because it is unknown whether groupId=%d or groupId=%d has the newer objects of range=%s. Run 'tessera group restart' to choose"
+                .formatted(claim.groupId, other.groupId, range));
       }
     }
-    return remaining;
+    return listRemainingRanges(claim, claims);
+  }
+
+  /** Returns a range that remains to the claims of two groups, or null. */
+  private static @Nullable KeyRange findUnorderedRange(
+      Claim claim, Claim other, List<Claim> claims) {
+    if (claim.groupId == other.groupId || !claim.range.overlaps(other.range)) {
+      return null;
+    }
+    List<KeyRange> otherRanges = listRemainingRanges(other, claims);
+    return listRemainingRanges(claim, claims).stream()
+        .flatMap(range -> otherRanges.stream().map(range::intersect))
+        .filter(range -> !range.isEmpty())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the parts of {@code claim} that it has neither yielded nor lost to a later claim. */
+  private static List<KeyRange> listRemainingRanges(Claim claim, List<Claim> claims) {
+    return KeyRange.subtractAll(
+        KeyRange.subtractAll(List.of(claim.range), claim.yieldedRanges),
+        claims.stream()
+            .filter(later -> later.groupId != claim.groupId && isLater(later, claim))
+            .map(Claim::range)
+            .toList());
   }
 
   private static boolean isLater(Claim claim, Claim other) {

@@ -44,6 +44,8 @@ class RestartHistoryTest {
   private List<Group> groups;
   private int stepCount;
   private boolean hasSequences = true;
+  private boolean hasOperator;
+  private int choiceCount;
 
   @Test
   void givesEachRangeToItsLatestSurvivingOwner() {
@@ -68,6 +70,17 @@ class RestartHistoryTest {
     assertThat(finishedCount).isGreaterThan(SEED_COUNT / 2);
   }
 
+  /** The operator chooses the latest owner if it is offered, and otherwise at random. */
+  @Test
+  void finishesEveryRestartBeforeWireVersion3WithAnOperator() {
+    hasSequences = false;
+    hasOperator = true;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      assertThat(runHistory(seed, GROUP_COUNT)).as("seed=%d", seed).isTrue();
+    }
+    assertThat(choiceCount).isPositive();
+  }
+
   /** Returns false if the restart waits because the order of two claims is unknown. */
   private boolean runHistory(int seed, int groupCount) {
     random = new Random(seed);
@@ -82,7 +95,7 @@ class RestartHistoryTest {
     groups.stream().filter(_ -> random.nextInt(3) > 0).forEach(Group::loseEndOfLog);
     List<Integer> expectedOwnerIds = RANGES.stream().map(this::findLatestOwnerId).toList();
 
-    if (!restartGroups()) {
+    if (!restartGroups(expectedOwnerIds)) {
       for (int index = 0; index < RANGES.size(); index++) {
         int ownerId = expectedOwnerIds.get(index);
         assertThat(ownerId == 0 || groups.get(ownerId - 1).ownsRange(RANGES.get(index)))
@@ -176,8 +189,7 @@ class RestartHistoryTest {
   }
 
   /** Each group decides on its own survey, and opens its epoch at any later time. */
-  private boolean restartGroups() {
-    List<GroupPlacement> placements = groups.stream().map(Group::toPlacement).toList();
+  private boolean restartGroups(List<Integer> expectedOwnerIds) {
     List<Group> pending = new ArrayList<>(groups.stream().filter(group -> group.restarts).toList());
     boolean isOrderUnknown = false;
     for (int attemptCount = 0; !pending.isEmpty(); attemptCount++) {
@@ -192,6 +204,7 @@ class RestartHistoryTest {
         continue;
       }
       List<ReplicaState> survey = groups.stream().map(Group::toReport).toList();
+      List<GroupPlacement> placements = groups.stream().map(Group::toPlacement).toList();
       GroupState state = group.machine.getState();
       try {
         RangeChange.Replace change =
@@ -204,12 +217,32 @@ class RestartHistoryTest {
       } catch (RpcException wait) {
         if (!hasSequences && wait.getMessage().contains("erases nothing")) {
           isOrderUnknown = true;
+          if (hasOperator) {
+            chooseKeeper(RestartRanges.findConflict(placements, survey), expectedOwnerIds);
+          }
         } else {
           assertThat(wait).hasMessageContaining("unclaimed range");
         }
       }
     }
     return true;
+  }
+
+  private void chooseKeeper(RestartRanges.Conflict conflict, List<Integer> expectedOwnerIds) {
+    List<Integer> ownerIds =
+        IntStream.range(0, RANGES.size())
+            .filter(index -> RANGES.get(index).overlaps(conflict.range()))
+            .mapToObj(expectedOwnerIds::get)
+            .toList();
+    GroupPlacement keeper =
+        conflict.groups().stream()
+            .filter(group -> ownerIds.contains(group.id()))
+            .findAny()
+            .orElseGet(() -> conflict.groups().get(random.nextInt(2)));
+    groups.get(conflict.getOtherGroup(keeper).id() - 1).yieldedRanges.add(conflict.range());
+    choiceCount++;
+    // RestartEpoch opens no epoch with a decision from before a choice.
+    groups.forEach(group -> group.decision = null);
   }
 
   private Group drawGroup() {
@@ -221,6 +254,7 @@ class RestartHistoryTest {
   private final class Group implements GroupStateMachine.Listener {
     final int id;
     final List<Entry> entries = new ArrayList<>();
+    final List<KeyRange> yieldedRanges = new ArrayList<>();
     GroupStateMachine machine;
     boolean restarts;
     RangeChange.Replace decision;
@@ -278,7 +312,10 @@ class RestartHistoryTest {
 
     GroupPlacement toPlacement() {
       GroupRestart restart =
-          restarts ? new GroupRestart(FIRST_RESTART_EPOCH, 1, List.of(NODE), List.of()) : null;
+          restarts
+              ? new GroupRestart(
+                  FIRST_RESTART_EPOCH, 1, List.of(NODE), List.of(), List.copyOf(yieldedRanges))
+              : null;
       return new GroupPlacement(id, List.of(), List.of(), List.of(NODE), 0, restart);
     }
 

@@ -1,7 +1,6 @@
 package dev.tessera.metadata.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
@@ -15,9 +14,9 @@ import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.raft.LogRecovery.LogSummary;
-import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -126,12 +125,37 @@ class RestartRangesTest {
   }
 
   @Test
-  @ExpectedFailure("Before wire version 3, nothing orders two owners with a third one between them")
   void finishesIfARangeHasPassedThroughAThirdGroup() {
-    assertThatNoException()
-        .isThrownBy(() ->
-            decideRanges(
-                createState(HAS_IMPORTED, LOW, MIDDLE), true, createSurvivor(1, 20, HAS_IMPORTED)));
+    GroupState state = createState(HAS_IMPORTED, LOW, MIDDLE);
+    List<ReplicaState> survey = List.of(createSurvivor(1, 20, HAS_IMPORTED));
+    GroupRestart restart = new GroupRestart(1_000, 1, List.of(NODE), List.of());
+    GroupRestart yielding = restart.withYieldedRange(MIDDLE);
+    BiFunction<GroupRestart, GroupRestart, Replace> decide =
+        (other, own) ->
+            RestartRanges.decideRanges(
+                GROUP_ID,
+                state,
+                List.of(
+                    createPlacement(1).withRestart(other),
+                    createPlacement(GROUP_ID).withRestart(own)),
+                survey,
+                survey);
+
+    assertThatThrownBy(() -> decide.apply(restart, restart)).hasMessageContaining("erases nothing");
+    assertThat(decide.apply(yielding, restart).ranges()).containsExactly(LOW, MIDDLE);
+    assertThat(decide.apply(restart, yielding).ranges()).containsExactly(LOW);
+  }
+
+  @Test
+  void keepsAYieldedRangeThatItHasAdoptedAgain() {
+    GroupState state = createState(new MoveState(null, null, List.of(), 1, 0), LOW, MIDDLE);
+    List<ReplicaState> survey = List.of(createLeader(1, null, HIGH));
+    GroupRestart restart = new GroupRestart(1_000, 1, List.of(NODE), List.of(), List.of(MIDDLE));
+    List<GroupPlacement> groups =
+        List.of(createPlacement(1), createPlacement(GROUP_ID).withRestart(restart));
+
+    assertThat(RestartRanges.decideRanges(GROUP_ID, state, groups, survey, survey).ranges())
+        .containsExactly(LOW, MIDDLE);
   }
 
   /** Move 9 can be from the history that the earlier restart of group 1 has lost. */

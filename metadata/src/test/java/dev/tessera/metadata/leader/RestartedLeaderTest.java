@@ -72,6 +72,7 @@ class RestartedLeaderTest {
   private final List<GroupCommand> sentCommands = new ArrayList<>();
   private MoveState otherMoves = new MoveState(null, null, List.of());
   private KeyRange otherRange = OTHER;
+  private ClusterMap map = MAP;
   private LeaderTerm term;
   private long logIndex;
 
@@ -86,7 +87,7 @@ class RestartedLeaderTest {
             Runnable::run,
             rowCache,
             ReadLimits.NONE,
-            () -> MAP,
+            () -> map,
             InstantSource.system(),
             new Random(1),
             new SimpleMeterRegistry());
@@ -193,6 +194,19 @@ class RestartedLeaderTest {
     restartGroup();
 
     assertThat(getLostDates()).contains(new LostDates(moved, 0, RESTART_MILLIS));
+  }
+
+  @Test
+  void opensNoEpochWithADecisionFromBeforeAnOperatorsChoice() {
+    term.propose(new GroupCommand.Seal()).join();
+    CompletableFuture<WitnessIdentity> witness = new CompletableFuture<>();
+    new RestartEpoch(term, PLACEMENT, RESTART).openEpoch(witness);
+
+    GroupPlacement yielder = MAP.groups().getLast().withRestart(RESTART.withYieldedRange(OWN));
+    map = new ClusterMap(2, List.of(), List.of(PLACEMENT, yielder), List.of(), MAP.wireVersion());
+    witness.complete(WITNESS);
+
+    assertThat(term.getState().record().epoch()).isEqualTo(1);
   }
 
   private void advanceDateLimit(long startMillis, long endMillis) {

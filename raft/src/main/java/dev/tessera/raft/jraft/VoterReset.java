@@ -64,7 +64,9 @@ final class VoterReset {
     }
     LogSummary log = summarizeLog();
     if (!request.replacesVoters()) {
-      if (log.isIntact()) {
+      // With lastTerm=0, the survivors have never received an entry.
+      if (log.isIntact()
+          || (request.lastTerm() == 0 && !log.abstaining() && !log.voters().isEmpty())) {
         resetVoters(log, request);
       }
     } else if (!log.abstaining() && node.getNodeState() == State.STATE_FOLLOWER) {

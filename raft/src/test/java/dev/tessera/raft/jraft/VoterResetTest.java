@@ -93,6 +93,23 @@ class VoterResetTest {
   }
 
   @Test
+  void resetsAFirstVoterThatHasNeverReceivedAnEntry() throws IOException {
+    survivor.stop();
+    group.clearAcknowledgedKeys();
+    TestNode empty = group.addNode();
+    empty.openReplica(List.of(empty.self, lostNodes.getFirst().self, lostNodes.getLast().self));
+    group.assertNoLeaderIsElected();
+
+    waitUntil(() -> {
+      empty.host.resetVoters(TestNode.GROUP, List.of(empty.self), /* lastTerm= */ 0);
+      return empty.isLeader();
+    });
+
+    group.writeKeys(10, 16);
+    assertThat(empty.replica.getVoters()).containsExactly(empty.self);
+  }
+
+  @Test
   void doesNotResetAnUnverifiedDisk() throws IOException {
     coordinator.stop();
     group.restartNode(survivor);
