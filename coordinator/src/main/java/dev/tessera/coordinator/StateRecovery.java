@@ -10,6 +10,7 @@ import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.CoordinatorRpc.Heartbeat;
 import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
 import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.cluster.ResumedVersions;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.protocol.cluster.Volume;
@@ -17,6 +18,7 @@ import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.WireVersions;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -38,8 +40,8 @@ final class StateRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(StateRecovery.class);
   private static final long READ_TIMEOUT_MILLIS = 1_000;
 
-  /** Exceeds every version that a wrong clock can have given a lost state: about 139 years. */
-  private static final long RESUME_VERSION_GAP = 1L << 42;
+  /** Keeps a wrong clock from using up the numbers that a resume skips. */
+  private static final long MAX_STATE_AGE_MILLIS = Duration.ofDays(5 * 365).toMillis();
 
   /** Exceeds the membership changes of one volume in any lost history. */
   private static final int RESUME_MEMBERSHIP_GAP = 1 << 16;
@@ -252,12 +254,19 @@ final class StateRecovery {
           : completedFuture(true);
     } else if (acceptsLoss) {
       LOG.warn("Resuming with stateVersion={} without a storage quorum", state.version());
+      // An earlier resume may have skipped the same gaps from this state, but not its age since.
+      long ageMillis = Math.clamp(writer.getAgeMillis(state), 0, MAX_STATE_AGE_MILLIS);
+      int ageSeconds = (int) (ageMillis / 1_000);
       // A node that returns with a later, abandoned version must get a snapshot.
       return writer.advanceVersion(
-          Math.max(state.version(), highestMark.version()) + RESUME_VERSION_GAP,
+          Math.max(state.version(), highestMark.version())
+              + ResumedVersions.RESUME_VERSION_GAP
+              + ageMillis,
           Stream.concat(
-                  state.map().volumes().stream().map(StateRecovery::skipMembershipVersions),
-                  state.buckets().values().stream().map(StateRecovery::skipDeletionAttempts))
+                  state.map().volumes().stream()
+                      .map(volume -> skipMembershipVersions(volume, ageSeconds)),
+                  state.buckets().values().stream()
+                      .map(bucket -> skipDeletionAttempts(bucket, ageSeconds)))
               .toList(),
           !lossRecorded);
     }
@@ -265,20 +274,20 @@ final class StateRecovery {
   }
 
   /** The groups may have closed the bucket in a lost attempt, and reopen it only in a later one. */
-  private static StateChange skipDeletionAttempts(Bucket bucket) {
+  private static StateChange skipDeletionAttempts(Bucket bucket, int ageSeconds) {
     return new StateChange.PutBucket(
         bucket.withDeletion(
-            bucket.deletionAttempt() + RESUME_DELETION_ATTEMPT_GAP,
+            bucket.deletionAttempt() + RESUME_DELETION_ATTEMPT_GAP + ageSeconds,
             bucket.deleting(),
             bucket.deletionDeadlineMillis()));
   }
 
   /** A replica rejects writes and repairs below the highest version that it has seen. */
-  private static StateChange skipMembershipVersions(Volume volume) {
+  private static StateChange skipMembershipVersions(Volume volume, int ageSeconds) {
     return new StateChange.PutVolume(
         new Volume(
             volume.id(),
-            volume.membershipVersion() + RESUME_MEMBERSHIP_GAP,
+            volume.membershipVersion() + RESUME_MEMBERSHIP_GAP + ageSeconds,
             volume.replicas(),
             volume.writable(),
             volume.incomingIds()));

@@ -6,6 +6,7 @@ import dev.tessera.protocol.cluster.AuditEvent;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandRequest;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
+import dev.tessera.protocol.cluster.ResumedVersions;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.raft.ReplicatedLog;
@@ -107,6 +108,11 @@ final class StateWriter {
             new CoordinatorStateMachine.Entry(
                 0, machine.getState().toEmptyDelta(), null, null, request, null))
         .whenCompleteAsync((_, _) -> {}, scheduler);
+  }
+
+  /** Returns the time since the last change of {@code state}, if the clocks were correct. */
+  long getAgeMillis(ClusterState state) {
+    return wallClock.millis() - ResumedVersions.getWallClockMillis(state.version());
   }
 
   /** Before wire version 3, only the clock keeps restored coordinators from reusing a version. */

@@ -8,6 +8,7 @@ import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.AccessKeys;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.Command;
+import dev.tessera.protocol.cluster.ResumedVersions;
 import dev.tessera.protocol.cluster.StateDelta;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -146,6 +147,34 @@ class StateRecoveryTest {
           assertThat(bucket.deletionAttempt()).isGreaterThan(1_000);
           assertThat(bucket.deleting()).isFalse();
         });
+  }
+
+  @Test
+  void secondResumeFromOneBackupSkipsTheNumbersOfTheFirst() {
+    loseNewestCopies();
+    network.await(cluster.admin.restoreState(newSnapshot));
+    network.await(cluster.admin.resumeWithoutQuorum(true));
+    long bucketId = network.await(cluster.admin.fetchState()).buckets().get("later").id();
+    cluster.execute(new Command.StartDeletion("later", bucketId, Long.MAX_VALUE, null));
+    ClusterState lost = network.await(cluster.admin.fetchState());
+
+    ADDRESSES.forEach(cluster::killNode);
+    cluster.killNode("gateway1");
+    List.of("storage1", "storage2", "storage3").forEach(cluster::startNode);
+    cluster.raft = new SimulatedRaftGroup(network);
+    cluster.killNode("storage3");
+    ADDRESSES.forEach(cluster::startNode);
+    network.runFor(20_000);
+    network.await(cluster.admin.restoreState(newSnapshot));
+    network.await(cluster.admin.resumeWithoutQuorum(true));
+
+    ClusterState state = network.await(cluster.admin.fetchState());
+    assertThat(state.buckets().get("later").deletionAttempt())
+        .isGreaterThan(lost.buckets().get("later").deletionAttempt());
+    assertThat(state.version()).isGreaterThan(lost.version());
+    assertThat(state.map().volumes().getFirst().membershipVersion())
+        .isGreaterThan(lost.map().volumes().getFirst().membershipVersion());
+    assertThat(ResumedVersions.countResumes(state.map().version())).isOne();
   }
 
   @Test
