@@ -33,4 +33,4 @@ It now starts such a node once more. Waiting for storage nodes before using the 
 A new procedure, which each coordinator calls on three addresses every second. A coordinator of f76dcc0 rejects it, and so prevents the replacement. Audit records and deferred revocations that only the two former voters had are lost.
 More than one remaining log, as with five coordinators, still needs the operator.
 
-Disks of different earlier rebuilds also elect no leader, because a rebuild revokes no ID. A model that tested this fix found that. No fix was attempted; `EmptyVoterReplacementTest` has the expected failure.
+Disks of different earlier rebuilds [were fixed later](coordinators-of-earlier-rebuilds.md).

@@ -17,6 +17,8 @@ import org.apache.commons.io.filefilter.PrefixFileFilter;
 import org.apache.commons.io.filefilter.TrueFileFilter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 
@@ -111,6 +113,38 @@ class CoordinatorRecoveryIT {
       FileUtils.deleteDirectory(getDataDirectory(killCoordinators(cluster, 1).getFirst()));
       cluster.startMissingNodes();
       assertRecovered(cluster);
+    }
+  }
+
+  @ParameterizedTest(name = "oldDiskCount={0}")
+  @ValueSource(ints = {1, 2})
+  void disksOfEarlierRebuildsLoseTheirLogs(int oldDiskCount) throws IOException {
+    try (LocalCluster cluster = LocalCluster.start(directory, "--witnesses=1")) {
+      createKey(cluster);
+      for (int index = 0; index < oldDiskCount; index++) {
+        List<NodeRow> nodes = killCoordinators(cluster, 3);
+        NodeRow kept = nodes.get(index);
+        FileUtils.copyDirectory(getDataDirectory(kept), new File(backupDirectory, kept.name()));
+        for (NodeRow node : nodes) {
+          FileUtils.deleteDirectory(getDataDirectory(node));
+        }
+        cluster.startMissingNodes();
+      }
+      changeState(cluster);
+      List<NodeRow> restored = killCoordinators(cluster, oldDiskCount);
+      for (NodeRow node : restored) {
+        FileUtils.deleteDirectory(getDataDirectory(node));
+        FileUtils.copyDirectory(new File(backupDirectory, node.name()), getDataDirectory(node));
+      }
+
+      cluster.startMissingNodes();
+
+      assertRecovered(cluster);
+      assertThat(restored)
+          .anySatisfy(node ->
+              assertThat(Path.of(node.logFile()))
+                  .content()
+                  .contains(oldDiskCount == 1 ? "Discarding the log" : "different rebuilds"));
     }
   }
 

@@ -104,7 +104,7 @@ final class CoordinatorLeader {
     this.tracker = new NodeTracker(context.settings().replaceAfterMillis(), nowMillis);
     this.membership =
         new CoordinatorMembership(
-            scheduler, log, context.getSelf(), context.getMinCoordinatorCount());
+            scheduler, context.client(), log, context.getSelf(), context.getMinCoordinatorCount());
     this.confirmedMillis = nowMillis - CoordinatorClient.LEADER_LEASE_MILLIS;
     this.nextPlanMillis = nowMillis;
   }

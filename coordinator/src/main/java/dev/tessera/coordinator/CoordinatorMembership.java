@@ -9,6 +9,7 @@ import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ final class CoordinatorMembership {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorMembership.class);
 
   private final Scheduler scheduler;
+  private final RpcClient client;
   private final ReplicatedLog<?> log;
   private final NodeRef self;
   private final int minVoterCount;
@@ -30,8 +32,13 @@ final class CoordinatorMembership {
   private boolean changing;
 
   CoordinatorMembership(
-      Scheduler scheduler, ReplicatedLog<?> log, NodeRef self, int minVoterCount) {
+      Scheduler scheduler,
+      RpcClient client,
+      ReplicatedLog<?> log,
+      NodeRef self,
+      int minVoterCount) {
     this.scheduler = scheduler;
+    this.client = client;
     this.log = log;
     this.self = self;
     this.minVoterCount = minVoterCount;
@@ -86,7 +93,12 @@ final class CoordinatorMembership {
     available.stream()
         .filter(node -> voters.stream().noneMatch(voter -> voter.address().equals(node.address())))
         .findFirst()
-        .ifPresent(node -> runChange("Adding", node, log.addVoter(node)));
+        .ifPresent(node -> runChange("Adding", node, addVoter(node)));
+  }
+
+  private CompletableFuture<Empty> addVoter(NodeRef node) {
+    return ForeignLogs.discardLog(client, node)
+        .thenComposeAsync(_ -> log.addVoter(node), scheduler);
   }
 
   private void runChange(String action, NodeRef node, CompletableFuture<Empty> change) {

@@ -11,6 +11,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.RpcServer;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,6 +35,7 @@ public final class EmptyVoterReplacement {
   private final LogRecovery logs;
   private final List<String> addresses;
   private List<NodeRef> previousVoters = List.of();
+  private List<NodeRef> previousRetiringNodes = List.of();
 
   private EmptyVoterReplacement(CoordinatorContext context, LogRecovery logs) {
     this.context = context;
@@ -82,6 +84,13 @@ public final class EmptyVoterReplacement {
             logs.replaceEmptyVoters(CoordinatorService.GROUP_NAME, voters, lastTerm);
           }
           previousVoters = voters;
+          List<NodeRef> retiringNodes = selectRetiringNodes(addresses, descriptions);
+          if (retiringNodes.contains(context.getSelf())
+              && retiringNodes.equals(previousRetiringNodes)) {
+            logs.retireNode(
+                "the coordinators have logs of different rebuilds, none of which has a majority");
+          }
+          previousRetiringNodes = retiringNodes;
         });
   }
 
@@ -91,9 +100,7 @@ public final class EmptyVoterReplacement {
   static List<NodeRef> selectVoters(
       NodeRef self, List<String> addresses, List<Description> descriptions) {
     List<NodeRef> nodes = descriptions.stream().map(Description::node).toList();
-    if (!nodes.stream().map(NodeRef::address).sorted().toList().equals(addresses)
-        || !nodes.contains(self)
-        || nodes.size() == 1) {
+    if (!coversAddresses(nodes, addresses) || !nodes.contains(self) || nodes.size() == 1) {
       return List.of();
     }
     for (Description description : descriptions) {
@@ -107,6 +114,42 @@ public final class EmptyVoterReplacement {
       }
     }
     return nodes;
+  }
+
+  /**
+   * Returns the coordinators that must rejoin empty so that one log remains, if no log can ever get
+   * a majority. Those are the logs of other rebuilds than the one with the most entries.
+   */
+  static List<NodeRef> selectRetiringNodes(List<String> addresses, List<Description> descriptions) {
+    List<NodeRef> nodes = descriptions.stream().map(Description::node).toList();
+    List<Description> withLogs =
+        descriptions.stream().filter(each -> each.log().lastTerm() > 0).toList();
+    if (!coversAddresses(nodes, addresses)
+        || descriptions.stream()
+            .anyMatch(each -> each.log().abstaining() || !each.addresses().equals(addresses))
+        || withLogs.stream()
+            .anyMatch(each ->
+                !canLead(each.node(), addresses, each.log()) || hasMajority(each.log(), nodes))) {
+      return List.of();
+    }
+    return withLogs.stream()
+        .max(
+            Comparator.comparingLong((Description each) -> each.log().lastIndex())
+                .thenComparingInt(each -> each.node().id()))
+        .map(kept ->
+            withLogs.stream()
+                .map(Description::node)
+                .filter(node -> !kept.log().voters().contains(node))
+                .toList())
+        .orElse(List.of());
+  }
+
+  private static boolean coversAddresses(List<NodeRef> nodes, List<String> addresses) {
+    return nodes.stream().map(NodeRef::address).sorted().toList().equals(addresses);
+  }
+
+  private static boolean hasMajority(LogSummary log, List<NodeRef> runningNodes) {
+    return log.voters().stream().filter(runningNodes::contains).count() > log.voters().size() / 2;
   }
 
   /** Voters at other addresses could have a majority without the processes at these. */

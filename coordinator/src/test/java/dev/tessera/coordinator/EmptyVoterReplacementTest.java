@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.coordinator.EmptyVoterReplacement.Description;
 import dev.tessera.raft.LogRecovery.LogSummary;
-import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -52,12 +51,31 @@ class EmptyVoterReplacementTest {
 
   /** Each log names only its own coordinator of the three that run, so none has a majority. */
   @Test
-  @ExpectedFailure("A rebuild revokes no ID, so the disks of earlier groups keep their logs")
   void oneCoordinatorActsIfTheLogsAreFromDifferentRebuilds() {
     LogSummary first = createLog(NODES.getFirst(), new NodeRef(22, "b"), new NodeRef(23, "c"));
     LogSummary second = createLog(new NodeRef(31, "a"), NODES.get(1), new NodeRef(33, "c"));
 
-    assertThat(NODES).anyMatch(node -> !selectVoters(node, first, second, INTACT).isEmpty());
+    assertThat(selectRetiringNodes(first, second, INTACT)).containsExactly(NODES.get(0), SURVIVOR);
+    assertThat(selectRetiringNodes(EMPTY, second, INTACT)).containsExactly(SURVIVOR);
+    assertThat(selectRetiringNodes(EMPTY, second, EMPTY)).isEmpty();
+    assertThat(selectVoters(NODES.get(1), EMPTY, second, EMPTY)).isEqualTo(NODES);
+  }
+
+  @Test
+  void noCoordinatorRetiresWhileALogCanGetAMajority() {
+    LogSummary shared = createLog(NODES.get(0), NODES.get(1), new NodeRef(33, "c"));
+    LogSummary moved = createLog(NODES.get(0), new NodeRef(4, "d"), new NodeRef(5, "e"));
+    LogSummary isolated = createLog(NODES.get(0), new NodeRef(22, "b"), new NodeRef(23, "c"));
+
+    assertThat(selectRetiringNodes(shared, shared, INTACT)).isEmpty();
+    assertThat(selectRetiringNodes(moved, EMPTY, INTACT)).isEmpty();
+    assertThat(selectRetiringNodes(isolated, createLog(NODES.get(1), new NodeRef(31, "a"))))
+        .as("while one coordinator is silent")
+        .isEmpty();
+  }
+
+  private static List<NodeRef> selectRetiringNodes(LogSummary... logs) {
+    return EmptyVoterReplacement.selectRetiringNodes(ADDRESSES, describeLogs(logs));
   }
 
   private static LogSummary createLog(NodeRef... voters) {
@@ -65,11 +83,12 @@ class EmptyVoterReplacementTest {
   }
 
   private static List<NodeRef> selectVoters(NodeRef self, LogSummary... logs) {
-    return EmptyVoterReplacement.selectVoters(
-        self,
-        ADDRESSES,
-        IntStream.range(0, logs.length)
-            .mapToObj(index -> new Description(NODES.get(index), ADDRESSES, logs[index]))
-            .toList());
+    return EmptyVoterReplacement.selectVoters(self, ADDRESSES, describeLogs(logs));
+  }
+
+  private static List<Description> describeLogs(LogSummary... logs) {
+    return IntStream.range(0, logs.length)
+        .mapToObj(index -> new Description(NODES.get(index), ADDRESSES, logs[index]))
+        .toList();
   }
 }

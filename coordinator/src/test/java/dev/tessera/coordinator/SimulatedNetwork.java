@@ -166,7 +166,11 @@ final class SimulatedNetwork {
             () ->
                 server
                     .handlers
-                    .get(method.id())
+                    .getOrDefault(
+                        method.id(),
+                        _ ->
+                            CompletableFuture.failedFuture(
+                                new RpcException(RpcException.Code.UNAVAILABLE, "Unknown method")))
                     .apply(bytes)
                     .whenComplete((response, failure) -> {
                       if (!responseLoss.test(method)) {

@@ -8,6 +8,7 @@ import dev.tessera.coordinator.CoordinatorContext;
 import dev.tessera.coordinator.CoordinatorService;
 import dev.tessera.coordinator.CoordinatorSettings;
 import dev.tessera.coordinator.EmptyVoterReplacement;
+import dev.tessera.coordinator.ForeignLogs;
 import dev.tessera.coordinator.client.CoordinatorClient;
 import dev.tessera.disk.store.StoreOptions;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
@@ -100,6 +101,7 @@ public final class CoordinatorNode extends NodeCommand {
             node.getDescription().coordinatorAddresses(),
             settings);
     CoordinatorService.start(context, node.getServer(), disk.dataDirectory(), node.getMeters());
+    ForeignLogs.registerHandler(node.getServer(), disk.self(), disk.raftHost());
     EmptyVoterReplacement.start(context, disk.raftHost(), node.getServer());
     CoordinatorClient coordinator = node.createCoordinatorClient(loop, disk.self());
     ReplicaComparisons.connectHost(disk.raftHost(), coordinator);

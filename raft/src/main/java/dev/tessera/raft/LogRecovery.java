@@ -48,4 +48,10 @@ public interface LogRecovery {
    * leader.
    */
   void replaceEmptyVoters(String groupName, List<NodeRef> voters, long lastTerm);
+
+  /** Stops the replica, which starts again without its log and abstains until it has caught up. */
+  void discardLog(String groupName, String reason);
+
+  /** Gives up the node's ID. The process stops, and its next start has an empty directory. */
+  void retireNode(String reason);
 }

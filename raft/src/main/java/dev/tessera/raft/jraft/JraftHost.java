@@ -205,6 +205,19 @@ public final class JraftHost implements RaftHost, LogRecovery {
     }
   }
 
+  @Override
+  public void discardLog(String groupName, String reason) {
+    JraftReplica<?> replica = replicas.get(groupName);
+    if (replica != null) {
+      replica.stopWithFailure(new CorruptDataException("Discarding the log, because " + reason));
+    }
+  }
+
+  @Override
+  public void retireNode(String reason) {
+    resources.identity().retireId(reason);
+  }
+
   private @Nullable VoterReset findVoterReset(String groupName) {
     JraftReplica<?> replica = replicas.get(groupName);
     return replica == null ? null : replica.findVoterReset();
