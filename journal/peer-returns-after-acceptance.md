@@ -25,23 +25,39 @@ So a node that knows of an acceptance admits a Raft peer only after that peer ha
 | Rejected | Why |
 |---|---|
 | Revoke every awaited peer | Most accepted disks are current. Two peers that are only down would both rejoin empty, and their other groups would lose a majority. |
-| Raise the terms | It protects the log, but A would still report the epochs of its own history to gateways. |
+| Only raise the terms | It protects the log, but A would still report the epochs of its own history to gateways. |
 | Count a node that saw the disk's own generation as forked | That includes every peer that answered while B waited. |
+
+## Forks that generations do not show
+
+A peer that saw later writes but no later generation still made the accepted disk rebuild or retire: the copy was from that peer's last second or two, or from a run that counted only minor generations.
+And two peers that were down both rejoined empty. Generations are only a proxy, so the logs now decide as well.
+
+| Measure | Effect |
+|---|---|
+| Each replica of the accepted disk raises its term beyond all earlier ones (`AcceptanceTerms`), and the sequence of its vote file too, before it admits a message. | No observation of the lost run counts against it. Once the group has committed an entry, no log of the lost run wins an election. Until then, a peer with the later writes can win and keep them. |
+| A follower whose committed entries differ from those of such a leader is rebuilt (`AbandonedLogDetector`). Until its log has an entry of a raised term, it gets no read index. | Only that replica is replaced, and only when a majority has elected a leader without its entries. |
+| The first epoch of a raised term skips 65,536 epochs, fences them, and has new arrival versions. A replica reports no clock before it has caught up. | Gateways prefer it to any epoch of the lost run, and drop what they had cached. |
+| With two or more awaited peers, the generation skips 2^23 counts. | No peer counts as forked, so none gives up its ID. |
+
+A single awaited peer that saw a later generation still rejoins empty, because that also sets aside its tombstones of revived objects. Before `upgrade finalize` every such peer does, since an earlier release cannot detect
+the conflict, and the epochs are not skipped.
 
 ## What remains
 
-A peer that saw later writes but no later generation, still rejects the accepted disk. The copy is then from the last second or two before that peer stopped,
-or from a run that was verified for only some groups and so counted only minor generations. The same model showed the latter on real processes: the groups answered 503.
-Counting any minor generation as abandoned would also empty peers of a current disk, possibly two of one group.
-`LastContactTest.keepsAnAcceptedCopyFromThePeersLastGeneration` is an expected failure. So the manual says to empty a lost peer's directory. A witness or gateway that was only cut off must be stopped before the acceptance.
-
-If two peers that saw the abandoned run were down, both rejoin empty (`keepsTwoPeersThatWereDownWhenAnOldCopyWasAccepted`, an expected failure). Before this fix, the accepted disk retired instead.
-Recording no acceptance while two peers are down would bring the original loss back whenever the lagging one returns first.
+- A peer that keeps its ID brings the blob tombstones of the lost run. A revived object then becomes unreadable, and the next orphan round reports it. Writes after the acceptance are not affected.
+- The generation has no clock. If one copy is accepted twice, and the coordinators were restored too, a peer that saw the first accepted run rejects the second. This was not tested.
+- A witness or gateway that was only cut off must be stopped before the acceptance.
 
 ## Tests
 
 `LastContactTest.peerThatReturnsAfterAnOldCopyWasAcceptedRejoinsEmpty` and `peerThatWasCutOffDuringAnAcceptanceRetiresWhileTheAcceptedNodeIsDown`. `operatorEndsTheWaitOfACurrentDisk` shows that the peer of a current disk keeps its ID. On real processes, none of the 30 writes is lost, in both forms of the fault.
 
+`keepsAnAcceptedCopyFromThePeersLastGeneration`, `peerWithLaterAbandonedTermsWinsNoElection`, `keepsTwoPeersThatWereDownWhenAnOldCopyWasAccepted` and `keepsACopyThatWasAcceptedWithTwoPeersDownOnceTheLaggingOneHasReturned`
+cover the logs, and `RestartedLeaderTest.skipsEpochsAndInvalidatesEntriesOnceAfterAnAcceptedDisk` the epoch. On real processes, two returning peers made all 30 objects unreadable before, and none now.
+The simulation has no rolled-back disks, so it has no mutant for these rules.
+
 ## Cost
 
 The file takes effect up to 1 s after the start. The returning peer rejoins empty, so it copies its replicas and blobs again, and blobs that only it had stay in its old directory. The identity file's format is unchanged.
+Each acceptance causes one election in every group of the disk, and empties their entries in the caches. Terms and vote sequences become large numbers, in unchanged formats.

@@ -63,7 +63,7 @@ configuration cannot win its vote. The damaged files stay in `<group>.corrupt` u
   node that is under about 2 s older than its last report, when the only peer that saw its later acknowledgements is down.
 - A node stores its knowledge of others once a second, so its own crash forgets the last second.
 - Damage to the *last* synced batch looks like a torn write. Only a peer that saw its acknowledgement can tell, with the same limits.
-- A virtual machine restored together with its memory continues the same run, which the check does not question.
+- A virtual machine restored together with its memory continues the same run, until [a node that saw its later state answers](undetectable-rollbacks.md).
 - A rollback of all nodes to one instant is a consistent, older cluster.
 - A rollback or corruption of a majority stops the group. That includes disks that lie about fsync in a common power loss, and
   backups of running nodes taken at different times. The old files remain, but no command yet forces a group to restart from one replica.

@@ -249,7 +249,8 @@ public final class GroupReplica {
         groupId,
         state.record(),
         state.version(),
-        state.clockMillis(),
+        // Gateways keep the highest clock, and this one may be of an abandoned history.
+        caughtUp ? state.clockMillis() : 0,
         currentLeader != null,
         caughtUp,
         currentLog == null ? List.of() : currentLog.getVoters(),

@@ -238,6 +238,8 @@ final class Node {
   }
 
   private void updateIdentity(NodeIdentity identity, ClusterMap map) {
+    identity.setEarlierReleasesAllowed(
+        !map.groups().isEmpty() && !map.allowsWireVersion(WireVersions.VERSION_3));
     map.groups().forEach(group -> group.getLostNodes().forEach(identity::revokeNode));
     if (description.role() == NodeInfo.Role.STORAGE) {
       List<String> observerAddresses =

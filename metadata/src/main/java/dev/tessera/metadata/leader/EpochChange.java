@@ -7,14 +7,18 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.FenceRequest;
+import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.metadata.WitnessIdentity;
+import dev.tessera.raft.AcceptanceTerms;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.Quorums;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.WireVersions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -25,7 +29,10 @@ import java.util.function.Supplier;
  * set knows of the seal, and the new epoch accepts no write before that.
  */
 final class EpochChange {
+  /** Far below {@link GroupRestart#SKIPPED_EPOCH_COUNT}, so that a restart skips these too. */
+  static final int ACCEPTANCE_EPOCH_GAP = 1 << 16;
 
+  private final boolean allowsVersion3;
   private final LeaderTerm term;
   private final Supplier<CompletableFuture<RangeChange>> whileSealed;
 
@@ -33,6 +40,7 @@ final class EpochChange {
   EpochChange(LeaderTerm term, Supplier<CompletableFuture<RangeChange>> whileSealed) {
     this.term = term;
     this.whileSealed = whileSealed;
+    allowsVersion3 = term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);
   }
 
   /** Returns the record of the opened epoch. */
@@ -45,7 +53,8 @@ final class EpochChange {
     return term.propose(new GroupCommand.Seal())
         .thenCompose(sealResult -> {
           EpochRecord sealed = sealResult.state().record();
-          CompletableFuture<RangeChange> decision = decideRanges(sealed);
+          CompletableFuture<RangeChange> decision =
+              followsAcceptance(sealed) ? replaceRanges(sealed) : decideRanges(sealed);
           // During a move, the witness validates reads until this fence.
           CompletableFuture<Empty> fenced = decision.thenCompose(_ -> fenceEpoch(sealed));
           return decision
@@ -53,7 +62,7 @@ final class EpochChange {
                   witness,
                   (rangeChange, identity) ->
                       new GroupCommand.Open(
-                          sealed.epoch() + 1,
+                          computeNextEpoch(sealed),
                           term.getNode().self(),
                           identity,
                           ReplicaReconciler.selectFenceSet(term),
@@ -61,6 +70,27 @@ final class EpochChange {
               .thenCompose(open -> fenced.thenCompose(_ -> term.propose(open)));
         })
         .thenApply(openResult -> openResult.state().record());
+  }
+
+  private int computeNextEpoch(EpochRecord sealed) {
+    return sealed.epoch() + (followsAcceptance(sealed) ? ACCEPTANCE_EPOCH_GAP : 1);
+  }
+
+  /**
+   * Returns whether an operator has accepted a voter's disk since {@code sealed} opened. Gateways
+   * and returning replicas may then know later epochs, and entries that this log lacks.
+   */
+  private boolean followsAcceptance(EpochRecord sealed) {
+    return sealed.epoch() > 0
+        && AcceptanceTerms.followsAcceptance(term.getTerm(), sealed.term())
+        && allowsVersion3;
+  }
+
+  /** Keeps the ranges, with new arrival versions. Only this change may skip epochs. */
+  private static CompletableFuture<RangeChange> replaceRanges(EpochRecord sealed) {
+    return completedFuture(
+        new RangeChange.Replace(
+            sealed.ranges().stream().map(OwnedRange::range).toList(), /* dropsIncoming= */ false));
   }
 
   private CompletableFuture<RangeChange> decideRanges(EpochRecord sealed) {
@@ -79,7 +109,7 @@ final class EpochChange {
     if (sealed.epoch() == 0) {
       return completedFuture(Empty.INSTANCE);
     }
-    return fenceNodes(term, sealed.fenceSet(), sealed.getMajority(), sealed.epoch());
+    return fenceNodes(term, sealed.fenceSet(), sealed.getMajority(), computeNextEpoch(sealed) - 1);
   }
 
   /** Completes when {@code requiredCount} of {@code nodes} will confirm only later epochs. */

@@ -19,15 +19,18 @@ import dev.tessera.metadata.state.SettingsRows;
 import dev.tessera.metadata.state.TestGroup;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.MetadataRpc.FenceRequest;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.protocol.object.LostDates;
+import dev.tessera.raft.AcceptanceTerms;
 import dev.tessera.raft.LogRecovery.LogSummary;
 import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.rpc.Empty;
@@ -75,6 +78,8 @@ class RestartedLeaderTest {
   private ClusterMap map = MAP;
   private LeaderTerm term;
   private long logIndex;
+  private long raftTerm = 1;
+  private int fencedEpoch;
 
   @BeforeEach
   void startLeader() {
@@ -219,6 +224,28 @@ class RestartedLeaderTest {
     return term.getState().getDates().lostDates();
   }
 
+  /** A returning replica and the gateways may know later epochs than the accepted disk. */
+  @Test
+  void skipsEpochsAndInvalidatesEntriesOnceAfterAnAcceptedDisk() {
+    restartGroup();
+    raftTerm = AcceptanceTerms.computeNextTerm(raftTerm, 0);
+    term = new LeaderTerm(1, raftTerm, term.getNode(), createLog(), machine);
+
+    EpochRecord first = changeEpoch();
+
+    assertThat(first.epoch()).isEqualTo(RESTART.firstEpoch() + EpochChange.ACCEPTANCE_EPOCH_GAP);
+    assertThat(fencedEpoch).isEqualTo(first.epoch() - 1);
+    assertThat(first.ranges())
+        .containsExactly(new OwnedRange(OWN, Versions.getOpenVersion(first.epoch())));
+    assertThat(changeEpoch().epoch()).isEqualTo(first.epoch() + 1);
+  }
+
+  private EpochRecord changeEpoch() {
+    return new EpochChange(term, () -> completedFuture(new RangeChange.Keep()))
+        .openNextEpoch(completedFuture(WITNESS))
+        .join();
+  }
+
   private void restartGroup() {
     term.propose(new GroupCommand.Seal()).join();
     assertThat(new RestartEpoch(term, PLACEMENT, RESTART).openEpoch(completedFuture(WITNESS)))
@@ -234,7 +261,7 @@ class RestartedLeaderTest {
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "propose" ->
-                      completedFuture(machine.apply(++logIndex, 1, (byte[]) arguments[0]));
+                      completedFuture(machine.apply(++logIndex, raftTerm, (byte[]) arguments[0]));
                   case "awaitReadIndex" -> completedFuture(Empty.INSTANCE);
                   case "getVoters" -> List.of(NODE);
                   default -> throw new UnsupportedOperationException(method.getName());
@@ -270,6 +297,8 @@ class RestartedLeaderTest {
         response = new ReplicaRpc.ClockReading(RESTART_MILLIS);
       } else if (request instanceof RestartRpc.SettingsRequest read) {
         response = SettingsRows.readPage(otherGroup.store, read.range());
+      } else if (request instanceof FenceRequest fence) {
+        fencedEpoch = fence.epoch();
       } else if (request instanceof MoveRpc.ImportRequest importRequest) {
         sentCommands.add(importRequest.command());
       }

@@ -11,12 +11,23 @@ import org.jspecify.annotations.Nullable;
 final class AcceptedGenerations {
   private static final int COUNT_BITS = 32;
 
+  /** The generations of 97 days. A peer that has seen an even later one gives up its ID. */
+  private static final long SKIPPED_COUNT = 1 << 23;
+
   private AcceptedGenerations() {}
 
-  /** Returns the generation that follows the acceptance of a disk at {@code current}. */
-  static Position computeNextGeneration(Position current) {
-    long nextCount = getCount(current) + 1;
+  /**
+   * Returns the generation that follows the acceptance of a disk at {@code current}. Unless {@code
+   * retiresPeers}, it skips the counts that peers can have seen, so that they keep their IDs.
+   */
+  static Position computeNextGeneration(Position current, boolean retiresPeers) {
+    long nextCount = getCount(current) + (retiresPeers ? 1 : SKIPPED_COUNT);
     return new Position((nextCount << COUNT_BITS) | nextCount, 0);
+  }
+
+  /** Returns the high bits of {@code generation}, which are 0 before the first acceptance. */
+  static long getAcceptedSequence(Position generation) {
+    return getFirstAbandonedCount(generation) << COUNT_BITS;
   }
 
   static boolean followsAcceptance(Position generation) {

@@ -208,7 +208,9 @@ final class GenerationExchange {
           ledger.recordProgress(responder.sender(), PeerLedger.NODE_SCOPE, responder.progress());
     }
     boolean isForked = responder != null && detectFork(responder, history);
-    if (isForked || report.progress().isRolledBackFrom(response.ofCaller())) {
+    if (isForked
+        || report.progress().isRolledBackFrom(response.ofCaller())
+        || ownReport.get().progress().isRolledBackWithinRun(response.ofCaller())) {
       verification.recordRollback();
       return ExchangeResult.ROLLED_BACK;
     }

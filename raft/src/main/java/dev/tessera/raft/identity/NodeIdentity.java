@@ -101,6 +101,8 @@ public final class NodeIdentity implements AutoCloseable {
   private volatile List<String> storedObserverAddresses;
   private volatile List<String> selectedObserverAddresses;
 
+  private volatile boolean allowsEarlierReleases;
+
   private volatile @Nullable DiskVerification verification;
   private volatile @Nullable GenerationExchange generationExchange;
   private volatile @Nullable ForkChecks forkChecks;
@@ -264,7 +266,14 @@ public final class NodeIdentity implements AutoCloseable {
       return;
     }
     State previous = state;
-    Position next = AcceptedGenerations.computeNextGeneration(previous.progress().current());
+    Position current = previous.progress().current();
+    Set<String> awaited = new HashSet<>(getVerification().getAwaitedAddresses());
+    awaited.addAll(
+        getVerification()
+            .filterAwaited(Set.copyOf(ledger.findRaftPeersSeenSince(current.sequence() - 1))));
+    // Two peers that rejoin empty could be the majority of a group.
+    boolean retiresPeers = awaited.size() <= 1 || allowsEarlierReleases;
+    Position next = AcceptedGenerations.computeNextGeneration(current, retiresPeers);
     storeIdentity(previous.nodeId(), next);
     state =
         new State(previous.nodeId(), new Progress(previous.progress().incarnation(), next, next));
@@ -302,6 +311,19 @@ public final class NodeIdentity implements AutoCloseable {
 
   public long getGeneration() {
     return state.progress().current().sequence();
+  }
+
+  /**
+   * Returns the sequence that each replica's position must reach after an operator's latest
+   * acceptance of this disk, or 0. It exceeds every position from before that acceptance.
+   */
+  public long getAcceptedSequence() {
+    return AcceptedGenerations.getAcceptedSequence(state.progress().current());
+  }
+
+  /** Sets whether a peer may run a release that does not detect abandoned entries in its log. */
+  public void setEarlierReleasesAllowed(boolean allowed) {
+    allowsEarlierReleases = allowed;
   }
 
   /** Asks the {@code voters} of a group about this disk, if needed. Blocks for at most 2 s. */
@@ -349,7 +371,9 @@ public final class NodeIdentity implements AutoCloseable {
    * Returns whether neither node has rolled back, and retires this one if it has. Does not block.
    */
   public boolean admitReport(NodeRef sender, DiskReport report) {
-    if (state.progress().isRolledBackFrom(report.ofReceiver())) {
+    Progress own = state.progress();
+    if (own.isRolledBackFrom(report.ofReceiver())
+        || own.isRolledBackWithinRun(report.ofReceiver())) {
       retireId(LATER_GENERATION_SEEN);
     }
     return !retiring.get()

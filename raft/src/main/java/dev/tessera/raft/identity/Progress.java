@@ -16,4 +16,14 @@ public record Progress(long incarnation, Position start, Position current) {
         && observation.incarnation() != incarnation
         && start.isBelow(observation.position());
   }
+
+  /**
+   * Returns whether this same run had reached a later position, as on a machine that was restored
+   * with its memory. This progress must have been read after {@code observation} was received.
+   */
+  boolean isRolledBackWithinRun(@Nullable Observation observation) {
+    return observation != null
+        && observation.incarnation() == incarnation
+        && current.isBelow(observation.position());
+  }
 }

@@ -39,6 +39,7 @@ final class InboundTransport implements AutoCloseable {
   private final ReplicaDisk disk;
   private final RollbackGuard guard;
   private final LeaderMonitor leaderMonitor;
+  private final AbandonedLogDetector abandonedLog;
 
   /** Keeps appends in order. */
   private final ExecutorService appendExecutor;
@@ -53,7 +54,9 @@ final class InboundTransport implements AutoCloseable {
       ReplicaDisk disk,
       SegmentLogStorage logStorage,
       RollbackGuard guard,
-      LeaderMonitor leaderMonitor) {
+      LeaderMonitor leaderMonitor,
+      ReplicaFailure failure) {
+    abandonedLog = new AbandonedLogDetector(node, disk, failure);
     this.leaderMonitor = leaderMonitor;
     this.logStorage = logStorage;
     this.node = node;
@@ -124,7 +127,12 @@ final class InboundTransport implements AutoCloseable {
         reply.sendError("The replica is a candidate with an equal log and a lower node ID");
         return;
       }
+      if (!abandonedLog.admitRequest(request)) {
+        reply.sendError("The replica has committed entries that an operator has abandoned");
+        return;
+      }
       Message response = callHandler(request, new RpcRequestClosure(reply));
+      abandonedLog.checkResponse(request, response);
       if (response != null) {
         reply.sendResponse(response);
       }

@@ -125,7 +125,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
                 leaderMonitor,
                 this::verifySnapshot),
             leaderMonitor);
-    inbound = new InboundTransport(node, disk, logStorage, guard, leaderMonitor);
+    inbound = new InboundTransport(node, disk, logStorage, guard, leaderMonitor, failure);
     proposals = new ProposalGate(node);
     transfer = new LeadershipTransfer(node, followers, proposals, control);
     pendingResults = new PendingResults(groupName, this::isRunning);
@@ -213,6 +213,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
       if (driver.getLeaderTerm() != 0) {
         replaceSlowLeader();
       }
+      guard.applyAcceptance();
       voterReset.resetIfRequested();
       if (host.allowsComparison().getAsBoolean()) {
         comparisonLeader.runStep();

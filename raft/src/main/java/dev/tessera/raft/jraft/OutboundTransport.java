@@ -67,6 +67,9 @@ final class OutboundTransport {
     if (failure.hasFailed() || (request instanceof RequestVoteRequest vote && !canCampaign(vote))) {
       throw new RemotingException("The replica has failed or must not campaign yet");
     }
+    if (request instanceof ReadIndexRequest && disk.precedesAcceptance(disk.getRecord().term())) {
+      throw new RemotingException("The replica may have applied entries that the leader lacks");
+    }
     long timeoutMillis =
         minTimeoutMillis + host.client().getFailureDetector().getStarvationMarginMillis();
     // Encode now: JRaft recycles the request's buffer.

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.entity.LogId;
 import dev.tessera.disk.CorruptDataException;
 import dev.tessera.disk.DurableFiles;
 import dev.tessera.disk.log.SegmentLog;
+import dev.tessera.raft.AcceptanceTerms;
 import dev.tessera.raft.identity.Position;
 import dev.tessera.raft.identity.Progress;
 import dev.tessera.raft.jraft.VoteRecord.Phase;
@@ -111,6 +112,12 @@ final class ReplicaDisk {
     startPosition = getPosition();
   }
 
+  /** Makes this run start from beyond {@code sequence}, as if it had found that on disk. */
+  void raiseStart(long sequence) throws IOException {
+    updateRecord(old -> old.withSequence(Math.max(old.sequence(), sequence)));
+    markStart();
+  }
+
   Progress getProgress() {
     return new Progress(incarnation, startPosition, getPosition());
   }
@@ -122,6 +129,11 @@ final class ReplicaDisk {
   /** Returns the highest term that the log or a snapshot has held in this run. */
   long getLastTerm() {
     return lastLogId.getTerm();
+  }
+
+  /** Returns whether the log ends before an operator's acceptance that {@code term} follows. */
+  boolean precedesAcceptance(long term) {
+    return AcceptanceTerms.followsAcceptance(term, getLastTerm());
   }
 
   boolean canVote() {

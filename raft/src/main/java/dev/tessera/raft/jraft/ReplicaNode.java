@@ -57,12 +57,21 @@ final class ReplicaNode extends NodeImpl implements LeaderMonitor.Replica {
 
   /** Skips the pre-vote, which a replica with an empty log rejects. */
   void startElection() {
+    handleTimeoutNow(disk.getRecord().term());
+  }
+
+  /** Stores {@code term}, which must exceed the current one, and becomes a follower. */
+  void raiseTerm(long term) {
+    handleTimeoutNow(term);
+  }
+
+  private void handleTimeoutNow(long term) {
     handleTimeoutNowRequest(
         TimeoutNowRequest.newBuilder()
             .setGroupId(getGroupId())
             .setServerId(getServerId().toString())
             .setPeerId(getServerId().toString())
-            .setTerm(disk.getRecord().term())
+            .setTerm(term)
             .build(),
         new RpcRequestClosure(null) {
           @Override

@@ -2,12 +2,14 @@ package dev.tessera.raft.jraft;
 
 import com.google.protobuf.Message;
 import dev.tessera.disk.CorruptDataException;
+import dev.tessera.raft.AcceptanceTerms;
 import dev.tessera.raft.identity.DiskReport;
 import dev.tessera.raft.identity.NodeIdentity;
 import dev.tessera.raft.identity.Observation;
 import dev.tessera.raft.identity.Progress;
 import dev.tessera.rpc.NodeRef;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,9 +67,37 @@ final class RollbackGuard {
   boolean isDiskVerified() {
     List<NodeRef> voters = storedVoters;
     boolean isAccepted = voters != null && identity.getVerification().isVerifiedForVoters(voters);
+    if (isAcceptancePending()) {
+      return false;
+    }
     // Read second, because a node's observations are recorded before its acceptance.
     identity.visitPeerObservations(groupName, this::failIfRolledBack);
     return isAccepted && !failure.hasFailed();
+  }
+
+  /**
+   * Moves the term and the position beyond those of any later run of a disk that an operator has
+   * accepted. Syncs the vote file, so it runs on the replica's control thread.
+   */
+  void applyAcceptance() throws IOException {
+    long acceptedSequence = identity.getAcceptedSequence();
+    if (!isAcceptancePending() || storedVoters == null) {
+      return;
+    }
+    // A replica without voters joins a running group, and has nothing that could be old.
+    if (!node.getCurrentConf().isEmpty()) {
+      long term =
+          AcceptanceTerms.computeNextTerm(disk.getRecord().term(), Instant.now().getEpochSecond());
+      node.raiseTerm(term);
+      if (disk.getRecord().term() < term) {
+        throw new IOException("Cannot store term=" + term + " after the acceptance of the disk");
+      }
+    }
+    disk.raiseStart(acceptedSequence);
+  }
+
+  private boolean isAcceptancePending() {
+    return disk.getProgress().start().sequence() < identity.getAcceptedSequence();
   }
 
   /** Returns once the revocation of {@code nodes} is durable. */
@@ -98,6 +128,9 @@ final class RollbackGuard {
     if (identity.isFromAbandonedHistory(envelope.generation())) {
       // A node of an earlier release does not retire by itself.
       identity.revokeNode(envelope.sender());
+      return false;
+    }
+    if (isAcceptancePending()) {
       return false;
     }
     failIfRolledBack(envelope.replica().ofReceiver(), envelope.sender().id());

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * What a node remembers about a group apart from the log and the store. It outlives the replica.
  *
- * @param sequence the number of writes of this record
+ * @param sequence the number of writes of this record; its high 32 bits record an accepted disk
  * @param votedFor a peer ID, or empty
  * @param initialVoters the configuration while the log is empty; none once a log has been discarded
  * @param floorTerm with {@code floorIndex}: the replica takes no part in elections until its log
@@ -43,8 +43,12 @@ record VoteRecord(
   }
 
   VoteRecord withNextSequence() {
+    return withSequence(sequence + 1);
+  }
+
+  VoteRecord withSequence(long next) {
     return new VoteRecord(
-        sequence + 1, phase, term, votedFor, initialVoters, floorTerm, floorIndex, hasPeers);
+        next, phase, term, votedFor, initialVoters, floorTerm, floorIndex, hasPeers);
   }
 
   VoteRecord withPhase(Phase next) {

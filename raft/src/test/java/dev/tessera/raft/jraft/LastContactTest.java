@@ -8,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tessera.raft.identity.DiskVerification;
 import dev.tessera.raft.identity.NodeIdentity;
+import dev.tessera.raft.identity.Position;
+import dev.tessera.raft.identity.Progress;
 import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import java.io.IOException;
@@ -139,30 +141,83 @@ class LastContactTest {
     group.nodes.forEach(group::assertComplete);
   }
 
+  /** The entries of {@code laterEntryBytes} make the leader send entries or a snapshot. */
+  @ParameterizedTest(name = "laterEntryBytes={0}")
+  @ValueSource(ints = {16, 200 << 10})
+  void keepsAnAcceptedCopyFromThePeersLastGeneration(int laterEntryBytes) throws IOException {
+    acceptCopyFromTheLastGeneration(0);
+    group.writeKeys(10, laterEntryBytes);
+
+    assertReturningPeerIsRebuilt();
+  }
+
   @Test
-  @ExpectedFailure("Only a later generation tells a returning peer that its history is abandoned")
-  void keepsAnAcceptedCopyFromThePeersLastGeneration() throws IOException {
+  void peerWithLaterAbandonedTermsWinsNoElection() throws IOException {
+    acceptCopyFromTheLastGeneration(3);
+    group.writeKeys(10, 16);
+    restored.stop();
+    lagging.acceptsDisk = true;
+    group.restartNode(lagging);
+
+    assertReturningPeerIsRebuilt();
+  }
+
+  @Test
+  void keepsACopyThatWasAcceptedWithTwoPeersDownOnceTheLaggingOneHasReturned() throws IOException {
+    restoreOldCopy();
+    group.clearAcknowledgedKeys();
+    restored.acceptsDisk = true;
+    coordinator.startHost();
+    group.restartNode(restored);
+    waitUntil(() -> restored.identity.getVerification().getAwaitedAddresses().isEmpty());
+    lagging.acceptsDisk = true;
+    group.restartNode(lagging);
+    group.writeKeys(10, 16);
+
+    assertReturningPeerIsRebuilt();
+  }
+
+  /** The lost run has 100 entries and {@code electionCount} elections, but no later generation. */
+  private void acceptCopyFromTheLastGeneration(int electionCount) throws IOException {
     stopObservers();
     NodeIdentity identity = restored.identity;
     synchronized (identity) {
       copyDisk(restored);
-      group.writeKeys(10, 16);
+      for (int count = 0; count < electionCount; count++) {
+        TestNode successor = count % 2 == 0 ? restored : absent;
+        waitUntil(() -> {
+          group.awaitLeader().replica.transferLeadership(successor.self);
+          return successor.isLeader();
+        });
+      }
+      group.writeKeys(100, 16);
+      group.assertComplete(absent);
       absent.stop();
     }
     stopNodes();
     restoreDisk(restored);
+    group.clearAcknowledgedKeys();
     lagging.acceptsDisk = true;
     restored.acceptsDisk = true;
     restartWithoutAbsentNode();
-    group.writeKeys(10, 16);
+  }
 
-    absent.startHost();
-
-    waitUntil(() ->
-        restored.failure.isDone()
-            || !group.initialVoters.contains(absent.self)
-            || absent.identity.getRetirement().isDone());
+  private void assertReturningPeerIsRebuilt() throws IOException {
+    absent.acceptsDisk = restored.host == null;
+    group.restartNode(absent);
+    waitUntil(() -> absent.failure.isDone() || restored.failure.isDone() || absent.isLeader());
     assertThat(restored.failure).isNotDone();
+    assertThat(absent.isLeader()).isFalse();
+    assertThat(absent.failure.join()).hasMessageContaining("has accepted an old disk");
+    absent.replica.close();
+    absent.openReplica(group.initialVoters);
+    if (restored.host == null) {
+      group.restartNode(restored);
+    }
+
+    group.nodes.forEach(group::assertComplete);
+    assertThat(absent.state.listKeys()).isEqualTo(restored.state.listKeys());
+    assertThat(group.nodes).noneMatch(this::isRetired);
   }
 
   @Test
@@ -197,7 +252,6 @@ class LastContactTest {
 
   /** The accepted disk has no majority, so it has acknowledged nothing that the two lack. */
   @Test
-  @ExpectedFailure("Every peer that saw the abandoned run gives up its ID, also a majority")
   void keepsTwoPeersThatWereDownWhenAnOldCopyWasAccepted() throws IOException {
     coordinator.stop();
     long generation = restored.identity.getGeneration();
@@ -222,7 +276,7 @@ class LastContactTest {
 
     waitUntil(() -> hasLeader() || (isRetired(absent) && isRetired(lagging)));
     assertThat(hasLeader()).isTrue();
-    group.assertComplete(group.awaitLeader());
+    group.nodes.forEach(group::assertComplete);
   }
 
   private boolean isRetired(TestNode node) {
@@ -272,6 +326,46 @@ class LastContactTest {
         .atMost(TestGroup.TIMEOUT)
         .until(() -> restored.identity.getRetirement().isDone() || hasLeader());
     assertThat(hasLeader()).as("a leader without the acknowledged writes").isFalse();
+  }
+
+  /** Every node has the same files as after a stop at the time of the copies. */
+  @Test
+  @ExpectedFailure("No node remembers the later writes after a rollback of all disks")
+  void rejectsARollbackOfTheWholeCluster() throws IOException {
+    stopNodes();
+    List<TestNode> nodes = List.of(coordinator, absent, restored, lagging);
+    for (TestNode node : nodes) {
+      copyDisk(node);
+    }
+    restartWithoutAbsentNode();
+    group.restartNode(absent);
+    group.writeKeys(10, 16);
+    stopNodes();
+    for (TestNode node : nodes) {
+      restoreDisk(node);
+    }
+
+    restartWithoutAbsentNode();
+    group.restartNode(absent);
+
+    waitUntil(() -> hasLeader() || group.nodes.stream().anyMatch(this::isRetired));
+    assertThat(hasLeader()).as("a leader without the acknowledged writes").isFalse();
+  }
+
+  /** The observer has seen a later generation of the same run, as before such a restore. */
+  @ParameterizedTest(name = "isSeenByCoordinator={0}")
+  @ValueSource(booleans = {false, true})
+  void machineThatWasRestoredWithItsMemoryRetires(boolean isSeenByCoordinator) {
+    Progress now = restored.identity.createReport(0).progress();
+    Position later = new Position(now.current().sequence() + 1_000, 0);
+
+    (isSeenByCoordinator ? coordinator : absent)
+        .identity
+        .getLedger()
+        .recordProgress(restored.self, "", new Progress(now.incarnation(), now.start(), later));
+
+    waitUntil(() -> restored.identity.getRetirement().isDone());
+    group.assertComplete(lagging);
   }
 
   @Test
