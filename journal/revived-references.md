@@ -19,7 +19,8 @@ The scan must not be stale, so it now needs a majority of each group's replicas,
 | Trigger | Covers |
 |---|---|
 | The restarts in the map differ from those that the node last checked. Each volume reports one corrupt record until it is checked. | `group restart` |
-| A reference check, such as that of an orphan round, meets a tombstone | Any other loss of metadata history, such as `accept-disk` on an old copy. These are reported only with the next round. |
+| A group's `acceptanceNumber` in the map, or the number of resumes in the map's version, has changed. The coordinators take the former from the term of the group's epoch, so the check starts a few seconds after the group serves. | `accept-disk` (after `upgrade finalize`) and `state resume --force`. Both used to wait for the next orphan round. |
+| A reference check, such as that of an orphan round, meets a tombstone | Any other loss of metadata history. It is reported only with the next round. |
 | The node joins a volume, and a group has ever been restarted | The report moves with the volume. |
 
 The lost blobs are in memory, and each scan replaces them, so the report ends with the reference. A property of the index makes the next process scan again.
@@ -34,11 +35,11 @@ Once the tombstone is purged, it is an ordinary [lost blob](lost-blobs.md).
 
 ## Tests
 
-`DanglingReferenceTest`.
+`DanglingReferenceTest` and `AcceptancePlanningTest`.
 
 ## Cost
 
-- After a group restart, every storage node scans all metadata, and `status` and the last step of volume moves wait for that. From then on, a node also scans when it joins a volume.
+- After a group restart, an acceptance or a resume, every storage node scans all metadata, and `status` and the last step of volume moves wait for that. From then on, a node also scans when it joins a volume.
 - A node with such blobs spends up to a third of the time on scans, until their objects are deleted or overwritten.
 - A node lists one such blob for each 4 KiB of its heap. It finds any others as those are deleted.
 - A reference check looks each blob up twice. An orphan round that takes over 10 s from reading a reference to its lookup can cause a needless scan.

@@ -9,6 +9,7 @@ import dev.tessera.protocol.blob.BlobReport.VolumeReport;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.GroupRestart;
+import dev.tessera.protocol.cluster.ResumedVersions;
 import dev.tessera.protocol.cluster.Volume;
 import java.util.HashSet;
 import java.util.List;
@@ -46,14 +47,20 @@ public final class DanglingReferences {
     this.index = index;
   }
 
-  /** Returns 0 if no group has been restarted, and another value after each restart. */
+  /**
+   * Returns 0 at first, and another value after each event that can lose history: a group's
+   * restart, the acceptance of a disk, and a resume of the coordinators without a storage quorum.
+   */
   private static int computeRestartHash(ClusterMap map) {
-    return Integer.MAX_VALUE
-        & map.groups().stream()
+    int restartSum =
+        map.groups().stream()
             .map(GroupPlacement::restart)
             .filter(Objects::nonNull)
             .mapToInt(GroupRestart::firstEpoch)
             .sum();
+    long acceptanceSum = map.groups().stream().mapToLong(GroupPlacement::acceptanceNumber).sum();
+    return Integer.MAX_VALUE
+        & (restartSum + Long.hashCode(acceptanceSum) + ResumedVersions.countResumes(map.version()));
   }
 
   synchronized void requestScan() {

@@ -7,6 +7,9 @@ import dev.tessera.protocol.cluster.StateChange.PutGroup;
 import dev.tessera.protocol.cluster.StateChange.PutNode;
 import dev.tessera.protocol.cluster.StateChange.PutVolume;
 import dev.tessera.protocol.cluster.StateChange.RemoveNode;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.raft.AcceptanceTerms;
+import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -42,7 +45,8 @@ public final class PlacementPlanner {
     List<StateChange> changes = planNodes(view);
     Set<GroupPlacement> currentGroups = Set.copyOf(view.getMap().groups());
     List<GroupPlacement> groups = new GroupPlanner(view, random).planGroups(groupsPerReplicaSet);
-    for (GroupPlacement group : new WitnessPlanner(view, groups, random).planWitnesses()) {
+    for (GroupPlacement planned : new WitnessPlanner(view, groups, random).planWitnesses()) {
+      GroupPlacement group = recordAcceptance(view, planned);
       if (!currentGroups.contains(group)) {
         changes.add(new PutGroup(group));
       }
@@ -51,5 +55,16 @@ public final class PlacementPlanner {
         .planVolumes()
         .forEach(volume -> changes.add(new PutVolume(volume)));
     return changes;
+  }
+
+  /** An accepted disk can revive objects, so each storage node must check their blobs. */
+  private static GroupPlacement recordAcceptance(ClusterView view, GroupPlacement group) {
+    GroupStatus status = view.findLeaderReport(group.id());
+    return status == null || !view.getMap().allowsWireVersion(WireVersions.VERSION_3)
+        ? group
+        : group.withAcceptanceNumber(
+            Math.max(
+                group.acceptanceNumber(),
+                AcceptanceTerms.getAcceptanceNumber(status.record().term())));
   }
 }

@@ -68,6 +68,16 @@ final class PlannedCluster {
     getMap().volumes().forEach(volume -> storage.volumeBytes.put(volume.id(), bytes.getAsLong()));
   }
 
+  void raiseWireVersion(int version) {
+    state =
+        state.apply(
+            new StateDelta(
+                1,
+                state.version(),
+                state.version() + 1,
+                List.of(new StateChange.RaiseWireVersion(version))));
+  }
+
   ClusterMap getMap() {
     return state.map();
   }

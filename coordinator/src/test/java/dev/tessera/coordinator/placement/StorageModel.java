@@ -31,6 +31,7 @@ public final class StorageModel {
   public final Map<Integer, List<NodeRef>> fenceSets = new HashMap<>();
   public final Map<Integer, VolumeReport> handoverReports = new HashMap<>();
   public boolean keepsVoters;
+  long term = 1;
   final Map<Integer, Long> volumeBytes = new HashMap<>();
   final Map<Integer, Set<Integer>> holders = new HashMap<>();
   final Map<Integer, List<NodeRef>> voters = new HashMap<>();
@@ -79,7 +80,7 @@ public final class StorageModel {
         new EpochRecord(
             1,
             sealedGroupIds.contains(group.id()),
-            1,
+            term,
             live.getFirst(),
             group.initialRanges().stream().map(range -> new OwnedRange(range, 0)).toList(),
             witness,

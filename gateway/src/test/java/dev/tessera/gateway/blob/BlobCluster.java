@@ -15,6 +15,7 @@ import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.cluster.ResumedVersions;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
@@ -119,6 +120,18 @@ final class BlobCluster implements AutoCloseable {
 
   void setGroups(List<GroupPlacement> newGroups) {
     groups = newGroups;
+    publishMap();
+  }
+
+  /** Publishes the version that follows a resume without a storage quorum. */
+  void publishResume() {
+    map =
+        new ClusterMap(
+            map.version() + ResumedVersions.RESUME_VERSION_GAP,
+            map.nodes(),
+            map.groups(),
+            map.volumes(),
+            wireVersion);
     publishMap();
   }
 

@@ -74,6 +74,25 @@ class DanglingReferenceTest extends BlobClusterFixture {
     waitUntil(() -> cluster.nodes.stream().allMatch(DanglingReferenceTest::isHealthy));
   }
 
+  @ParameterizedTest(name = "isResume={0}")
+  @ValueSource(booleans = {false, true})
+  void acceptedDiskOrResumeReportsCollectedBlobsAtOnce(boolean isResume) throws IOException {
+    startCluster(3);
+    FakeGroup group = new FakeGroup(cluster, client);
+    Set<BlobRef> deleted = uploadAndSelectBlobs(group);
+    client.deleteBlobs(deleted, 1, 2, 3);
+    awaitVolumeReports();
+
+    if (isResume) {
+      cluster.publishResume();
+    } else {
+      cluster.setGroups(List.of(cluster.getMap().groups().getFirst().withAcceptanceNumber(1)));
+    }
+
+    assertThat(cluster.nodes).noneMatch(DanglingReferenceTest::isHealthy);
+    cluster.nodes.forEach(node -> awaitLostBlobs(node, deleted));
+  }
+
   @Test
   void reportSurvivesNodeRestartAndReachesNewReplica() throws IOException {
     startCluster(4);

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param replicas the target replicas; the first is the preferred leader
  * @param preferredWitness the node ID of the witness to use while it is healthy, or 0
  * @param restart the last restart from a minority of the replicas, if any
+ * @param acceptanceNumber rises when the group has opened an epoch after an operator accepted the
+ *     disk of a voter; 0 before wire version 3
  */
 public record GroupPlacement(
     int id,
@@ -21,7 +23,18 @@ public record GroupPlacement(
     List<KeyRange> initialRanges,
     List<NodeRef> replicas,
     int preferredWitness,
-    @Nullable GroupRestart restart) {
+    @Nullable GroupRestart restart,
+    long acceptanceNumber) {
+  public GroupPlacement(
+      int id,
+      List<NodeRef> initialVoters,
+      List<KeyRange> initialRanges,
+      List<NodeRef> replicas,
+      int preferredWitness,
+      @Nullable GroupRestart restart) {
+    this(id, initialVoters, initialRanges, replicas, preferredWitness, restart, 0);
+  }
+
   public GroupPlacement(
       int id,
       List<NodeRef> initialVoters,
@@ -32,15 +45,23 @@ public record GroupPlacement(
   }
 
   public GroupPlacement withReplicas(List<NodeRef> target) {
-    return new GroupPlacement(id, initialVoters, initialRanges, target, preferredWitness, restart);
+    return new GroupPlacement(
+        id, initialVoters, initialRanges, target, preferredWitness, restart, acceptanceNumber);
   }
 
   public GroupPlacement withPreferredWitness(int nodeId) {
-    return new GroupPlacement(id, initialVoters, initialRanges, replicas, nodeId, restart);
+    return new GroupPlacement(
+        id, initialVoters, initialRanges, replicas, nodeId, restart, acceptanceNumber);
   }
 
   public GroupPlacement withRestart(GroupRestart next) {
-    return new GroupPlacement(id, initialVoters, initialRanges, replicas, preferredWitness, next);
+    return new GroupPlacement(
+        id, initialVoters, initialRanges, replicas, preferredWitness, next, acceptanceNumber);
+  }
+
+  public GroupPlacement withAcceptanceNumber(long number) {
+    return new GroupPlacement(
+        id, initialVoters, initialRanges, replicas, preferredWitness, restart, number);
   }
 
   /** Returns whether a group in {@code epoch} has yet to open the first epoch of its restart. */
