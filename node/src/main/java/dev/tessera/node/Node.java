@@ -242,6 +242,11 @@ final class Node {
         !map.groups().isEmpty() && !map.allowsWireVersion(WireVersions.VERSION_3));
     map.groups().forEach(group -> group.getLostNodes().forEach(identity::revokeNode));
     if (description.role() == NodeInfo.Role.STORAGE) {
+      identity.setRegisteredCoordinatorAddresses(
+          map.nodes().stream()
+              .filter(node -> node.role() == NodeInfo.Role.COORDINATOR)
+              .map(node -> node.ref().address())
+              .toList());
       List<String> observerAddresses =
           ObserverSelection.selectAddresses(description.advertisedAddress(), map.nodes());
       if (!observerAddresses.isEmpty()) {

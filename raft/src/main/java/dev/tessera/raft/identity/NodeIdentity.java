@@ -98,6 +98,7 @@ public final class NodeIdentity implements AutoCloseable {
   private volatile State state;
   private volatile @Nullable String address;
   private volatile Supplier<Set<String>> peerAddresses = Set::of;
+  private volatile List<String> registeredCoordinatorAddresses = List.of();
   private volatile List<String> storedObserverAddresses;
   private volatile List<String> selectedObserverAddresses;
 
@@ -186,12 +187,7 @@ public final class NodeIdentity implements AutoCloseable {
             this::createExchangeReport, ledger, getVerification(), server, scheduler, client);
     generationExchange = exchange;
     Set<String> contacts = new HashSet<>(coordinatorAddresses);
-    Map<String, NodeRef> rememberedNodes = new HashMap<>();
-    for (PeerLedger.Entry entry : ledger.trimEntries()) {
-      if (rememberedNodes.size() < MAX_REMEMBERED_CONTACTS) {
-        rememberedNodes.putIfAbsent(entry.node().address(), entry.node());
-      }
-    }
+    Map<String, NodeRef> rememberedNodes = listRememberedNodes();
     contacts.addAll(rememberedNodes.keySet());
     ExchangeResult result =
         exchange.sendFirstReports(
@@ -230,15 +226,32 @@ public final class NodeIdentity implements AutoCloseable {
         () -> {
           checkAcceptanceFile();
           Set<String> addresses = new HashSet<>(coordinatorAddresses);
+          addresses.addAll(registeredCoordinatorAddresses);
           addresses.addAll(peerAddresses.get());
           addresses.addAll(getVerification().getAwaitedAddresses());
           addresses.addAll(getVerification().filterAwaited(contacts));
+          if (coordinatorAddresses.contains(ownAddress) && !getVerification().isComplete()) {
+            // A coordinator knows a storage node only from its reports, which may start in this
+            // run.
+            addresses.addAll(getVerification().filterAwaited(listRememberedNodes().keySet()));
+          }
           reportGeneration(exchange, addresses, getVerification().isComplete());
         },
         GENERATION_PERIOD_MILLIS,
         GENERATION_PERIOD_MILLIS,
         TimeUnit.MILLISECONDS);
     retryAwaitedContacts(exchange, contacts, scheduler, MAX_EARLY_RETRY_COUNT);
+  }
+
+  /** Returns the nodes that have reported last, by address. */
+  private Map<String, NodeRef> listRememberedNodes() {
+    Map<String, NodeRef> nodes = new HashMap<>();
+    for (PeerLedger.Entry entry : ledger.trimEntries()) {
+      if (nodes.size() < MAX_REMEMBERED_CONTACTS) {
+        nodes.putIfAbsent(entry.node().address(), entry.node());
+      }
+    }
+    return nodes;
   }
 
   /** Deletes the file once it has taken effect, so that it does not accept a later copy. */
@@ -391,6 +404,14 @@ public final class NodeIdentity implements AutoCloseable {
   /** Sets the source of the Raft peers that receive this node's generation. */
   public void setPeerAddresses(Supplier<Set<String>> addresses) {
     peerAddresses = addresses;
+  }
+
+  /**
+   * Sets the coordinators of the cluster map, which receive this node's generation beside the
+   * configured ones. An added coordinator needs that to have its own disk confirmed.
+   */
+  public void setRegisteredCoordinatorAddresses(List<String> addresses) {
+    registeredCoordinatorAddresses = List.copyOf(addresses);
   }
 
   /** Selects the {@link DisklessObserver}s that receive this node's generation. */
