@@ -178,6 +178,31 @@ class DirectedFaultTest {
     assertThat(changes).hasExactlyElementsOfTypes(RangeChange.Keep.class, RangeChange.Adopt.class);
   }
 
+  /** The planner moves no range of either group until it has a response. */
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void failsAMoveWhoseLeaderIsDeposedWhileItIsSealed(long seed) {
+    startCluster(seed);
+    SimulatedReplica successor = getFollowers().getFirst();
+    group.addObserver((_, command, before, _) -> {
+      if (command instanceof GroupCommand.Seal
+          && before.moves().isMoving()
+          && !successor.equals(group.getLeader())) {
+        simulator.scheduleMicros(0, () -> group.electLeader(successor));
+      }
+    });
+
+    CompletableFuture<?> response =
+        callNode(
+            group.getLeader().getNode(),
+            MoveRpc.MOVE_RANGE,
+            new MoveRpc.MoveRequest(
+                group.getId(), group.getRecord().ranges().getFirst().range(), 2));
+    simulator.runFor(TIMEOUT_MILLIS / 2);
+
+    assertThat(response).isCompletedExceptionally();
+  }
+
   @ParameterizedTest
   @MethodSource("generateSeeds")
   void returnsTheLeadershipToThePreferredReplicaAfterAFailover(long seed) {

@@ -39,8 +39,9 @@ final class ReadHotspot {
         Invariant.LIVENESS, TIMEOUT_MILLIS, () -> hasSplit() ? null : "reads have moved no range");
   }
 
+  /** Only the planner has moved ranges so far. A deposed source reports no success to it. */
   private boolean hasSplit() {
-    return simulator.getPathCount(RarePath.PLANNED_MOVE_FINISHED) > 0;
+    return simulator.getPathCount(RarePath.RANGE_ADOPTED) > 0;
   }
 
   private void sendReads(List<ObjectKey> keys) {

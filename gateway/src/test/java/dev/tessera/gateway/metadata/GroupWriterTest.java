@@ -11,9 +11,11 @@ import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.rpc.ExpectedFailure;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +33,7 @@ class GroupWriterTest extends MockGroup implements ClientConnection {
   private boolean finLost;
   private long proofNanos;
   private int probeCount;
+  private int maxProbeCount = Integer.MAX_VALUE;
   private long probeRoundTripMillis;
 
   private boolean hasContinuousProofs;
@@ -40,6 +43,7 @@ class GroupWriterTest extends MockGroup implements ClientConnection {
 
   private final List<WriteRequest.Origin> origins = new ArrayList<>();
   private MutationStatus rejection = MutationStatus.STALE_STAMP;
+  private int wrongRangeRequestNumber;
   private int staleCount;
   private WriteRequest lastRequest;
 
@@ -190,6 +194,27 @@ class GroupWriterTest extends MockGroup implements ClientConnection {
     assertThat(probeCount).isLessThanOrEqualTo(5);
   }
 
+  /** The mock group is both the source and the destination of the move. */
+  @Test
+  @ExpectedFailure("The probes of a write are paced for each group, but limited for its request")
+  void needsAtMostFiveProbesForAContendedWriteWhoseRangeMoves() {
+    commitAroundProof();
+    maxProbeCount = 5;
+    leaderLatencyMillis = 10;
+    staleCount = 30;
+    wrongRangeRequestNumber = 15;
+
+    CompletableFuture<MutationResult> result =
+        new RoutedWrites(
+                calls, new SplittableRandom(1), (_, _, _, _) -> {}, new SimpleMeterRegistry())
+            .writeMutation(
+                new Mutation.DeleteObject(ObjectKey.of(1, "key"), Condition.NONE),
+                new WriteSource(directory.getClocks(), this, null));
+    scheduler.advanceClock(10_000);
+
+    assertThat(result).isCompletedWithValue(MutationResult.OK);
+  }
+
   private void commitAroundProof() {
     directory.observeCommit(1, OPEN_VERSION + 1);
     scheduler.advanceClock(1_000);
@@ -213,7 +238,9 @@ class GroupWriterTest extends MockGroup implements ClientConnection {
 
   @Override
   public CompletableFuture<Boolean> probeClient() {
-    probeCount++;
+    if (++probeCount > maxProbeCount) {
+      return CompletableFuture.completedFuture(false);
+    }
     if (connected) {
       proofNanos = scheduler.getNanos() + 1; // The virtual clock stands still during a task.
     }
@@ -238,7 +265,10 @@ class GroupWriterTest extends MockGroup implements ClientConnection {
         request instanceof MetadataRpc.WriteCall call ? call.request() : (WriteRequest) request;
     origins.add(lastRequest.origins().getFirst());
     connected &= !disconnectsAtRequest;
-    MutationStatus status = staleCount-- > 0 ? rejection : MutationStatus.OK;
+    MutationStatus status =
+        requestCount == wrongRangeRequestNumber
+            ? MutationStatus.WRONG_RANGE
+            : staleCount-- > 0 ? rejection : MutationStatus.OK;
     scheduler.schedule(
         leaderLatencyMillis,
         () ->

@@ -20,6 +20,7 @@ import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.WireVersions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -39,6 +40,7 @@ public final class GroupLeader {
   private final WriteQueue queue = new WriteQueue();
   private final EpochSupervisor epochs;
   private final RangeMover mover;
+  private final List<CompletableFuture<?>> pendingMoves = new ArrayList<>();
   private final ReplicaReconciler replicas;
   private final LoadMeter load;
   private final RangeBalancer balancer;
@@ -90,6 +92,8 @@ public final class GroupLeader {
       WriteQueue.failWrites(
           queue.takeBatch(), "The leader of groupId=" + term.getGroupId() + " stepped down");
     }
+    List.copyOf(pendingMoves)
+        .forEach(move -> move.completeExceptionally(term.createEndedException()));
   }
 
   /** Callable from any thread. */
@@ -149,11 +153,11 @@ public final class GroupLeader {
   }
 
   public CompletableFuture<Empty> moveRange(KeyRange range, int destinationGroupId) {
-    return mover.moveRange(range, destinationGroupId);
+    return failAtStop(mover.moveRange(range, destinationGroupId));
   }
 
   public CompletableFuture<MoveRpc.BalanceResponse> runPlannedMove(PlannedMove move) {
-    return balancer.runMove(move);
+    return failAtStop(balancer.runMove(move));
   }
 
   public CompletableFuture<Empty> prepareAdoption(MoveState.MoveId id) {
@@ -210,6 +214,13 @@ public final class GroupLeader {
             || clockMillis - term.getState().clockMillis() > TICK_PERIOD_MILLIS * 3 / 2
         ? term.propose(new GroupCommand.Tick(clockMillis, dateLimitMillis))
         : completedFuture(Empty.INSTANCE);
+  }
+
+  /** A move that waits for an epoch change or a timer would never complete after this term. */
+  private <T> CompletableFuture<T> failAtStop(CompletableFuture<T> move) {
+    CompletableFuture<T> result = move.copy();
+    pendingMoves.add(result);
+    return result.whenComplete((_, _) -> pendingMoves.remove(result));
   }
 
   private void stopPipeline() {
