@@ -49,7 +49,7 @@ Without a majority, `status` reports the nodes, and [an operator decides](../doc
 
 Each replica reads its rows once in 6 hours, and a minute after its start, at up to 7 MiB/s. That needs wire version 3 and all voters.
 
-A diverged leader answers wrongly until the pass has ended. What it has passed on meanwhile is not found: a range that it has moved, the result of a copy or a condition, or a cluster state that a coordinator has published.
+A diverged leader answers wrongly until the pass has ended. What it has passed on meanwhile is not found: the result of a copy or a condition, or a cluster state that a coordinator has published.
 Copies that an earlier release made count as independent.
 
-The move is open, as the expected failure of `DivergedLeaderTest`. No fix was implemented. A comparison of the range before each handoff would delay the split of a hot range by minutes, and stop all moves while one voter is down.
+A [move verifies its rows](move-from-diverged-leader.md) by itself, and [a copy starts a pass at once](unverified-copy-window.md).
