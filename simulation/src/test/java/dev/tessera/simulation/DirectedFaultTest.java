@@ -2,16 +2,21 @@ package dev.tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.gateway.metadata.ClientConnection;
 import dev.tessera.gateway.metadata.Requester;
+import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.metadata.PeerCatchUp;
 import dev.tessera.metadata.leader.MoveRpc;
 import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.QueryEvaluator;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.object.UploadRecord;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcMethod;
@@ -176,6 +181,33 @@ class DirectedFaultTest {
     moveRange(group.getRecord().ranges().getFirst().range(), destination);
 
     assertThat(changes).hasExactlyElementsOfTypes(RangeChange.Keep.class, RangeChange.Adopt.class);
+  }
+
+  /** A preferred replica that keeps failing ends each term of another after 40 s. */
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void expiresAnUploadAlthoughHandoversKeepEndingTheTerm(long seed) {
+    startCluster(seed);
+    ObjectKey key = KeySpace.KEYS.getFirst();
+    SimulatedGroup owner = cluster.getGroup(cluster.findOwnerId(key));
+    Mutation creation =
+        new Mutation.CreateUpload(
+            key,
+            new UploadRecord(
+                "upload", WriteChecker.EXPIRED_UPLOAD_MILLIS, List.of(), List.of(), null, null));
+    cluster
+        .getGateways()
+        .getFirst()
+        .sendRequest(client ->
+            client.writeMutation(
+                creation,
+                new WriteSource(client.createDeadline(), ClientConnection.ALWAYS_OPEN, null)));
+    runUntil(() -> !QueryEvaluator.listUploads(owner.getStore(), KeyRange.ALL, "", 1).isEmpty());
+
+    owner.getLeader().transferLeadership(owner.getLeader().getSelf());
+    simulator.runFor(40_000);
+
+    assertThat(QueryEvaluator.listUploads(owner.getStore(), KeyRange.ALL, "", 1)).isEmpty();
   }
 
   /** The planner moves no range of either group until it has a response. */

@@ -36,6 +36,9 @@ public final class GroupLeader {
   private static final long UPLOAD_EXPIRY_PERIOD_MILLIS =
       Math.min(60_000, ExpiryRules.DAY_MILLIS / 24);
 
+  /** Below the longest delay of {@link HandoverBackoff}, after which every term may end. */
+  private static final long FIRST_EXPIRY_DELAY_MILLIS = 30_000;
+
   private final LeaderTerm term;
   private final WriteQueue queue = new WriteQueue();
   private final EpochSupervisor epochs;
@@ -70,11 +73,16 @@ public final class GroupLeader {
         MAINTENANCE_PERIOD_MILLIS, "The cache invalidation", epochs::invalidateOutvotedEntries);
     new GarbageDrain(term).start();
     term.repeatTask(
+        Math.min(FIRST_EXPIRY_DELAY_MILLIS, UPLOAD_EXPIRY_PERIOD_MILLIS),
         UPLOAD_EXPIRY_PERIOD_MILLIS,
         "The upload expiry",
         new UploadExpiry(term, this::writeMutations)::expireUploads);
     new VersionExpiry(term, this::writeMutations).start();
-    term.repeatTask(CallExpiry.PERIOD_MILLIS, "The call expiry", new CallExpiry(term)::expireCalls);
+    term.repeatTask(
+        FIRST_EXPIRY_DELAY_MILLIS,
+        CallExpiry.PERIOD_MILLIS,
+        "The call expiry",
+        new CallExpiry(term)::expireCalls);
     term.repeatTask(LOAD_WINDOW_MILLIS, "The move planning", balancer::planMoves);
     term.repeatTask(
         LOAD_WINDOW_MILLIS,
@@ -219,8 +227,9 @@ public final class GroupLeader {
   /** A move that waits for an epoch change or a timer would never complete after this term. */
   private <T> CompletableFuture<T> failAtStop(CompletableFuture<T> move) {
     CompletableFuture<T> result = move.copy();
+    pendingMoves.removeIf(CompletableFuture::isDone);
     pendingMoves.add(result);
-    return result.whenComplete((_, _) -> pendingMoves.remove(result));
+    return result;
   }
 
   private void stopPipeline() {

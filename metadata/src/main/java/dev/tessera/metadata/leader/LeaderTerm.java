@@ -186,8 +186,14 @@ public final class LeaderTerm {
    * Runs {@code task} for the rest of the term, {@code delayMillis} after each run has finished.
    */
   void repeatTask(long delayMillis, String name, Supplier<CompletableFuture<?>> task) {
+    repeatTask(delayMillis, delayMillis, name, task);
+  }
+
+  /** Like the other {@code repeatTask}, with the first run after {@code firstDelayMillis}. */
+  void repeatTask(
+      long firstDelayMillis, long delayMillis, String name, Supplier<CompletableFuture<?>> task) {
     schedule(
-        delayMillis,
+        firstDelayMillis,
         () ->
             Futures.onComplete(
                 task.get().thenApply(_ -> Empty.INSTANCE),
