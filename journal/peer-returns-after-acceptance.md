@@ -54,7 +54,8 @@ the conflict, and the epochs are not skipped.
 `LastContactTest.peerThatReturnsAfterAnOldCopyWasAcceptedRejoinsEmpty` and `peerThatWasCutOffDuringAnAcceptanceRetiresWhileTheAcceptedNodeIsDown`. `operatorEndsTheWaitOfACurrentDisk` shows that the peer of a current disk keeps its ID. On real processes, none of the 30 writes is lost, in both forms of the fault.
 
 `keepsAnAcceptedCopyFromThePeersLastGeneration`, `peerWithLaterAbandonedTermsWinsNoElection`, `keepsTwoPeersThatWereDownWhenAnOldCopyWasAccepted` and `keepsACopyThatWasAcceptedWithTwoPeersDownOnceTheLaggingOneHasReturned`
-cover the logs, and `RestartedLeaderTest.skipsEpochsAndInvalidatesEntriesOnceAfterAnAcceptedDisk` the epoch. On real processes, two returning peers made all 30 objects unreadable before, and none now.
+cover the logs, and `RestartedLeaderTest.skipsEpochsAndInvalidatesEntriesOnceAfterAnAcceptedDisk` the epoch. On real processes, each of three cases left all 30 checked objects wrong or unreadable before, and none now: two returning peers, and a paused peer
+with a copy from its last second or with two awaited peers.
 The simulation has no rolled-back disks, so it has no mutant for these rules.
 
 ## Cost
