@@ -27,7 +27,11 @@ final class RawConnection implements AutoCloseable {
   }
 
   RawConnection(InetSocketAddress address) throws IOException {
-    socket = new Socket(address.getAddress(), address.getPort());
+    this(new Socket(address.getAddress(), address.getPort()));
+  }
+
+  RawConnection(Socket socket) throws IOException {
+    this.socket = socket;
     socket.setSoTimeout(30_000);
     input = new BufferedInputStream(socket.getInputStream());
   }

@@ -1,10 +1,12 @@
 package dev.tessera.gateway;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -12,10 +14,13 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TlsTest extends GatewayFixture {
   @TempDir Path directory;
@@ -46,6 +51,52 @@ class TlsTest extends GatewayFixture {
     await().until(() -> getServerName().equals("CN=second"));
   }
 
+  /** A gateway stops reading behind a pipelined request, so the alert then stays in the socket. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void dropsAStaleWriteAfterACloseNotificationWithoutAFin(
+      boolean sendsNotification, boolean pipelinesRequest) throws Exception {
+    CompletableFuture<Void> clientFinished = new CompletableFuture<>();
+    CompletableFuture<Void> requestReceived = new CompletableFuture<>();
+    metadata.allowsFailedProbes = true;
+    metadata.duringNextDeletion =
+        () -> {
+          requestReceived.complete(null);
+          clientFinished.join();
+        };
+    String requests =
+        sign("DELETE", "/photos/key", "") + (pipelinesRequest ? sign("GET", "/photos", "") : "");
+    try (Socket socket = new Socket(address.getAddress(), address.getPort());
+        Socket tls =
+            createClientContext()
+                .getSocketFactory()
+                .createSocket(socket, "127.0.0.1", address.getPort(), /* autoClose= */ false)) {
+      socket.setTcpNoDelay(true);
+      RawConnection connection = new RawConnection(tls);
+      assertThat(connection.send(sign("PUT", "/photos/key", "content")).receive().getOutcome())
+          .isEqualTo("200");
+      connection.send(requests);
+      requestReceived.get(30, SECONDS);
+      if (sendsNotification) {
+        tls.shutdownOutput();
+      }
+      clientFinished.complete(null);
+
+      // The gateway responds, or closes a connection whose notification it has read.
+      tls.getInputStream().readNBytes("HTTP/1.1 204".length());
+      await()
+          .during(Duration.ofMillis(500))
+          .atMost(Duration.ofSeconds(30))
+          .untilAsserted(() -> assertThat(metadata.objects).hasSize(sendsNotification ? 1 : 0));
+    }
+  }
+
+  private SSLContext createClientContext() throws Exception {
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, new TrustManager[] {authority.toTrustManager()}, null);
+    return context;
+  }
+
   private X509Bundle issueCertificate(String name) throws Exception {
     return new CertificateBuilder()
         .subject("CN=" + name)
@@ -54,9 +105,7 @@ class TlsTest extends GatewayFixture {
   }
 
   private String getServerName() throws Exception {
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(null, new TrustManager[] {authority.toTrustManager()}, null);
-    try (HttpClient client = HttpClient.newBuilder().sslContext(context).build()) {
+    try (HttpClient client = HttpClient.newBuilder().sslContext(createClientContext()).build()) {
       var response =
           client.send(
               HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + address.getPort() + "/"))

@@ -14,6 +14,7 @@ import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,7 @@ final class ClientProbe {
   private static final int UNACKED_OFFSET = 24;
   private static final int LAST_DATA_SENT_OFFSET = 44;
   private static final int TOTAL_RETRANS_OFFSET = 100;
+  private static final int BYTES_RECEIVED_OFFSET = 128;
   private static final int NOTSENT_BYTES_OFFSET = 144;
   private static final int MIN_RTT_OFFSET = 148;
   private static final RawUnixChannelOption TCP_INFO =
@@ -52,6 +54,7 @@ final class ClientProbe {
   private static final CompletableFuture<Boolean> FAILED_PROBE = completedFuture(false);
 
   private final Channel channel;
+  private final @Nullable TlsInput tlsInput;
   private long proofNanos;
   private long lastSendNanos;
   private int sentPrefixLength;
@@ -60,9 +63,14 @@ final class ClientProbe {
   private CompletableFuture<Boolean> lastProbe = FAILED_PROBE;
   private @Nullable ResetOnClose resetOnClose;
 
-  /** Nothing has been sent on {@code channel}. */
+  /** Nothing has been sent or read on {@code channel}, whose pipeline has any TLS handler. */
   ClientProbe(Channel channel) {
     this.channel = channel;
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    tlsInput = tls == null ? null : new TlsInput(tls);
+    if (tlsInput != null) {
+      channel.pipeline().addFirst(tlsInput);
+    }
     proofNanos = findHandshakeNanos();
     lastSendNanos = proofNanos;
   }
@@ -100,7 +108,7 @@ final class ClientProbe {
 
   /** See {@link Exchange#pollProofNanos}. */
   long pollProofNanos() {
-    if (!channel.isActive()) {
+    if (!channel.isActive() || (tlsInput != null && tlsInput.isClosed())) {
       return Exchange.DISCONNECTED;
     }
     // The kernel knows of a FIN or a reset behind any unread bytes.
@@ -109,7 +117,9 @@ final class ClientProbe {
       return Exchange.DISCONNECTED;
     }
     if (info == null
-        || (info.getInt(UNACKED_OFFSET) == 0 && info.getInt(NOTSENT_BYTES_OFFSET) == 0)) {
+        || (info.getInt(UNACKED_OFFSET) == 0
+            && info.getInt(NOTSENT_BYTES_OFFSET) == 0
+            && (tlsInput == null || tlsInput.hasProcessed(info.getLong(BYTES_RECEIVED_OFFSET))))) {
       proofNanos = lastSendNanos;
     }
     return proofNanos;
