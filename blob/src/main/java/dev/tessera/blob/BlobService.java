@@ -230,6 +230,7 @@ public final class BlobService implements AutoCloseable {
   /** Stops the service. Close the RPC server first. */
   @Override
   public void close() {
+    store.getIndex().stopWaitingForSpace();
     workers.close();
     store.close();
     cache.close();

@@ -409,6 +409,11 @@ public final class BlobIndex implements AutoCloseable {
     database.checkIntact();
   }
 
+  /** Makes updates fail, instead of waiting, while the disk is full. Call it before a shutdown. */
+  public void stopWaitingForSpace() {
+    database.stopWaitingForSpace();
+  }
+
   @Override
   public void close() {
     try (database) {

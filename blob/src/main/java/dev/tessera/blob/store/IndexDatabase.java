@@ -1,5 +1,7 @@
 package dev.tessera.blob.store;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.tessera.cache.RingCache;
 import dev.tessera.disk.DurableFiles;
 import dev.tessera.disk.store.CommonOptions;
@@ -17,6 +19,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.LRUCache;
@@ -44,6 +47,7 @@ final class IndexDatabase implements AutoCloseable {
   private static final long BLOCK_CACHE_BYTES = 64 << 20;
 
   private static final int ROW_CACHE_BYTES_PER_SLOT = 128;
+  private static final long SPACE_POLL_MILLIS = 200;
 
   // RocksDB's log format. A record's header has a checksum, a length of two bytes and a type.
   private static final int LOG_BLOCK_BYTES = 32 << 10;
@@ -52,6 +56,7 @@ final class IndexDatabase implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(IndexDatabase.class);
 
   private final Arena arena = Arena.ofShared();
+  private final Object writeLock = new Object();
 
   /** The batch rows that were written last. A removed row has no bytes. */
   private final RingCache batchRows;
@@ -65,6 +70,7 @@ final class IndexDatabase implements AutoCloseable {
   private final Path damageMarker;
   private volatile @Nullable IOException damage;
   private volatile long syncedSequence;
+  private volatile boolean waitsForSpace = true;
 
   IndexDatabase(Path directory, long rowCacheBytes) {
     batchRows = new RingCache(rowCacheBytes, ROW_CACHE_BYTES_PER_SLOT, arena);
@@ -178,19 +184,18 @@ final class IndexDatabase implements AutoCloseable {
   /** A new value for a key; null deletes it. */
   record Change(byte[] key, byte @Nullable [] value) {}
 
-  /** Writes of one batch row must not overlap. */
+  /**
+   * Writes of one batch row must not overlap. On a full disk a write waits like on a hung one,
+   * until RocksDB has found room and replaced its log.
+   */
   void write(List<Change> changes) {
-    try (WriteBatch batch = new WriteBatch()) {
-      for (Change change : changes) {
-        if (change.value() == null) {
-          batch.delete(change.key());
-        } else {
-          batch.put(change.key(), change.value());
+    synchronized (writeLock) {
+      for (int attempt = 1; !tryWrite(changes); attempt++) {
+        if (attempt == 1) {
+          LOG.warn("The blob index in directory={} waits for free space", directory);
         }
+        LockSupport.parkNanos(MILLISECONDS.toNanos(SPACE_POLL_MILLIS));
       }
-      writes.writeBatch(database, writeOptions, batch);
-    } catch (RocksDBException failure) {
-      throw wrapFailure(failure);
     }
     for (Change change : changes) {
       if (change.key()[0] == IndexKeys.BATCH) {
@@ -201,9 +206,37 @@ final class IndexDatabase implements AutoCloseable {
     }
   }
 
+  void stopWaitingForSpace() {
+    waitsForSpace = false;
+  }
+
+  private boolean tryWrite(List<Change> changes) {
+    try (WriteBatch batch = new WriteBatch()) {
+      for (Change change : changes) {
+        if (change.value() == null) {
+          batch.delete(change.key());
+        } else {
+          batch.put(change.key(), change.value());
+        }
+      }
+      writes.writeBatch(database, writeOptions, batch);
+      return true;
+    } catch (RocksDBException failure) {
+      Status status = failure.getStatus();
+      if (waitsForSpace && status != null && status.getSubCode() == Status.SubCode.NoSpace) {
+        return false;
+      }
+      throw wrapFailure(failure);
+    }
+  }
+
   void sync() {
     try {
-      long sequence = database.getLatestSequenceNumber();
+      long sequence;
+      // RocksDB never recovers from a sync of the log in which a write has failed.
+      synchronized (writeLock) {
+        sequence = database.getLatestSequenceNumber();
+      }
       database.syncWal();
       syncedSequence = sequence;
     } catch (RocksDBException failure) {
