@@ -6,6 +6,7 @@ import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.node.Workers;
 import dev.tessera.blob.orphan.DanglingReferenceChecker;
+import dev.tessera.blob.orphan.FenceReader;
 import dev.tessera.blob.orphan.LocalSweeper;
 import dev.tessera.blob.orphan.OrphanCollector;
 import dev.tessera.blob.orphan.OrphanRpc;
@@ -183,6 +184,8 @@ public final class BlobService implements AutoCloseable {
         0,
         REFERENCE_POLL_MILLIS,
         new DanglingReferenceChecker(peers, repair, store.getCorruptRecords())::checkReferences);
+    workers.startPeriodic(
+        "fences", 0, GOSSIP_INTERVAL_MILLIS, new FenceReader(peers, generation)::readFences);
     workers.startPeriodic(
         "gossip", 0, GOSSIP_INTERVAL_MILLIS, () -> generation.gossipGeneration(peers));
   }

@@ -212,6 +212,16 @@ class BlobCollectionTest extends BlobClusterFixture {
   }
 
   @Test
+  void writesAboveAFenceThatEveryIndexHasForgotten() throws IOException {
+    // The first round waits for ever, so the collector raises the generation only once.
+    FakeGroup group = startClusterWithCollector(BlobCluster.NEVER_MILLIS);
+    group.minGeneration.set(1_000);
+
+    waitUntil(() -> group.commitBlobs(client.writeBlobs(10).keySet()));
+    assertThat(group.references).isNotEmpty().allMatch(blob -> blob.generation() >= 1_000);
+  }
+
+  @Test
   void keepsBlobsWhoseRowsOnlyTheLeaderHasLost() throws IOException {
     FakeGroup group = startClusterWithCollector(200, 3);
     var contents = group.uploadMix(20);

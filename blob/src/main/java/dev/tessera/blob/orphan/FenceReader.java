@@ -1,0 +1,54 @@
+package dev.tessera.blob.orphan;
+
+import dev.tessera.blob.node.Peers;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Raises the upload generation to the lowest one that the metadata groups accept. Without that, no
+ * blob could be committed after every blob index was rebuilt or restored.
+ */
+public final class FenceReader {
+  private static final Logger LOG = LoggerFactory.getLogger(FenceReader.class);
+
+  private final Peers peers;
+  private final UploadGeneration generation;
+
+  public FenceReader(Peers peers, UploadGeneration generation) {
+    this.peers = peers;
+    this.generation = generation;
+  }
+
+  /** Reads the fences of a random metadata node's groups. Blocks. */
+  public void readFences() throws InterruptedException {
+    List<NodeRef> nodes =
+        peers.getMap().groups().stream().flatMap(group -> group.replicas().stream()).toList();
+    if (nodes.isEmpty()) {
+      return;
+    }
+    NodeRef node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+    try {
+      for (GroupStatus status :
+          peers.callNode(node, MetadataRpc.DESCRIBE_GROUPS, Empty.INSTANCE).groups()) {
+        if (!status.record().ranges().isEmpty()) {
+          KeyRange range = KeyRange.ofKey(status.record().ranges().getFirst().range().start());
+          ScanRequest request =
+              new ScanRequest(status.groupId(), range, /* includeBlobs= */ false, 0);
+          generation.advanceTo(
+              peers.callNode(node, MetadataRpc.SCAN_RANGE, request).minGeneration());
+        }
+      }
+    } catch (RpcException failure) {
+      LOG.debug("Cannot read the fences of node={}: {}", node, failure.getMessage());
+    }
+  }
+}
