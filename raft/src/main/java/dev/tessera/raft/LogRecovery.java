@@ -38,7 +38,8 @@ public interface LogRecovery {
   /**
    * Makes {@code voters} the configuration without a commit, which loses every entry that none of
    * them has. It takes effect only while the log is intact and has no term above {@code lastTerm},
-   * so it can be repeated at any time. The former voters must never run again.
+   * so it can be repeated at any time. With a {@code lastTerm} of 0, the empty log of a voter that
+   * does not abstain counts as intact. The former voters must never run again.
    */
   void resetVoters(String groupName, List<NodeRef> voters, long lastTerm);
 

@@ -158,7 +158,7 @@ class RestartedLeaderTest {
   void recordsLostDatesFromTheEndOfTheSurvivingLog() {
     advanceDateLimit(1_000_000, 1_100_000);
 
-    assertThat(term.getWallClock().getDateLimitMillis()).isZero();
+    assertThat(new MajorityClock(term).getDateLimitMillis()).isZero();
 
     restartGroup();
 
