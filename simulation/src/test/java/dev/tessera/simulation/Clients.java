@@ -137,7 +137,8 @@ final class Clients {
         status,
         result -> {
           if (invocation != null && result == MutationStatus.OK) {
-            simulator.scheduleWithin(1, 2_000, () -> sendRetry(mutation, createRetry(callHash)));
+            simulator.scheduleWithin(
+                1, 2_000, () -> sendRetry(mutation, createRetry(mutation, callHash)));
           }
         },
         _ -> writes.recordFailure(mutation));
@@ -155,8 +156,15 @@ final class Clients {
                     client.createDeadline(), ClientConnection.ALWAYS_OPEN, invocation)));
   }
 
-  /** Every other retry is of an SDK that does not count its attempts. */
-  private static WriteRequest.Invocation createRetry(long callHash) {
+  /**
+   * Every other retry is of an SDK that does not count its attempts. Some deletions are of one that
+   * reuses its IDs.
+   */
+  private static WriteRequest.Invocation createRetry(Mutation mutation, long callHash) {
+    if (mutation instanceof Mutation.DeleteObject && callHash % 4 == 0) {
+      return new WriteRequest.Invocation(
+          callHash, 2, callHash, WriteRequest.Invocation.Kind.WRITE, false, null, 0, true);
+    }
     return callHash % 2 == 0
         ? createAttempt(callHash, 2)
         : new WriteRequest.Invocation(

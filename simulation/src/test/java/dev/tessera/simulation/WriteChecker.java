@@ -154,7 +154,9 @@ final class WriteChecker implements SimulatedGroup.Observer {
         simulator.countPathIf(status == MutationStatus.WRONG_RANGE, RarePath.WRITE_TO_MOVED_RANGE);
         simulator.countPathIf(status == MutationStatus.STALE_STAMP, RarePath.STALE_STAMP);
         simulator.countPathIf(status == MutationStatus.BATCH_FULL, RarePath.BATCH_FULL);
-        if (isRetry(request, index)) {
+        if (isRetry(request, index) && request.findOrigin(index).invocation().mayReuseId()) {
+          checkReusedId(group, diskFull, mutation, applied.results().get(index));
+        } else if (isRetry(request, index)) {
           checkRetry(group, mutation, status, applied.supersededIndexes().contains(index));
         } else if (status != MutationStatus.WRONG_RANGE
             && status != MutationStatus.BATCH_FULL
@@ -191,6 +193,21 @@ final class WriteChecker implements SimulatedGroup.Observer {
           Invariant.EXACTLY_ONCE,
           "The retry of " + mutation + " was evaluated, with status=" + status);
     }
+  }
+
+  /** The deletion may be a retry or a new call, so it can succeed only without an object. */
+  private void checkReusedId(
+      SimulatedGroup group, boolean diskFull, Mutation mutation, MutationResult result) {
+    if (result.status() != MutationStatus.OK) {
+      return;
+    }
+    if (model.getObject(mutation.key()) != null) {
+      simulator.reportViolation(
+          Invariant.EXACTLY_ONCE, "The retry of " + mutation + " succeeded after a later write");
+    }
+    // With suspended versioning, it replaces its own delete marker.
+    checkResult(group, diskFull, mutation, result);
+    recordValues(mutation);
   }
 
   private void checkOrigin(SimulatedGroup group, Mutation mutation) {
@@ -279,6 +296,14 @@ final class WriteChecker implements SimulatedGroup.Observer {
   }
 
   private void recordCommit(Mutation mutation, MutationStatus status) {
+    List<VersionHistory.Version> versions = recordValues(mutation);
+    Requests requests = getRequests(mutation);
+    simulator.countPathIf(
+        requests.failed && requests.sentCount == 1, RarePath.FAILED_WRITE_COMMITTED);
+    requests.commits.add(new Commit(simulator.nextSequence(), status, versions));
+  }
+
+  private List<VersionHistory.Version> recordValues(Mutation mutation) {
     ObjectKey key = mutation.key();
     List<VersionHistory.Version> versions = new ArrayList<>();
     versions.add(
@@ -298,10 +323,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
                       ? VersionHistory.ABSENT
                       : ReadChecker.describeParts(upload.parts().values())));
     }
-    Requests requests = getRequests(mutation);
-    simulator.countPathIf(
-        requests.failed && requests.sentCount == 1, RarePath.FAILED_WRITE_COMMITTED);
-    requests.commits.add(new Commit(simulator.nextSequence(), status, versions));
+    return versions;
   }
 
   private void checkReferencedBlobs() {

@@ -132,6 +132,7 @@ class MutantTest {
           new Mutant(Rule.PENDING_BATCH_FENCES, PAUSES, Invariant.ABANDONED_WRITE_ORDER),
           new Mutant(Rule.FINISHED_BATCH_FENCES, PAUSES, Invariant.ABANDONED_WRITE_ORDER),
           new Mutant(Rule.UNIQUE_ID_PROVES_RETRY, MOVES, EXACTLY_ONCE),
+          new Mutant(Rule.REUSED_ID_CHANGES_NOTHING, MOVES, EXACTLY_ONCE),
           new Mutant(Rule.CALLS_SAVED, MOVES, EXACTLY_ONCE),
           new Mutant(Rule.CALLS_MOVE_WITH_RANGE, MOVES, EXACTLY_ONCE),
           new Mutant(Rule.DIRTY_CALL_COPY, MOVES, EXACTLY_ONCE),

@@ -197,6 +197,7 @@ enum Rule {
       skipStatement("WriteFence", "firstVersions.raiseVersion(hash, write.firstVersion());")),
   UNIQUE_ID_PROVES_RETRY(
       new Patch("CallHistory", "return invocation.hasUniqueId()", "$0 && !$OFF")),
+  REUSED_ID_CHANGES_NOTHING(replaceValue("ReusedIdRules", "effect.get()", "MutationEffect.NONE")),
   CALLS_SAVED(skipStatement("StateTransition", "calls.saveTo(changes);")),
   CALLS_MOVE_WITH_RANGE(skipStatement("RangeRows", "page.addRows(RowKeys.getCallRows(range)")),
   DIRTY_CALL_COPY(skipStatement("StateTransition", "versionRows.addAll(calls.listChangedRows());")),
