@@ -100,6 +100,14 @@ final class RangeCopy {
     // This page and the later ones have the rows after afterRow.
     dirtyVersionRows.removeFrom(
         afterRow == null ? new byte[0] : Arrays.copyOf(afterRow, afterRow.length + 1));
+    if (dirtyVersionRows.size() > MAX_CHUNK_KEY_COUNT) {
+      // The rows of calls can take minutes to scan, while new calls add rows behind the scan.
+      Futures.onComplete(
+          copyDirtyRows(dirtyVersionRows.removeFirst(MAX_CHUNK_KEY_COUNT)),
+          _ -> copyVersionPage(afterRow, copied),
+          copied::completeExceptionally);
+      return;
+    }
     Futures.onComplete(
         reader
             .readPage(new RangeRead.VersionScan(move.range(), afterRow))

@@ -197,10 +197,13 @@ public final class TestGroup implements GroupStateMachine.Listener {
     return ((WriteResult.Applied) applyRequest(createRequest(mutations))).getStatuses();
   }
 
-  public void writeCalls(List<Mutation> mutations, List<WriteRequest.Origin> origins) {
+  public ApplyResult writeCalls(List<Mutation> mutations, List<WriteRequest.Origin> origins) {
     WriteRequest request = createRequest();
-    applyRequest(
-        new WriteRequest(groupId, request.id(), request.deadlineMillis(), mutations, origins));
+    return apply(
+        createBatch(
+            getState().version() + 1,
+            new int[0],
+            new WriteRequest(groupId, request.id(), request.deadlineMillis(), mutations, origins)));
   }
 
   public int countCallRows() {
