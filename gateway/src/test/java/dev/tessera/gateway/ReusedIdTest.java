@@ -51,6 +51,14 @@ class ReusedIdTest extends GatewayFixture {
   }
 
   @Test
+  @ExpectedFailure("The second call and its retries equal an attempt that libcurl has sent again")
+  void appliesEachCallOfForkedProcessesThatSignInOneSecond() throws IOException {
+    sendPut(1, "first");
+    put("key", "later");
+    assertThat(List.of(sendPut(1, "first"), sendPut(2, "first"))).contains("200");
+  }
+
+  @Test
   void doesNotDeleteALaterObject() throws IOException {
     String batch = "<Delete><Object><Key>key</Key></Object></Delete>";
     for (int requestCount = 1; requestCount <= 2; requestCount++) {

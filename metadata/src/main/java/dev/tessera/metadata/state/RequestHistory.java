@@ -37,7 +37,7 @@ public final class RequestHistory {
     static RequestResult of(WriteRequest.Id id, List<MutationResult> results, long deadlineMillis) {
       List<MutationStatus> statuses = new ArrayList<>(results.size());
       for (MutationResult result : results) {
-        if (result.version() != null) {
+        if (!result.equals(MutationResult.of(result.status()))) {
           return new RequestResult(id, List.of(), results, deadlineMillis);
         }
         statuses.add(result.status());

@@ -9,6 +9,7 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.ResponseDetails;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.protocol.metadata.WriteResult;
@@ -57,6 +58,32 @@ class CallHistoryTest {
         new Mutation.PutObject(createKey("key"), createObject("first"), new Condition(null, true));
     sendAttempt(group, put, 1);
     assertThat(sendAttempt(group, put, 2).getStatuses()).containsExactly(MutationStatus.OK);
+  }
+
+  @Test
+  void givesARepeatedRequestOfARetryTheResponseOfTheFirstAttempt() {
+    ResponseDetails expectedResponse = new ResponseDetails(0, null, "first");
+    group.applyRequest(createUploadAttempt("first", 1));
+    WriteRequest retry = createUploadAttempt("second", 2);
+    group.applyRequest(retry);
+    group.restart();
+
+    WriteResult.Applied repeated = (WriteResult.Applied) group.applyRequest(retry);
+
+    assertThat(repeated.results().getFirst().earlierResponse()).isEqualTo(expectedResponse);
+  }
+
+  private WriteRequest createUploadAttempt(String uploadId, int attemptNumber) {
+    WriteRequest request = group.createRequest(TestGroup.createUpload("key", uploadId));
+    ResponseDetails response = new ResponseDetails(0, null, uploadId);
+    Invocation invocation =
+        new Invocation(7, attemptNumber, 8, Invocation.Kind.WRITE, false, response, 0);
+    return new WriteRequest(
+        1,
+        request.id(),
+        request.deadlineMillis(),
+        request.mutations(),
+        List.of(new WriteRequest.Origin(0, invocation, 0)));
   }
 
   @Test
