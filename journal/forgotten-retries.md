@@ -9,6 +9,9 @@ The coordinators keep a name's former IDs as long. What [denied retries](denied-
 
 **Tests.** `CallHistoryTest`, and `BucketRegistryTest.keepsTheFormerIdsOfANameUntilTheyExpire`. The original case: 0 of 20.
 
-**Cost.** For 35 to 70 minutes after a bucket's name was reused, each SDK write to it takes one more commit for each former ID.
+**The first fix kept only a name's newest 8 former IDs** beyond 70 s, and only while at most 10,000 names had any. After 500 recreations and 150 s, a repeated DELETE removed a later object on real processes; it now gets 503.
+All IDs stay for 35 to 38 minutes. CreateBucket gets 503 while its name has 1,024, or the cluster 50,000. `BucketRegistryTest` and `LostResponseTest` show that.
 
-**What remains.** To bound that cost, only a name's newest 8 former IDs outlast 70 s, and only while at most 10,000 names have any; `BucketRegistryTest` has an expected failure. [Slow attempts](slow-attempts.md) were fixed later.
+**Cost.** For that time, each SDK write to a reused name checks each former ID. On a loaded machine, a DELETE took 33, 40 and 49 ms after 10, 100 and 500 recreations. A DeleteObjects of 1,000 keys took 0.6 s and 3 s, and then got 503.
+
+[Slow attempts](slow-attempts.md) were fixed later.

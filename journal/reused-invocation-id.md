@@ -16,22 +16,45 @@
 
 - A row keeps only the last content, so A, B, A applies. An overtaken attempt gets 503 instead of the stored result.
 - A new call that reuses a number removes the stored result, which its own retries would otherwise get.
-- A repetition that the gateway would reject with 404 or 409 first looks for its call. A group stores the failed condition of a PUT or completion, because the delayed original has no lower number (4 of 4 applied; now 0).
+- The errors of a repetition [are recorded](rejected-repetitions.md). A group stores the failed condition of a PUT or completion, because the delayed original has no lower number (4 of 4 applied; now 0).
 - A retried CreateMultipartUpload gets the first upload. A shed retry gets `ServiceUnavailable`, because `SlowDown` means that nothing was applied (16 of 48 such calls had applied; now none gets it).
 
 **Failed attempts.** The first fix recognized only the CRT and Ruby, by `User-Agent`, and missed every client that resends below its SDK. The second trusted any UUID, and so dropped the calls of forked pyarrow workers, without any fault.
 Taking every match for a retry would drop those for 35 minutes.
 
-**What no gateway can decide.** Client A's DELETE applies, B puts the key, and the same bytes arrive again, within the second of their signature:
+## The SDK for C++
+
+Client A's DELETE applies, B puts the key, and the same bytes arrive again, within the second of their signature:
 
 1. A's response was lost, and libcurl has sent the request again. It must not apply.
-2. A has exited, and a process that was forked from the same parent makes its own call. It must apply.
+2. A has exited, and a process that was forked from the same parent makes its own call. It must not succeed without an effect.
 
-For the SDK for C++ the request applies, as on f76dcc0, because the second history needs no fault. For all other random IDs it does not.
-Such a forked call is still dropped if its first attempt is lost before its group sees it (2 of 2 PUTs), because its retry equals a true one.
-Answering every matching retry of that SDK with 503 would be safe, and would fail each of its calls whose response was lost. That was not built.
+Likewise, `attempt=2` is A's retry, or that of a forked process whose first attempt was lost. The second fix applied the same bytes, and gave the retry the first result.
+So it undid B's write in the first history, and dropped the forked call.
 
-**Tests.** `LostResponseTest`, `CallHistoryTest` and the mutant `UNIQUE_ID_PROVES_RETRY`. On real processes: constant ID 0 of 15 dropped, the CRT 0 of 12 repeated, pyarrow 56 of 56 correct.
-`LostResponseTest` has expected failures for both histories, for that forked retry, for a shed repetition, and for a delayed request whose repetition got a 404.
+**Fix** (`ReusedIdRules`). Such a request applies only if its key is already as it would leave it, which is right for both histories. Otherwise it gets 503.
+Contents are compared, not writes, so forked workers that write one directory marker together all succeed. A row keeps the last 64 calls with an ID, because forked processes also overwrite one another.
 
-**Cost.** An SDK's write that ends in 404 or 409 takes one more commit, and a failed conditional PUT stores a row. A client without numbers that is no AWS SDK gets 503 for 35 minutes if it repeats a write under one ID. All of this needs wire version 3.
+| pyarrow, on real processes | Before | After |
+|---|--:|--:|
+| Lost response and a later write: that write is undone | 6 of 6 | 0 of 6; each call gets 503 |
+| Lost response alone: the call succeeds | 6 of 6 | 6 of 6 |
+| Lost first attempt of a forked process: 2xx without an effect | 4 of 4 | 0 of 4; each gets 503 |
+| No fault, 8 forked workers at once, with and without versioning: failures | 0 of 72 | 0 of 72 |
+| No fault, forks that delete a recreated key 1.1 s apart: failures | 0 of 8 | 0 of 8 |
+| The same without a delay | 0 of 8 | **4 of 8** |
+
+**The last row is the cost.** The retries after a 503 are again equal in both histories, since even the random generators are, so none may apply. Only a call that is signed in another second can.
+Two ways to serve both were not built. Delaying each write of that SDK for a second, or each overwrite of it, would put every call with that signature before the overwrite, but would slow all users of that SDK.
+That a connection went on to its next request proves no delivery behind a proxy.
+
+**What remains.**
+
+- With versioning, the same bytes add an equal version, because a refusal would fail workers that write one marker together. A retry gets 503.
+- Once a retry has had a result, first attempts with its ID get 503, and remove the earlier call's number so that their own retry can apply. A retry of that earlier call could then apply too. That takes two faults and three writers.
+- A constant lower-case UUID still counts as random. Under these rules for all IDs, every SDK's retry would get 503 after an overwrite, with a condition or with versioning.
+
+**Tests.** `LostResponseTest`, `ReusedIdTest`, `CallHistoryTest`, `BucketRegistryTest`, and the mutants `UNIQUE_ID_PROVES_RETRY` and `REUSED_ID_CHANGES_NOTHING`. On real processes: constant ID 0 of 15 dropped, the CRT 0 of 12 repeated.
+
+**Cost.** A failed conditional PUT stores a row. A client without numbers that is no AWS SDK gets 503 for 35 minutes if it repeats a write under one ID.
+Under an ID that is not random, a retry of a bucket's configuration gets 503. All of this needs wire version 3.
