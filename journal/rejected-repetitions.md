@@ -9,7 +9,7 @@ Or the original had applied, and the repetition got `SlowDown` or 507. At the co
 A redirect and a closed connection are not recorded, because their repetition must apply. The errors of a DeleteObjects have one record, at the bucket's empty key.
 A shed write of an SDK gets `ServiceUnavailable`; looking for its call would take the commit that shedding saves.
 
-**Tests.** `LostResponseTest` and `ConnectionLimitTest`. On real processes, a PUT or copy that was sent again after its 404 applied in 8 of 8 cases, and now in none.
+**Tests.** `LostResponseTest` and `ConnectionLimitTest`. On real processes, a PUT or copy that was sent again after its 404 applied in 8 of 8 cases, and now in none. The original cases of the 507 and of the connection limit get 503 `ServiceUnavailable`.
 
 **Cost.** Each rejected write of an SDK takes a commit and a row, and gets 503 without a quorum. Its 400, 403 and 409 count against [the limit of its access key](denied-retries.md).
 After any SDK write to a missing bucket, new buckets take one more check per write. SDKs no longer see `SlowDown` for writes, so their adaptive modes may not slow down; each 503 still has `x-amz-retry-after`.

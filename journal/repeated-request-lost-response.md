@@ -7,3 +7,4 @@
 **Fix.** `RequestHistory` keeps every result that is more than its status, whichever component differs.
 
 **Test.** `CallHistoryTest.givesARepeatedRequestOfARetryTheResponseOfTheFirstAttempt`.
+The original case: 0 of 1,863.
