@@ -41,7 +41,10 @@ final class FakeGroup {
   final Set<BlobRef> references = ConcurrentHashMap.newKeySet();
   final AtomicInteger minGeneration = new AtomicInteger();
   final AtomicInteger failedScanCount = new AtomicInteger();
+
+  /** Leaves out the call that precedes each read of the fence. */
   final AtomicInteger describeCount = new AtomicInteger();
+
   volatile boolean failing;
   volatile boolean caughtUp = true;
   volatile boolean followersCaughtUp = true;
@@ -108,7 +111,13 @@ final class FakeGroup {
           return completedFuture(Empty.INSTANCE);
         });
     server.register(
-        MetadataRpc.SCAN_RANGE, request -> completedFuture(scanPage(request.range(), isLeader)));
+        MetadataRpc.SCAN_RANGE,
+        request -> {
+          if (!request.includeBlobs()) {
+            describeCount.decrementAndGet();
+          }
+          return completedFuture(scanPage(request.range(), isLeader));
+        });
   }
 
   void publishRestart() {
