@@ -15,3 +15,8 @@ The first fingerprint included the time, in which [upgraded replicas can differ]
 **Tests.** `SelfCopyTest`, of which 8 of 10 cases failed with the old `Copies`, and the simulation's mutant `COPY_SOURCE_CONDITION`. The four scripts that showed the bug now undo no write.
 
 **Cost.** A component of `Condition` and the status `SOURCE_CHANGED`, in wire version 3. Until `upgrade finalize`, a self-copy gets 503, unless it restores a noncurrent version other than `null`.
+
+## A copy in parts
+
+A model that tested the clients showed that boto3's copy in parts replaces a write that was acknowledged before its completion (6 of 6). That is no lost write: the completion is a later request without a condition,
+like a PUT of bytes that the client has downloaded. Refusing it would fail clients that change part of a file by copying the rest, and no retry could succeed. The manual now names CopyObject, and `If-Match` for the completion.
