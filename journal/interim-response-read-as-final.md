@@ -10,11 +10,11 @@ The client took that for the response, and reused the connection. Its next PUT r
 **Rule.** Only a client that has shown a trait of LWP gets an interim response. Besides its agent name and `TE`, LWP sends `Connection: close`, or `Keep-Alive: 300` in the first request of a connection.
 A client that asks to close its connection has no next request to mislead.
 
-An application can suppress both with the socket option `PeerHTTPVersion`. So a request with LWP's order and any `User-Agent` gets no probe, but a 307.
+**What remains.** An application can suppress both with the socket option `PeerHTTPVersion`. If it also removes `TE` and changes the agent name, its request equals that of other clients.
+It gets a partial status line, and reports 200 if its gateway fails before the commit. No probe suits both kinds of client.
 
-**What remains.** If the application also removes `TE` and the agent name, its request equals that of the Netty client. It gets a partial status line, and reports 200 if its gateway fails before the commit.
-No probe suits both clients. Refusing would fail every minimal client's overwrite of a key that another connection wrote, and each of its slow uploads to a busy group, without any fault.
+**Failed attempt.** Such a request first got a 307 instead of a probe. A model that tested the fix showed that HTTP::Tiny and Go without compression have LWP's order, and do not follow it: 11 and 20 of 40 overwrites failed without a fault.
 
 **Tests.** `ClientProbeTest.sendsAnInterimResponseOnlyToLwp`, and an expected failure for the rest. On real processes, all 1,600 PUTs get 200 and exist, and LWP loses none of 3,240 uploads through gateway faults.
 
-**Cost.** A client that is not LWP, but has its header order and a `User-Agent`, gets 307 instead of a probe. None of the tested clients does.
+**Cost.** That one configuration of LWP is no longer protected.

@@ -79,7 +79,7 @@ public final class Exchange {
     return connection.getProbe().canSendProbe(selectProbeMethod());
   }
 
-  /** Returns whether no probe is safe for this client. */
+  /** Returns whether no probe is safe for this client, a browser that follows redirects. */
   public boolean needsRedirectForProof() {
     return selectProbeMethod() == ProbeMethod.NONE;
   }

@@ -31,15 +31,6 @@ final class LwpRequests {
     return headers.contains("keep-alive", "300", false) && hasLwpOrder(headers);
   }
 
-  /**
-   * Returns whether {@code headers} may be those of an LWP with {@code PeerHTTPVersion} 1.1, which
-   * sends no {@code Keep-Alive}. If it sends no agent name either, it equals the many clients that
-   * send only the required headers (see journal/interim-response-read-as-final.md).
-   */
-  static boolean mayBeFromLwp(HttpHeaders headers) {
-    return headers.contains(HttpHeaderNames.USER_AGENT) && hasLwpOrder(headers);
-  }
-
   private static boolean hasLwpOrder(HttpHeaders headers) {
     int previousRank = 0;
     for (Map.Entry<String, String> header : headers) {

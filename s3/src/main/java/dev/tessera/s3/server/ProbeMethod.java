@@ -27,14 +27,10 @@ enum ProbeMethod {
   private static final Pattern EXPLICIT_PORT = Pattern.compile(":(?!80$)[0-9]+$");
 
   static ProbeMethod selectMethod(HttpMethod method, HttpHeaders headers, boolean isLwpConnection) {
-    // LWP applies the fallback even after a reset.
+    // LWP applies the fallback even after a reset. Some other clients take an interim response as
+    // final, and the final one for that of their next request.
     if (isLwpConnection || LwpRequests.isFromLwp(headers)) {
       return INTERIM_RESPONSE;
-    }
-    // Some other clients take an interim response as final, and the final one for that of their
-    // next request.
-    if (LwpRequests.mayBeFromLwp(headers)) {
-      return NONE;
     }
     // A browser applies it after an orderly close, into which a TCP relay may turn the reset, and
     // also after an interim response. CORS rejects that result for a page of another origin, and an

@@ -208,7 +208,10 @@ class ClientProbeTest {
     assertThat(
             ProbeMethod.selectMethod(
                 HttpMethod.PUT,
-                new DefaultHttpHeaders().add("Host", "host").add("User-Agent", "uploader"),
+                new DefaultHttpHeaders()
+                    .add("Connection", "close")
+                    .add("Host", "host")
+                    .add("User-Agent", "uploader"),
                 false))
         .isNotEqualTo(STATUS_LINE_PREFIX);
   }
@@ -218,7 +221,7 @@ class ClientProbeTest {
     "Connection:close Host Content-Length, INTERIM_RESPONSE",
     "Connection:close Accept-Encoding Authorization Host User-Agent X-Amz-Date Content-Length, INTERIM_RESPONSE",
     "Keep-Alive:300 Connection Date Host If-Match Content-Type Amz-Sdk-Request Origin, INTERIM_RESPONSE",
-    "Authorization Host User-Agent X-Amz-Date Content-Length, NONE",
+    "Authorization Host User-Agent X-Amz-Date Content-Length, STATUS_LINE_PREFIX",
     "Host Content-Length, STATUS_LINE_PREFIX",
     "Host, STATUS_LINE_PREFIX",
     "host content-length, STATUS_LINE_PREFIX",
@@ -241,8 +244,8 @@ class ClientProbeTest {
 
   @Test
   @ExpectedFailure("Its request equals that of a client for which only a partial line works")
-  void sendsNoPartialStatusLineToLwpWithoutAnyOptionalHeader() {
-    assertThat(receiveRequest("Host Content-Length")).isNotEqualTo(STATUS_LINE_PREFIX);
+  void sendsNoPartialStatusLineToLwpWithoutAnyOfItsTraits() {
+    assertThat(receiveRequest("Host User-Agent Content-Length")).isNotEqualTo(STATUS_LINE_PREFIX);
   }
 
   /** Takes headers of the form {@code NAME} or {@code NAME:VALUE}, separated by spaces. */
