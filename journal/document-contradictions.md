@@ -32,6 +32,7 @@
 | Downloads never wait for memory | They do not wait, but a very large one can get `SlowDown` | Their blob references [could exhaust the heap](large-read-responses.md). |
 | `credentials rotate` needs only the last step on all nodes | Its last step also needs this release on all nodes | An older node [keeps connections of the old key](connections-after-rotation.md). |
 | The rclone commands copy every object | The check names the keys that rclone cannot copy | rclone [maps keys to paths](migration-recipe.md). |
+| A shed write gets `SlowDown` | An SDK's gets `ServiceUnavailable` | `SlowDown` promises that the write did not apply, but the request [may be a repetition](reused-invocation-id.md). |
 | A restarted node always starts after a power loss | It waits if it ran on alone while a peer is still down | Such a disk [equals an old copy](unobserved-old-disk.md). |
 
 Every other limit that admits a loss or a wrong answer is a row of the README's known issues.

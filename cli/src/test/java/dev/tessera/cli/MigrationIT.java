@@ -2,6 +2,7 @@ package dev.tessera.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.rpc.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -24,29 +26,33 @@ class MigrationIT {
   @TempDir Path directory;
   @AutoClose LocalCluster cluster;
   @AutoClose S3Client client;
+  private List<String> steps;
 
-  @Test
-  void copiesEveryObjectOrFailsItsCheck() throws IOException {
+  @BeforeEach
+  void startCluster() throws IOException {
     Programs.assumeWorking("rclone", "version");
     Programs.assumeWorking("aws", "--version");
     Programs.assumeWorking("jq", "--version");
     cluster = LocalCluster.start(directory.resolve("cluster"));
     client = cluster.createClient(0);
     client.createBucket(request -> request.bucket("source"));
-    List<String> keys = List.of("a.jpg", "cafe\u0301.jpg", "caf\u00e9.jpg", "trip", "trip/1.jpg");
-    keys.forEach(key -> putSource(key, "ana"));
     String manual = Files.readString(Path.of("../docs/operations.md"));
-    List<String> steps =
+    steps =
         SHELL_BLOCK
             .matcher(manual.substring(manual.indexOf("## Migrating from another store")))
             .results()
             .map(block -> block.group(1))
             .toList();
+  }
 
-    runStep(steps.getFirst() + "echo $start_date >start-date").requireSuccess();
+  @Test
+  void copiesEveryObjectOrFailsItsCheck() {
+    List<String> keys = List.of("a.jpg", "cafe\u0301.jpg", "caf\u00e9.jpg", "trip", "trip/1.jpg");
+    keys.forEach(key -> putSource(key, "ana"));
+
+    runStep(steps.getFirst()).requireSuccess();
     putSource("a.jpg", "bob");
-    String lastSteps =
-        "start_date=$(<start-date)\n" + String.join("", steps.subList(1, steps.size()));
+    String lastSteps = String.join("", steps.subList(1, steps.size()));
     runStep(lastSteps).requireSuccess();
 
     assertThat(client.listObjectsV2(request -> request.bucket("photos")).contents())
@@ -69,6 +75,30 @@ class MigrationIT {
     runStep(lastSteps).requireSuccess();
   }
 
+  @Test
+  void repeatedBackupCopiesMetadataThatChangedDaysAgo() {
+    putSource("a.jpg", "ana");
+    runStep(steps.getFirst() + steps.get(1)).requireSuccess();
+    putSource("a.jpg", "bob");
+
+    runStep((steps.getFirst() + steps.get(1)).replace("yesterday", "'6 days'")).requireSuccess();
+
+    assertThat(client.headObject(request -> request.bucket("photos").key("a.jpg")).metadata())
+        .containsEntry("owner", "bob");
+  }
+
+  @Test
+  @ExpectedFailure("rclone takes this name for the storage class")
+  void copiesMetadataWhoseNameRcloneReserves() {
+    client.putObject(
+        request -> request.bucket("source").key("a.jpg").metadata(Map.of("tier", "gold")),
+        RequestBody.fromString("content"));
+    runStep(steps.getFirst());
+
+    assertThat(client.headObject(request -> request.bucket("photos").key("a.jpg")).metadata())
+        .containsEntry("tier", "gold");
+  }
+
   private void putCopy(String key, String content) {
     client.putObject(request -> request.bucket("photos").key(key), RequestBody.fromString(content));
   }
@@ -84,21 +114,18 @@ class MigrationIT {
     String endpoint = environment.get("AWS_ENDPOINT_URL");
     String script =
         commands
-            .replace("old:photos", "tessera:source")
+            .replace("old:photos", "old:source")
             .replaceAll("--bucket photos(.*--profile old)", "--bucket source$1")
             .replaceAll("--profile \\w+ --endpoint-url \\S+", "--endpoint-url " + endpoint);
     ProcessBuilder builder =
         new ProcessBuilder("bash", "-ec", script).directory(directory.toFile());
     builder.environment().remove("AWS_CA_BUNDLE"); // With it, rclone 1.60 fails to start.
     builder.environment().putAll(environment);
-    builder
-        .environment()
-        .putAll(
-            Map.of(
-                "RCLONE_CONFIG_TESSERA_TYPE", "s3",
-                "RCLONE_CONFIG_TESSERA_PROVIDER", "Other",
-                "RCLONE_CONFIG_TESSERA_ENV_AUTH", "true",
-                "RCLONE_CONFIG_TESSERA_ENDPOINT", endpoint));
+    // Within one remote, rclone would copy on the server.
+    for (String prefix : List.of("RCLONE_CONFIG_OLD_", "RCLONE_CONFIG_TESSERA_")) {
+      Map.of("TYPE", "s3", "PROVIDER", "Other", "ENV_AUTH", "true", "ENDPOINT", endpoint)
+          .forEach((name, value) -> builder.environment().put(prefix + name, value));
+    }
     return Launcher.runProcess(builder);
   }
 }

@@ -1,0 +1,16 @@
+# The rclone recipe passed its checks with wrong user metadata
+
+**Found by** a model that tested the operator's tools, on dfb80b8e.
+
+**Symptom.** An object was uploaded again with the same bytes and other metadata. A backup that started two days later kept the old metadata. Entries with some names were lost in the first copy.
+
+**Cause.** `sync` skips such an object, and the second pass covered only the last day. rclone also keeps its own properties and the user's metadata under one set of names,
+so it drops `tier`, `content-type`, `cache-control` and `md5chksum`, and rewrites `mtime` and `btime`.
+
+**Fix.** The recipe keeps the date of its last complete pass in a file.
+
+**Open.** No option of rclone 1.60 that we know separates those names, and its listings show the same merged set. A comparison with the AWS CLI would start two programs for every object. It was not built.
+
+**Test.** `MigrationIT.repeatedBackupCopiesMetadataThatChangedDaysAgo`, and an expected failure for the names.
+
+**Cost.** A backup copies every object again that was written since the day before the previous one.
