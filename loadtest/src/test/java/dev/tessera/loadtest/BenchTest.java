@@ -28,6 +28,7 @@ import dev.tessera.loadtest.workload.FiniteSource;
 import dev.tessera.loadtest.workload.Mix;
 import dev.tessera.loadtest.workload.MixSource;
 import dev.tessera.loadtest.workload.Operation;
+import dev.tessera.loadtest.workload.PlainRequest;
 import dev.tessera.loadtest.workload.Request;
 import dev.tessera.loadtest.workload.SharedKey;
 import dev.tessera.loadtest.workload.Workload;
@@ -247,6 +248,30 @@ class BenchTest {
             new RetryPolicy(3, Duration.ofSeconds(30)),
             _ -> FiniteSource.of(request));
     Session session = createSession();
+
+    BenchReport report =
+        session.runSteps(
+            () -> session.runLoad(List.of(traffic), Duration.ZERO, CompletableFuture::new));
+
+    assertThat(report.error()).contains("could not check a response", "planted defect at ");
+  }
+
+  @Test
+  void reportsAFailedCheckOfAnInterruptedRun() {
+    Session session = createSession();
+    Request request =
+        new PlainRequest(
+            HttpRequest.of("GET", "", "list-type=2"),
+            _ -> {
+              session.interrupt();
+              throw new NullPointerException("planted defect");
+            });
+    TrafficSpec traffic =
+        new TrafficSpec(
+            "main",
+            new Pace(1, 1, 0),
+            new RetryPolicy(1, Duration.ofSeconds(30)),
+            _ -> FiniteSource.of(request));
 
     BenchReport report =
         session.runSteps(

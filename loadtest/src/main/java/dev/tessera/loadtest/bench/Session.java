@@ -247,11 +247,11 @@ public final class Session {
   }
 
   private void checkOutcome(String name, PhaseReport report, boolean isSuccess) {
-    if (runner.isInterrupted()) {
-      throw new IncompleteRunException("interrupted during " + name);
-    }
     if (runner.getGeneratorFailure() != null) {
       throw new IncompleteRunException("during " + name + ", " + runner.getGeneratorFailure());
+    }
+    if (runner.isInterrupted()) {
+      throw new IncompleteRunException("interrupted during " + name);
     }
     if (!isSuccess) {
       throw new IncompleteRunException(
