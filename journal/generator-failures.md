@@ -19,3 +19,4 @@ JDK-8385993, "C2: Incorrect escape analysis in reduce allocation merges causes N
 
 It then occurred once in `ChaosIT`, with a trace: the argument of `Content.matches` was null. That is the result of Netty's `nioBuffer`, which is never null, so the compiler is the likely cause, and it could affect a node too.
 Every process now runs with `-XX:-ReduceAllocationMerges`. Nothing proves that this ends the exception, and its cost in speed was not measured.
+It has not recurred with that flag: not in 11.5 million requests of [the cold witness's measurement](cold-witness-early-end.md), nor in [the runs of 6b383552 with faults](outages-at-scale.md). It is therefore no longer a known issue.

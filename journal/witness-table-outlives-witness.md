@@ -20,7 +20,20 @@ They ran `bin/measure-cold-witness --objects 100000 --rate 3000 --threads 2 --ro
 | All witnesses killed | 15% | 24% |
 | They return | 66% | 61% |
 
-The second round started from a baseline of 1,400 to 2,300 reads/s in both builds, and shows no cost. Reads were uniform, so the cost with skewed reads is unknown, as is that at full size.
+The second round started from a baseline of 1,400 to 2,300 reads/s in both builds, and shows no cost.
+
+With 20 million keys on an idle machine of 32 cores, the target of 5% is missed. No run had a violation, and the longest outage was 235 ms.
+
+| Extra storage reads, worst second | One witness killed | All killed | They return |
+|---|--:|--:|--:|
+| f76dcc0, before the fix; three runs whose exact command is lost | 2.8 to 4.9% | 3.1 to 4.1% | |
+| 40796da1, alternating with those; two [ended early](cold-witness-early-end.md) | 11.0 to 13.7% | 5.2% | |
+| 40796da1, three rounds of a later run, without aging | 2.5 to 4.7% | 3.4 to 4.6% | 1.3 to 5.8% |
+| 6b383552, one round | 3.3% | 3.9% | 4.4% |
+| 6b383552, after `--aging-writes 4500000`, with skewed reads | 1.4% | 2.5% | 16.6% |
+
+The later runs did not reproduce the 11.0 to 13.7%. Trusting a renewal would meet the target and restore the bug, because only storage can confirm an entry below the new floor.
+`AgedCacheTest.keepsRenewedEntriesThatAreOlderThanTheNewTable` counts the storage reads, and is an expected failure.
 
 **What cannot be fixed.** While a wrong table with matching checksums serves, it validates stale entries until an audit samples one. Take two histories: nobody writes a key, or a DELETE commits and the table loses it.
 A gateway that has cached the key gets the same response in both, and must serve the entry in the first. Only storage or a second witness can tell them apart, so every read would have to ask one of those,

@@ -1,0 +1,50 @@
+# Outages over 5 s with 300 processes, under CPU starvation and under overload
+
+**Found by** a model that repeated the outages of [large-clusters.md](large-clusters.md), [zone-loss.md](zone-loss.md) and [admission.md](admission.md), whose fixes had not been rerun.
+Unless noted, the build is 6b383552, on one machine of 32 cores, and each fault ran once. **No run had a violation or a failed request, and no node was seen to exit.** Outages over 5 s remain, and none was fixed.
+
+## 300 processes
+
+`cluster start --groups 6` started 3 coordinators, 3 storage nodes, a witness and a gateway. Copies of their command lines added 21 metadata nodes, 219 blob nodes, 47 gateways and 5 witnesses in three zones,
+with only the C1 compiler in storage nodes and gateways. Four `bench` processes sent 2,400 requests/s in all to the gateways of two zones, with `--attempt-timeout 2s`. The rules of `bin/chaos-isolated` cut off each process
+of the third zone, which, unlike the earlier namespaces, also separates them from each other. The servers used 18 cores without a fault. A single node's fault hit the one that used the most CPU time.
+
+| Longest request, ms | Best client | Worst client |
+|---|--:|--:|
+| No fault | 23 | 34 |
+| A witness killed; paused | 51; 71 | 201; 196 |
+| All witnesses killed, and restarted after 5 s | 2,596 | **5,338** |
+| A metadata node killed; paused; wiped | 77; 32; 40 | 279; 208; 108 |
+| A zone cut off for 15 s | 3,719 | **15,389** |
+| It is reconnected, including the backlog | **5,632** | **20,705** |
+| 5,000 writes/s offered to a prefix of another bucket, of which 45% were sent | 545 | 1,643 |
+| A zone killed | 1,598 | 1,793 |
+
+All keys of the four clients were verified. The cause of the bold figures is not proved.
+
+**Runs without an outage figure** (dfb80b8e). At 8,000 requests/s this cluster served 5,400/s, and was 12 s behind before any fault. `chaos --rate 8000 -- --storage 240 --gateways 48 --witnesses 9 --groups 1` served
+about 2,300/s and never injected a fault; processes of the previous run may still have been running. In both, gateways [closed their connections](clock-gaps.md) after clock gaps, 70 and 4,581 times. 1,000 processes do not fit in 128 GiB.
+
+## CPU starvation
+
+`chaos`, with the nodes confined by `taskset` after 20 s of warm-up. The three clusters ran at once on separate cores, beside a preload on other cores.
+
+| Longest request, ms | No fault | Leader killed; paused; cut off | Witness killed; paused; all killed |
+|---|--:|--:|--:|
+| 21 processes on 3 cores, 300 requests/s | 539 | 1,630; 829; 411 | 1,120; 1,409; 1,356 |
+| 10 processes on 2 cores, closed loop of 512 connections | 617 | 1,832; 1,090; not run | 626; 851; 669 |
+| 3 storage nodes on 1 core, closed loop of 4,000 connections | | **6,067**; not run | not run |
+
+The first two passed P1 to P5. In the third, the election cost at most 3,785 ms. The longest write came over 30 s later, while the restarted node shared the saturated core. That node was not ready after 120 s, which ended the run as incomplete.
+With 1,000 requests/s and no warm-up before the confinement, the first cluster (dfb80b8e) was 14 s behind without a fault.
+
+## Faults while a prefix is shed
+
+```sh
+bin/chaos-isolated --rate 50000 --threads 6 --connections 2048 --objects 200000 --max-live-size 2GiB --warm-up 15s --no-history \
+  --fault-duration 3s --interval 2s --scenario viral --write-rate 60000 --scenario-connections 4096 \
+  --faults none,kill-witness,pause-witness,kill-all-witnesses,kill-leader,pause-leader,cut-off-zone,slow-leader-disk
+```
+
+The main mix got 49,989 requests/s, and its longest request took 839 ms. The prefix took 39,315 writes/s and answered 555,408 attempts with 503. Its backlog in the generator was 4.4 s before the first fault and grew to 35 s,
+so `chaos` reported P4 as failed. P1, P2, P3 and P5 passed.
