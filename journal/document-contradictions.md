@@ -1,4 +1,4 @@
-# The documents contradicted each other, or promised less than the brief
+# The documents contradicted each other, or promised less than the design
 
 **Found by** a model that listed the promises of f76dcc0. The rule: the stronger statement stands, unless it cannot be kept or only misdescribes the design.
 
@@ -7,7 +7,7 @@
 | Statements | Resolution |
 |---|---|
 | A late write never follows a later one; the limits had two exceptions | The [lost FIN](lost-fin-after-proof.md) and the [forgotten retry](forgotten-retries.md) are fixed. A [hidden disconnect](hidden-disconnects.md) has no fix, and is a known issue. |
-| A witness validates every read; a hedged read needs none | Description. The brief asks for the witness before a *cached* answer, and a hedge bypasses the cache. |
+| A witness validates every read; a hedged read needs none | Description. The design asks for the witness before a *cached* answer, and a hedge bypasses the cache. |
 | A read never waits for a pending write; it may wait as long as that write | Description. It waits only if the leader has failed and the write's outcome is unknown. Either answer could then break P2 or P3. |
 | An authorized request runs to its end; a write is checked again | The second holds, and is the stronger one for a revocation. |
 | An internal error ends the node; it fails only its request | Both hold: the second inside an S3 request, and the first outside. |

@@ -51,7 +51,7 @@ That a connection went on to its next request proves no delivery behind a proxy.
 **What remains.**
 
 - With versioning, the same bytes add an equal version, because a refusal would fail workers that write one marker together. A retry gets 503.
-- Once a retry has had a result, first attempts with its ID get 503, and remove the earlier call's number so that their own retry can apply. A retry of that earlier call could then apply too. That takes two faults and three writers.
+- Once a retry has had a result, first attempts with its ID get 503, and remove the earlier call's number so that their own retry can apply. A retry of that earlier call could then apply too. That takes two faults and three writers, and is an expected failure in `ReusedIdTest`.
 - A constant lower-case UUID still counts as random. Under these rules for all IDs, every SDK's retry would get 503 after an overwrite, with a condition or with versioning.
 
 **Tests.** `LostResponseTest`, `ReusedIdTest`, `CallHistoryTest`, `BucketRegistryTest`, and the mutants `UNIQUE_ID_PROVES_RETRY` and `REUSED_ID_CHANGES_NOTHING`. On real processes: constant ID 0 of 15 dropped, the CRT 0 of 12 repeated.

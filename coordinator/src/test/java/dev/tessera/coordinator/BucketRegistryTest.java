@@ -8,13 +8,18 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketCall;
 import dev.tessera.protocol.cluster.BucketRegistry;
+import dev.tessera.protocol.cluster.ClusterState;
+import dev.tessera.protocol.cluster.Command;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.FormerBucketId;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.StateChange;
+import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.protocol.object.Attribute;
 import dev.tessera.rpc.RpcException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -176,6 +181,25 @@ class BucketRegistryTest {
 
     network.runFor(33 * 60_000);
     assertThat(network.await(first.createBucket("photos", NO_DEADLINE))).isPresent();
+  }
+
+  @Test
+  void refusesToCreateABucketWhileTheClusterHasTooManyFormerIds() {
+    ClusterState state = network.await(cluster.admin.fetchState());
+    List<FormerBucketId> ids =
+        Collections.nCopies(BucketCommands.MAX_FORMER_ID_COUNT, new FormerBucketId(1, 1, 0));
+    ClusterState full =
+        state.apply(
+            new StateDelta(
+                state.clusterId(),
+                state.version(),
+                state.version() + 1,
+                List.of(new StateChange.PutFormerIds("albums", ids))));
+    Command.CreateBucket command = new Command.CreateBucket("photos", NO_DEADLINE);
+
+    assertThat(BucketCommands.createBucket(state, command, 2, 0)).isNotEqualTo(Edit.NONE);
+    assertThatThrownBy(() -> BucketCommands.createBucket(full, command, 2, 0))
+        .matches(failure -> RpcException.hasCode(failure, RpcException.Code.ABORTED));
   }
 
   @Test

@@ -321,8 +321,11 @@ class LostResponseTest extends GatewayFixture {
                 signFirstAttempt(
                     0, "PUT", "/photos/other", "", "x-amz-copy-source", "/photos/source")))
         .isEqualTo("404 NoSuchKey");
+    assertThat(getOutcome(sign("DELETE", "/albums/key", ""))).isEqualTo("404 NoSuchBucket");
+    assertThat(registry.missingBucketCommandCount).as("without an invocation ID").hasValue(0);
     assertThat(getOutcome(signFirstAttempt(0, "DELETE", "/albums/key", "")))
         .isEqualTo("404 NoSuchBucket");
+    assertThat(registry.missingBucketCommandCount).hasValue(1);
   }
 
   @Test

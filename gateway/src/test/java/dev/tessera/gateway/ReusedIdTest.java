@@ -113,6 +113,21 @@ class ReusedIdTest extends GatewayFixture {
   }
 
   @Test
+  @ExpectedFailure("The retry equals that of the overtaken call, which must apply")
+  void doesNotApplyARetryAfterAnEqualCallWasOvertaken() throws IOException {
+    sendPut(1, "first"); // The response is lost.
+    sendPut(1, "later"); // A second process, which loses a response too.
+    sendPut(2, "later");
+    advanceSigningTime();
+    sendPut(1, "first"); // A third process, which gets 503.
+    advanceSigningTime();
+
+    sendPut(2, "first");
+
+    assertThat(getText("key")).isEqualTo("later");
+  }
+
+  @Test
   void neitherGrantsNorDeniesAConditionTwice() throws IOException {
     assertThat(sendPut(1, "first", "If-None-Match", "*")).isEqualTo("200");
     assertThat(sendPut(1, "first", "If-None-Match", "*")).isEqualTo(UNKNOWN);

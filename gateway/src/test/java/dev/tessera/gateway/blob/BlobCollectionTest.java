@@ -83,7 +83,9 @@ class BlobCollectionTest extends BlobClusterFixture {
       }
       node.start();
     }
-    waitUntil(() -> caughtUpAtStart || group.describeCount.get() >= cluster.nodes.size());
+    if (!caughtUpAtStart) {
+      group.waitForDescribeCount(cluster.nodes.size());
+    }
     group.caughtUp = true;
 
     for (FaultyNode node : cluster.nodes) {

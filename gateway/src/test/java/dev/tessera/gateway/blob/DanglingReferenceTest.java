@@ -142,7 +142,7 @@ class DanglingReferenceTest extends BlobClusterFixture {
     }
     group.publishRestart();
     // Three nodes ask three replicas, so one of them has started a third attempt.
-    waitUntil(() -> group.describeCount.get() > 2 * 3 * 3);
+    group.waitForDescribeCount(2 * 3 * 3 + 1);
     assertThat(group.failedScanCount).hasValue(0);
 
     group.failing = false;

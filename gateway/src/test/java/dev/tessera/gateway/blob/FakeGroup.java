@@ -1,6 +1,7 @@
 package dev.tessera.gateway.blob;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.awaitility.Awaitility.await;
 
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
@@ -19,6 +20,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.netty.NettyRpcServer;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +45,7 @@ final class FakeGroup {
   final AtomicInteger failedScanCount = new AtomicInteger();
 
   /** Leaves out the call that precedes each read of the fence. */
-  final AtomicInteger describeCount = new AtomicInteger();
+  private final AtomicInteger describeCount = new AtomicInteger();
 
   volatile boolean failing;
   volatile boolean caughtUp = true;
@@ -118,6 +120,15 @@ final class FakeGroup {
           }
           return completedFuture(scanPage(request.range(), isLeader));
         });
+  }
+
+  /** A read of the fence raises describeCount until its scan arrives, so one sample is no proof. */
+  void waitForDescribeCount(int minCount) {
+    await()
+        .pollInterval(Duration.ofMillis(20))
+        .during(Duration.ofMillis(500))
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> describeCount.get() >= minCount);
   }
 
   void publishRestart() {
