@@ -1,7 +1,7 @@
 # Outages over 5 s with 300 processes, under CPU starvation and under overload
 
 **Found by** a model that repeated the outages of [large-clusters.md](large-clusters.md), [zone-loss.md](zone-loss.md) and [admission.md](admission.md), whose fixes had not been rerun.
-Unless noted, the build is 6b383552, on one machine of 32 cores, and each fault ran once. **No run had a violation or a failed request, and no node was seen to exit.** Outages over 5 s remain, and none was fixed.
+Unless noted, the build is 6b383552, on one machine of 32 cores, and each fault ran once. **No run had a violation or a failed request, and no node of a build after f76dcc0 was seen to exit.** Outages over 5 s remain, and none was fixed.
 
 ## 300 processes
 
@@ -21,6 +21,16 @@ of the third zone, which, unlike the earlier namespaces, also separates them fro
 | A zone killed | 1,598 | 1,793 |
 
 All keys of the four clients were verified. The cause of the bold figures is not proved.
+
+**The partition repeats, and is not a regression.** One more run of each build, with only that fault:
+
+| Build | Cut off, worst client | Reconnected | Cores of blob nodes: before; during the cut | Of gateways | Idle cores during the cut |
+|---|--:|--:|--:|--:|--:|
+| f76dcc0 | 16,639 ms | 31,264 ms | 5.3; 13 to 15 | 5.3; 10 to 12 | 1.2 |
+| c88f1030 | 15,414 ms | 24,286 ms | 6.3; 12 to 16 | 5.3; 9 to 10 | 1.2 |
+
+So the cut saturates the machine. No profile shows what that work is, nor whether the nodes inside or outside the zone do it. In the run of f76dcc0, a witness exited after the reconnection, and its log was not kept.
+That witness had the heap that `cluster start` chose for 6 groups.
 
 **Runs without an outage figure** (dfb80b8e). At 8,000 requests/s this cluster served 5,400/s, and was 12 s behind before any fault. `chaos --rate 8000 -- --storage 240 --gateways 48 --witnesses 9 --groups 1` served
 about 2,300/s and never injected a fault; processes of the previous run may still have been running. In both, gateways [closed their connections](clock-gaps.md) after clock gaps, 70 and 4,581 times. 1,000 processes do not fit in 128 GiB.
