@@ -221,7 +221,9 @@ class ClientProbeTest {
     "Connection:close Host Content-Length, INTERIM_RESPONSE",
     "Connection:close Accept-Encoding Authorization Host User-Agent X-Amz-Date Content-Length, INTERIM_RESPONSE",
     "Keep-Alive:300 Connection Date Host If-Match Content-Type Amz-Sdk-Request Origin, INTERIM_RESPONSE",
-    "Authorization Host User-Agent X-Amz-Date Content-Length, STATUS_LINE_PREFIX",
+    "Authorization Host User-Agent X-Amz-Date Content-Length, INTERIM_RESPONSE",
+    "Host Content-Length User-Agent, STATUS_LINE_PREFIX",
+    "Host Transfer-Encoding User-Agent, STATUS_LINE_PREFIX",
     "Host Content-Length, STATUS_LINE_PREFIX",
     "Host, STATUS_LINE_PREFIX",
     "host content-length, STATUS_LINE_PREFIX",
@@ -236,7 +238,7 @@ class ClientProbeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Host Content-Length", "Host User-Agent Content-Length"})
+  @ValueSource(strings = {"Host Content-Length", "Host User-Agent"})
   void recognizesLwpByTheFirstRequestOfItsConnection(String headers) {
     receiveRequest("Keep-Alive:300 Connection:Keep-Alive Host");
     assertThat(receiveRequest(headers)).isEqualTo(ProbeMethod.INTERIM_RESPONSE);
@@ -245,7 +247,7 @@ class ClientProbeTest {
   @Test
   @ExpectedFailure("Its request equals that of a client for which only a partial line works")
   void sendsNoPartialStatusLineToLwpWithoutAnyOfItsTraits() {
-    assertThat(receiveRequest("Host User-Agent Content-Length")).isNotEqualTo(STATUS_LINE_PREFIX);
+    assertThat(receiveRequest("Host User-Agent")).isNotEqualTo(STATUS_LINE_PREFIX);
   }
 
   /** Takes headers of the form {@code NAME} or {@code NAME:VALUE}, separated by spaces. */
