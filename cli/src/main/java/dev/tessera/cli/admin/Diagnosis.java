@@ -173,9 +173,11 @@ public record Diagnosis(Health health, List<String> advice) {
     return advice;
   }
 
+  /** Omits decommissioned nodes, which get no new work. */
   private static long countLive(ClusterStatus status, Role role) {
     return status.nodes().stream()
         .filter(node -> node.info().role() == role && node.health() == NodeHealth.LIVE)
+        .filter(node -> !node.info().draining())
         .count();
   }
 }

@@ -188,6 +188,17 @@ class DiagnosisTest {
   }
 
   @Test
+  void isDegradedIfTheOnlyWitnessIsDrained() {
+    NodeStatus drained =
+        new NodeStatus(WITNESS.info().withDraining(true), NodeHealth.LIVE, 0, 0, 0, 0, 0, 0, 0);
+
+    Diagnosis diagnosis = diagnoseCluster(true, 0, GATEWAY, drained);
+
+    assertThat(diagnosis.health()).isEqualTo(Diagnosis.Health.DEGRADED);
+    assertThat(diagnosis.advice().getFirst()).endsWith("Start a witness.");
+  }
+
+  @Test
   void isDegradedWithSkewedClock() {
     Diagnosis diagnosis =
         diagnoseCluster(
