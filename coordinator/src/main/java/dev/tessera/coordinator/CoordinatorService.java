@@ -1,7 +1,9 @@
 package dev.tessera.coordinator;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.disk.ResourceExhaustion;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.raft.RaftReplica;
 import dev.tessera.rpc.Futures;
@@ -10,6 +12,7 @@ import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -117,7 +120,18 @@ public final class CoordinatorService {
               _ -> reopenReplica(replica, log, initialVoters),
               _ -> reopenReplica(replica, log, initialVoters));
         },
-        CoordinatorService::haltNode);
+        failure -> handleOpenFailure(failure, initialVoters));
+  }
+
+  private void handleOpenFailure(Throwable failure, List<NodeRef> initialVoters) {
+    if (Futures.unwrap(failure) instanceof UncheckedIOException exception
+        && ResourceExhaustion.isCauseOf(requireNonNull(exception.getCause()))) {
+      LOG.warn(
+          "The coordinator waits to open its replica: {}", String.valueOf(exception.getCause()));
+      scheduler.schedule(REOPEN_DELAY_MILLIS, () -> openReplica(initialVoters));
+    } else {
+      haltNode(failure);
+    }
   }
 
   private void reopenReplica(

@@ -9,8 +9,12 @@ import dev.tessera.raft.StateMachine;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -31,6 +35,9 @@ final class SimulatedRaftGroup {
 
   /** Whether a paused replica counts as unreachable, so that a paused leader is replaced. */
   boolean detectsPauses;
+
+  /** The nodes whose disks have no space to open a replica. */
+  final Set<String> fullAddresses = new HashSet<>();
 
   SimulatedRaftGroup(SimulatedNetwork network) {
     this.network = network;
@@ -87,6 +94,9 @@ final class SimulatedRaftGroup {
       @Override
       public <R> RaftReplica<R> openReplica(
           String name, List<NodeRef> nodes, StateMachine<R> machine) {
+        if (fullAddresses.contains(self.address())) {
+          throw new UncheckedIOException(new IOException("No space left on device"));
+        }
         if (initialVoters == null) {
           initialVoters = nodes;
           voters.addAll(nodes);
