@@ -29,6 +29,10 @@ public final class DiskVerification {
 
   private final String ownAddress;
   private final Set<String> coordinatorAddresses;
+
+  /** The responding coordinators that are not in the configured list. */
+  private final Set<String> addedCoordinatorAddresses = ConcurrentHashMap.newKeySet();
+
   private final Set<String> acceptingAddresses = ConcurrentHashMap.newKeySet();
   private final Set<Integer> acceptingIntactIds = ConcurrentHashMap.newKeySet();
 
@@ -185,6 +189,24 @@ public final class DiskVerification {
     return isLastContact;
   }
 
+  boolean isCoordinator() {
+    return coordinatorAddresses.contains(ownAddress);
+  }
+
+  /** Returns whether an acceptance from {@code address} would count as that of a storage node. */
+  boolean needsRole(String address) {
+    return isCoordinator() && !verifiedForAllGroups && isStorageAddress(address);
+  }
+
+  /** Call it before {@link #recordAcceptance} of {@code address}. */
+  void recordAddedCoordinator(String address) {
+    addedCoordinatorAddresses.add(address);
+  }
+
+  private boolean isStorageAddress(String address) {
+    return !coordinatorAddresses.contains(address) && !addedCoordinatorAddresses.contains(address);
+  }
+
   /** Notes that one diskless observer has responded, and each other one responded or failed. */
   synchronized void recordDisklessObserversAsked() {
     disklessObserversAsked = true;
@@ -221,9 +243,9 @@ public final class DiskVerification {
   }
 
   private boolean hasObserverQuorum(Set<String> addresses) {
-    long coordinatorCount = addresses.stream().filter(coordinatorAddresses::contains).count();
-    return coordinatorAddresses.contains(ownAddress)
-        ? addresses.size() - coordinatorCount >= STORAGE_OBSERVER_QUORUM
-        : coordinatorCount > coordinatorAddresses.size() / 2;
+    return isCoordinator()
+        ? addresses.stream().filter(this::isStorageAddress).count() >= STORAGE_OBSERVER_QUORUM
+        : addresses.stream().filter(coordinatorAddresses::contains).count()
+            > coordinatorAddresses.size() / 2;
   }
 }

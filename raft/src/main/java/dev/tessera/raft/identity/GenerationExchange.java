@@ -3,8 +3,10 @@ package dev.tessera.raft.identity;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.raft.identity.HistoryExchange.History;
+import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
@@ -38,6 +40,11 @@ final class GenerationExchange {
   private static final RpcMethod<Report, Response> EXCHANGE =
       RpcMethod.of(10, "raft.exchangeGeneration", Report.class, Response.class);
 
+  record RoleResponse(boolean isCoordinator) {}
+
+  private static final RpcMethod<Empty, RoleResponse> READ_ROLE =
+      RpcMethod.of(13, "raft.readRole", Empty.class, RoleResponse.class);
+
   /** What other nodes say about this node's disk. The strongest result comes last. */
   enum ExchangeResult {
     NO_RESPONSE,
@@ -65,6 +72,9 @@ final class GenerationExchange {
     this.scheduler = scheduler;
     this.client = client;
     histories = new HistoryExchange(client);
+    // Registered first, because an unknown method counts as the response of a storage node.
+    server.register(
+        READ_ROLE, _ -> completedFuture(new RoleResponse(verification.isCoordinator())));
     registerHandler(server, ledger, ownReport);
   }
 
@@ -188,7 +198,28 @@ final class GenerationExchange {
   private CompletableFuture<History> readHistory(String address, Report report, Response response) {
     return report.progress().isRolledBackFrom(response.ofCaller())
         ? completedFuture(History.NONE)
-        : histories.readHistory(address, report.sender(), TIMEOUT_MILLIS);
+        : histories
+            .readHistory(address, report.sender(), TIMEOUT_MILLIS)
+            .thenCombine(readRole(address, response), (history, _) -> history);
+  }
+
+  /** An old disk and the configured list may both lack a coordinator, so the responder is asked. */
+  private CompletableFuture<Empty> readRole(String address, Response response) {
+    if (response.responder() == null || !verification.needsRole(address)) {
+      return completedFuture(Empty.INSTANCE);
+    }
+    return client
+        .call(address, READ_ROLE, Empty.INSTANCE, TIMEOUT_MILLIS)
+        .thenApply(role -> {
+          if (role.isCoordinator()) {
+            verification.recordAddedCoordinator(address);
+          }
+          return Empty.INSTANCE;
+        })
+        .exceptionallyCompose(failure ->
+            RpcException.hasCode(failure, RpcException.Code.UNAVAILABLE)
+                ? completedFuture(Empty.INSTANCE)
+                : CompletableFuture.failedFuture(failure));
   }
 
   private boolean detectFork(Report responder, History history) {

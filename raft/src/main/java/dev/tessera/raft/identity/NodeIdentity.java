@@ -230,7 +230,7 @@ public final class NodeIdentity implements AutoCloseable {
           addresses.addAll(peerAddresses.get());
           addresses.addAll(getVerification().getAwaitedAddresses());
           addresses.addAll(getVerification().filterAwaited(contacts));
-          if (coordinatorAddresses.contains(ownAddress) && !getVerification().isComplete()) {
+          if (getVerification().isCoordinator() && !getVerification().isComplete()) {
             // A coordinator knows a storage node only from its reports, which may start in this
             // run.
             addresses.addAll(getVerification().filterAwaited(listRememberedNodes().keySet()));

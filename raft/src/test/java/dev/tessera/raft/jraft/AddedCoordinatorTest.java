@@ -4,6 +4,7 @@ import static dev.tessera.raft.identity.StoredIdentities.hasLastContact;
 import static dev.tessera.raft.jraft.TestGroup.waitUntil;
 import static org.awaitility.Awaitility.await;
 
+import dev.tessera.raft.identity.DiskVerification;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,6 +51,31 @@ class AddedCoordinatorTest {
 
     registerCoordinator();
 
+    awaitVerification();
+  }
+
+  @Test
+  void otherAddedCoordinatorsDoNotConfirmItsDisk() throws IOException {
+    for (int count = 0; count < 2; count++) {
+      TestNode added = group.addNode();
+      added.stop();
+      added.coordinatorAddresses = List.of(coordinator.address, added.address);
+      added.startHost();
+      await()
+          .atMost(TestGroup.TIMEOUT)
+          .until(() -> hasLastContact(coordinator.directory, added.self.id()));
+    }
+
+    coordinator.stop();
+    coordinator.acceptsDisk = true;
+    coordinator.startHost();
+
+    DiskVerification verification = coordinator.identity.getVerification();
+    await()
+        .during(TestGroup.ELECTION_OBSERVATION)
+        .atMost(TestGroup.TIMEOUT)
+        .until(() -> !verification.isVerifiedFor(List.of("127.0.0.1:1")));
+    registerCoordinator();
     awaitVerification();
   }
 
