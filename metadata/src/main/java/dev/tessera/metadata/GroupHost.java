@@ -14,6 +14,7 @@ import dev.tessera.rpc.WireVersions;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +77,7 @@ public final class GroupHost {
           openReplica(group);
         }
       }
+      List.copyOf(openReplicas.keySet()).forEach(this::closeIfLost);
       openReplicas.forEach((groupId, replica) -> {
         if (replica.isDiskVerified()) {
           waitStartMillisByGroupId.remove(groupId);
@@ -84,6 +86,18 @@ public final class GroupHost {
         }
       });
     });
+  }
+
+  /** Keeps the files, because the coordinators may place the group here again. */
+  private void closeIfLost(int groupId) {
+    RaftReplica<ApplyResult> raftReplica =
+        node.clusterMap().get().isLostGroup(groupId) ? openReplicas.remove(groupId) : null;
+    if (raftReplica != null) {
+      LOGGER.warn("Closing the replica of groupId={}, which the resumed state lacks", groupId);
+      service.removeReplica(groupId);
+      waitStartMillisByGroupId.remove(groupId);
+      raftReplica.close();
+    }
   }
 
   private void openReplica(GroupPlacement group) {

@@ -6,6 +6,7 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -28,7 +30,11 @@ final class GroupPlanner {
   /** The usual size of a busy replica's Raft log. */
   private static final long TYPICAL_RAFT_LOG_BYTES = 256L << 20;
 
+  /** After a resume, the ID of a new group exceeds the last one by a random gap below this. */
+  private static final int MAX_RESUMED_ID_GAP = 1 << 16;
+
   private final ClusterView view;
+  private final RandomGenerator random;
   private final List<ObservedNode> hosts;
   private final NodePool pool;
   private final TreeMap<Integer, GroupPlacement> groups = new TreeMap<>();
@@ -37,6 +43,7 @@ final class GroupPlanner {
 
   GroupPlanner(ClusterView view, RandomGenerator random) {
     this.view = view;
+    this.random = random;
     this.hosts = view.getNodes(ObservedNode::acceptsGroups);
     Map<Integer, Double> replicaCounts = new HashMap<>();
     for (GroupPlacement group : view.getMap().groups()) {
@@ -72,6 +79,18 @@ final class GroupPlanner {
 
   private void createGroups(Cells cells, int targetCount) {
     boolean initial = groups.isEmpty();
+    int idGap = 0;
+    if (groups.size() < targetCount && view.getMap().followsResume()) {
+      List<GroupStatus> reports =
+          groups.keySet().stream().map(view::findLeaderReport).filter(Objects::nonNull).toList();
+      if (reports.size() < groups.size()) {
+        return;
+      }
+      // A lost ID reopens the lost group's replicas, whose ranges may have another owner by now.
+      // Only they have the objects of a range without an owner. Earlier resumes drew other gaps.
+      idGap = hasUnownedRange(reports) ? 0 : random.nextInt(MAX_GROUP_COUNT, MAX_RESUMED_ID_GAP);
+    }
+    int id = groups.isEmpty() ? 0 : groups.lastKey() + idGap;
     while (groups.size() < targetCount) {
       List<NodeRef> replicas =
           new ArrayList<>(
@@ -79,10 +98,19 @@ final class GroupPlanner {
       replicas.forEach(replica -> pool.addLoad(replica.id(), 1));
       replicas.sort(Comparator.comparingInt(this::getLeaderCount));
       leaderCounts.merge(replicas.getFirst().id(), 1, Integer::sum);
-      int id = groups.isEmpty() ? 1 : groups.lastKey() + 1;
+      id++;
       List<KeyRange> ranges = initial ? List.of(getInitialRange(id - 1, targetCount)) : List.of();
       groups.put(id, new GroupPlacement(id, replicas, ranges, replicas, 0));
     }
+  }
+
+  private static boolean hasUnownedRange(List<GroupStatus> reports) {
+    List<KeyRange> ownedRanges =
+        reports.stream()
+            .flatMap(report -> report.record().ranges().stream())
+            .map(OwnedRange::range)
+            .toList();
+    return !KeyRange.subtractAll(List.of(KeyRange.ALL), ownedRanges).isEmpty();
   }
 
   private double countReplicas(List<NodeRef> cell) {

@@ -2,6 +2,7 @@ package dev.tessera.coordinator.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.NodeRef;
@@ -115,7 +116,7 @@ final class VolumePlanner {
         && view.getVolumes().stream().noneMatch(this::acceptsWrites)) {
       NodePool candidates =
           new NodePool(hosts, new HashMap<>(), ObservedNode::getCapacityBytes, random);
-      putVolume(new Volume(lastId + 1, 1, NodePool.toRefs(candidates.takeReplicaSet()), true));
+      putVolume(createVolume(lastId + 1, NodePool.toRefs(candidates.takeReplicaSet())));
     }
   }
 
@@ -282,9 +283,22 @@ final class VolumePlanner {
       replicaSets.add(NodePool.toRefs(byCount.takeReplicaSet()));
     }
     for (List<NodeRef> replicas : replicaSets) {
-      putVolume(new Volume(++lastId, 1, replicas, true));
+      putVolume(createVolume(++lastId, replicas));
     }
     return !replicaSets.isEmpty();
+  }
+
+  /**
+   * After a resume, a node may know {@code id} from the lost state, and rejects a lower membership
+   * version. The resume has raised those of the existing volumes above all lost ones.
+   */
+  private Volume createVolume(int id, List<NodeRef> replicas) {
+    ClusterMap map = view.getMap();
+    int membershipVersion =
+        map.followsResume()
+            ? map.volumes().stream().mapToInt(Volume::membershipVersion).max().orElse(1)
+            : 1;
+    return new Volume(id, membershipVersion, replicas, true);
   }
 
   private int getLastVolumeId() {

@@ -9,6 +9,7 @@ import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeReport;
+import dev.tessera.protocol.cluster.ResumedVersions;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.protocol.cluster.Volume;
@@ -76,6 +77,24 @@ final class PlannedCluster {
                 state.version(),
                 state.version() + 1,
                 List.of(new StateChange.RaiseWireVersion(version))));
+  }
+
+  /** Continues with {@code backup} as a forced resume does. */
+  void resumeWithMap(ClusterMap backup) {
+    List<StateChange> changes = new ArrayList<>();
+    backup.nodes().forEach(node -> changes.add(new StateChange.PutNode(node)));
+    backup.groups().forEach(group -> changes.add(new StateChange.PutGroup(group)));
+    for (Volume volume : backup.volumes()) {
+      changes.add(
+          new StateChange.PutVolume(
+              new Volume(
+                  volume.id(), volume.membershipVersion() + 65_536, volume.replicas(), true)));
+    }
+    storage.holders.clear();
+    storage.voters.clear();
+    state =
+        state.apply(
+            new StateDelta(1, 0, state.version() + ResumedVersions.RESUME_VERSION_GAP, changes));
   }
 
   ClusterMap getMap() {

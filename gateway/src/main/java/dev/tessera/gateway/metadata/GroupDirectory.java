@@ -102,14 +102,15 @@ public final class GroupDirectory {
   }
 
   /**
-   * Returns whether a storage node responds, every key has a route, every group a clock, and two
-   * zones have told the time.
+   * Returns whether a storage node responds, every key has a route, every group that owns a range a
+   * clock, and two zones have told the time.
    */
   public boolean isReady() {
     return reachesStorage
         && table.isComplete()
         && wallClocks.hasSampledTwoZones()
         && clusterMap.get().groups().stream()
+            .filter(group -> !table.getRecord(group.id()).ranges().isEmpty())
             .allMatch(group -> clocks.getCurrent().groupClocks().containsKey(group.id()));
   }
 
@@ -249,7 +250,7 @@ public final class GroupDirectory {
               }
               updated = updated.withRecord(status.groupId(), status.record());
             }
-            table = updated;
+            table = updated.withoutGroups(clusterMap.get()::isLostGroup);
           },
           _ -> polledAddresses.remove(address));
     }

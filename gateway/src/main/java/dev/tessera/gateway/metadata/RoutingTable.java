@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,15 @@ final class RoutingTable {
     Map<Integer, EpochRecord> updated = new TreeMap<>(records);
     updated.put(groupId, record);
     return new RoutingTable(updated);
+  }
+
+  RoutingTable withoutGroups(Predicate<Integer> isRemoved) {
+    if (records.keySet().stream().noneMatch(isRemoved)) {
+      return this;
+    }
+    Map<Integer, EpochRecord> remaining = new TreeMap<>(records);
+    remaining.keySet().removeIf(isRemoved);
+    return new RoutingTable(remaining);
   }
 
   EpochRecord getRecord(int groupId) {

@@ -3,13 +3,16 @@ package dev.tessera.gateway.metadata;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.ResumedVersions;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReadinessTest extends MockGroup {
@@ -39,6 +42,36 @@ class ReadinessTest extends MockGroup {
     isCutOff = false;
     scheduler.advanceClock(1_000);
     assertThat(twoZones.isReady()).isTrue();
+  }
+
+  @Test
+  void isReadyWhileANewGroupHasNoLeader() {
+    GroupDirectory twoZones = startDirectoryWithGroups(1, 1, 2);
+
+    assertThat(twoZones.isReady()).isTrue();
+  }
+
+  /** Group 1 reports that it owns every key. */
+  @Test
+  void routesNoKeyToAGroupThatAResumeHasLost() {
+    GroupDirectory resumed = startDirectoryWithGroups(ResumedVersions.RESUME_VERSION_GAP, 2);
+
+    assertThat(resumed.getTable().findRoute(ObjectKey.of(1, "key"))).isNull();
+    assertThat(resumed.isReady()).isFalse();
+  }
+
+  private GroupDirectory startDirectoryWithGroups(long mapVersion, int... groupIds) {
+    List<NodeRef> replicas = List.of(new NodeRef(1, "first"), new NodeRef(3, "second"));
+    List<GroupPlacement> groups =
+        IntStream.of(groupIds)
+            .mapToObj(id -> new GroupPlacement(id, replicas, List.of(), replicas, 0))
+            .toList();
+    ClusterMap map = new ClusterMap(mapVersion, List.of(), groups, List.of());
+    GroupDirectory started =
+        new GroupDirectory(scheduler, this, () -> map, () -> completedFuture(true));
+    started.start();
+    scheduler.advanceClock(1_000);
+    return started;
   }
 
   @Override

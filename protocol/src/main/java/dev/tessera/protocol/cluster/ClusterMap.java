@@ -26,4 +26,17 @@ public record ClusterMap(
   public boolean allowsWireVersion(int requiredVersion) {
     return wireVersion >= requiredVersion;
   }
+
+  /** Whether this map descends from a resume without a storage quorum. */
+  public boolean followsResume() {
+    return ResumedVersions.countResumes(version) > 0;
+  }
+
+  /**
+   * Whether {@code groupId} may be from a state that a resume has lost. The groups of this map can
+   * then own the same ranges. A group that is newer than this map also qualifies.
+   */
+  public boolean isLostGroup(int groupId) {
+    return followsResume() && groups.stream().noneMatch(group -> group.id() == groupId);
+  }
 }
