@@ -20,6 +20,9 @@ and counted as a complete replica. A volume that is created after a resume now s
 
 `ResumedPlacementTest`, `LostGroupTest` and `ReadinessTest.routesNoKeyToAGroupThatAResumeHasLost`.
 
+On real processes, a cluster grew from three to six storage nodes and moved ranges. It was resumed and restarted from earlier copies of the coordinators and of one storage node, 476 objects were overwritten, and the three added nodes returned.
+Before the fix, 17 of 67 GETs returned other content than that of the overwrite, and 33 failed. With it, all 476 were correct. That was one run each. The volumes and the exception were not run on real processes.
+
 ## Cost
 
 A cluster that has ever resumed creates groups only while every group has a leader, and their IDs have up to eight digits. Its gateways use a new group only once their map has it, and a new volume counts as degraded until its replicas have compared it.
