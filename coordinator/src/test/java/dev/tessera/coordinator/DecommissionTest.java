@@ -126,6 +126,16 @@ class DecommissionTest {
     assertThat(cluster.getStatus().map().groups().subList(0, 2))
         .extracting(GroupRestart::listYieldedRanges)
         .containsExactly(List.of(), List.of(KeyRange.ALL));
+
+    // A group yields a range again if the chosen group has dropped it.
+    GroupRestart once = second.withYieldedRange(KeyRange.ALL);
+    cluster.execute(createCommand.apply(first, once.withYieldedRange(KeyRange.ALL)));
+
+    assertThatThrownBy(
+            () -> cluster.execute(createCommand.apply(first.withYieldedRange(KeyRange.ALL), once)))
+        .hasMessageContaining("has changed");
+    assertThat(GroupRestart.listYieldedRanges(cluster.getStatus().map().groups().get(1)))
+        .hasSize(2);
   }
 
   @Test

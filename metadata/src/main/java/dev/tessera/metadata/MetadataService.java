@@ -2,6 +2,7 @@ package dev.tessera.metadata;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.metadata.leader.EpochChange;
 import dev.tessera.metadata.leader.GroupLeader;
 import dev.tessera.metadata.leader.MoveRpc;
 import dev.tessera.metadata.leader.NodeContext;
@@ -9,7 +10,6 @@ import dev.tessera.metadata.leader.ReplicaRpc;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.QueryEvaluator;
 import dev.tessera.metadata.state.RangeRows;
-import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc;
@@ -274,9 +274,11 @@ public final class MetadataService {
         .thenCompose(response -> replica.awaitApplied(response.asOf()).thenApply(_ -> response));
   }
 
-  /** A gateway learns the dates of a restart's lost writes together with the restart's epoch. */
+  /**
+   * A gateway learns the dates of lost writes with the first epoch after a restart or acceptance.
+   */
   private static void checkRestartKnown(ReadRequest request, EpochRecord record) {
-    if (record.epoch() - request.epoch() > GroupRestart.SKIPPED_EPOCH_COUNT / 2) {
+    if (record.epoch() - request.epoch() > EpochChange.ACCEPTANCE_EPOCH_GAP / 2) {
       throw new RpcException(
           RpcException.Code.UNAVAILABLE,
           "groupId=" + request.groupId() + " has restarted since epoch=" + request.epoch());

@@ -90,7 +90,8 @@ public final class RestartService {
                     state.moves().outgoing(),
                     log,
                     includesMoves ? state.moves() : null,
-                    includesHistory ? findRestartIndex(groupId) : 0));
+                    includesHistory ? findRestartIndex(groupId) : 0,
+                    node.followsAcceptance(log.lastTerm(), state.record())));
           }
         });
     return new RestartRpc.ReplicaStates(states);

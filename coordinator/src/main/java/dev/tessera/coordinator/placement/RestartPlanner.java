@@ -9,6 +9,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +60,7 @@ public final class RestartPlanner {
 
   private static boolean addsYieldedRange(@Nullable GroupPlacement group, GroupRestart restart) {
     return group != null
-        && !GroupRestart.listYieldedRanges(group).containsAll(restart.yieldedRanges());
+        && restart.yieldedRanges().size() > GroupRestart.listYieldedRanges(group).size();
   }
 
   private static List<StateChange> planChoice(
@@ -70,7 +71,9 @@ public final class RestartPlanner {
     }
     if (group == null
         || !restart.withYieldedRanges(GroupRestart.listYieldedRanges(group)).equals(group.restart())
-        || !restart.yieldedRanges().containsAll(GroupRestart.listYieldedRanges(group))) {
+        || Collections.indexOfSubList(
+                restart.yieldedRanges(), GroupRestart.listYieldedRanges(group))
+            != 0) {
       throw createOutdatedRejection(request);
     }
     return List.of(new StateChange.PutGroup(group.withRestart(restart)));

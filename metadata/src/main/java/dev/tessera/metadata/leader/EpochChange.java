@@ -11,14 +11,11 @@ import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.FenceRequest;
-import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.metadata.WitnessIdentity;
-import dev.tessera.raft.AcceptanceTerms;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.Quorums;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.WireVersions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -28,11 +25,11 @@ import java.util.function.Supplier;
  * fence set change. The old witness is never asked. It cannot validate once a majority of its fence
  * set knows of the seal, and the new epoch accepts no write before that.
  */
-final class EpochChange {
+public final class EpochChange {
   /** Far below {@link GroupRestart#SKIPPED_EPOCH_COUNT}, so that a restart skips these too. */
-  static final int ACCEPTANCE_EPOCH_GAP = 1 << 16;
+  public static final int ACCEPTANCE_EPOCH_GAP = 1 << 16;
 
-  private final boolean allowsVersion3;
+  private final boolean followsAcceptance;
   private final LeaderTerm term;
   private final Supplier<CompletableFuture<RangeChange>> whileSealed;
 
@@ -40,13 +37,13 @@ final class EpochChange {
   EpochChange(LeaderTerm term, Supplier<CompletableFuture<RangeChange>> whileSealed) {
     this.term = term;
     this.whileSealed = whileSealed;
-    allowsVersion3 = term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);
+    followsAcceptance = term.followsAcceptance();
   }
 
   /** Returns the record of the opened epoch. */
   CompletableFuture<EpochRecord> openNextEpoch(CompletableFuture<WitnessIdentity> witness) {
-    if (term.isRestarting()) {
-      GroupPlacement placement = requireNonNull(term.getNode().findPlacement(term.getGroupId()));
+    GroupPlacement placement = term.getNode().findPlacement(term.getGroupId());
+    if (placement != null && placement.isRestarting(term.getState().record().epoch())) {
       RestartEpoch restart = new RestartEpoch(term, placement, requireNonNull(placement.restart()));
       return term.propose(new GroupCommand.Seal()).thenCompose(_ -> restart.openEpoch(witness));
     }
@@ -54,7 +51,7 @@ final class EpochChange {
         .thenCompose(sealResult -> {
           EpochRecord sealed = sealResult.state().record();
           CompletableFuture<RangeChange> decision =
-              followsAcceptance(sealed) ? replaceRanges(sealed) : decideRanges(sealed);
+              followsAcceptance ? recoverRanges() : decideRanges(sealed);
           // During a move, the witness validates reads until this fence.
           CompletableFuture<Empty> fenced = decision.thenCompose(_ -> fenceEpoch(sealed));
           return decision
@@ -73,24 +70,13 @@ final class EpochChange {
   }
 
   private int computeNextEpoch(EpochRecord sealed) {
-    return sealed.epoch() + (followsAcceptance(sealed) ? ACCEPTANCE_EPOCH_GAP : 1);
+    return sealed.epoch() + (followsAcceptance ? ACCEPTANCE_EPOCH_GAP : 1);
   }
 
-  /**
-   * Returns whether an operator has accepted a voter's disk since {@code sealed} opened. Gateways
-   * and returning replicas may then know later epochs, and entries that this log lacks.
-   */
-  private boolean followsAcceptance(EpochRecord sealed) {
-    return sealed.epoch() > 0
-        && AcceptanceTerms.followsAcceptance(term.getTerm(), sealed.term())
-        && allowsVersion3;
-  }
-
-  /** Keeps the ranges, with new arrival versions. Only this change may skip epochs. */
-  private static CompletableFuture<RangeChange> replaceRanges(EpochRecord sealed) {
-    return completedFuture(
-        new RangeChange.Replace(
-            sealed.ranges().stream().map(OwnedRange::range).toList(), /* dropsIncoming= */ false));
+  /** The abandoned entries may have moved ranges. Only this change may skip epochs. */
+  private CompletableFuture<RangeChange> recoverRanges() {
+    RangeRecovery recovery = new RangeRecovery(term);
+    return recovery.decideRanges().exceptionallyCompose(recovery::delayFailure);
   }
 
   private CompletableFuture<RangeChange> decideRanges(EpochRecord sealed) {

@@ -97,10 +97,16 @@ public final class LeaderTerm {
     return active;
   }
 
-  /** Returns whether the group has yet to open the first epoch of a restart. */
+  /** Returns whether the group has yet to open the first epoch after a restart or an acceptance. */
   boolean isRestarting() {
     GroupPlacement placement = node.findPlacement(groupId);
-    return placement != null && placement.isRestarting(getState().record().epoch());
+    return (placement != null && placement.isRestarting(getState().record().epoch()))
+        || followsAcceptance();
+  }
+
+  /** See {@link NodeContext#followsAcceptance}. */
+  boolean followsAcceptance() {
+    return node.followsAcceptance(term, getState().record());
   }
 
   void endTerm() {

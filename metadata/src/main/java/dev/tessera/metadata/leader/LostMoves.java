@@ -7,12 +7,16 @@ import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.MoveState;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.raft.AcceptanceTerms;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.WireVersions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Ends the moves of which a restarted group has no record, so that their peers can move again. */
+/**
+ * Ends the moves that a group has lost in a restart or an acceptance, so that their peers can move
+ * again.
+ */
 final class LostMoves {
   private final LeaderTerm term;
   private boolean importsAborted;
@@ -72,6 +76,10 @@ final class LostMoves {
 
   private boolean hasRestarted() {
     GroupPlacement placement = term.getNode().findPlacement(term.getGroupId());
-    return placement != null && placement.restart() != null && !term.isRestarting();
+    boolean hasAcceptedDisk =
+        AcceptanceTerms.getAcceptanceNumber(term.getTerm()) > 0
+            && term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);
+    return (hasAcceptedDisk || (placement != null && placement.restart() != null))
+        && !term.isRestarting();
   }
 }

@@ -4,6 +4,8 @@ import dev.tessera.metadata.state.ObjectRowCache;
 import dev.tessera.metadata.state.ReadLimits;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.raft.AcceptanceTerms;
 import dev.tessera.rpc.FailFastClient;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
@@ -55,5 +57,16 @@ public record NodeContext(
     return clusterMap.get().allowsWireVersion(WireVersions.VERSION_3)
         ? readLimits
         : ReadLimits.NONE;
+  }
+
+  /**
+   * Returns whether an operator has accepted a voter's disk between the opening of {@code record}
+   * and the Raft {@code term}. Other groups, gateways and returning replicas may then know of
+   * entries that the log lacks. Always false before wire version 3.
+   */
+  public boolean followsAcceptance(long term, EpochRecord record) {
+    return record.epoch() > 0
+        && AcceptanceTerms.followsAcceptance(term, record.term())
+        && clusterMap.get().allowsWireVersion(WireVersions.VERSION_3);
   }
 }

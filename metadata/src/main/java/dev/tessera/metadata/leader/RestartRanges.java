@@ -23,10 +23,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives every key exactly one owner again, after a restarted group has lost range moves. Of several
- * claims on a range the latest wins, which every restarting group computes alike. If their order is
- * unknown, the groups erase nothing until an operator has chosen one. The restarting group with the
- * lowest ID takes what nobody claims, unless another has imported rows of it.
+ * Gives every key exactly one owner again, after a group has lost range moves in a restart or an
+ * acceptance, both of which count as restarting here. Of several claims on a range the latest wins,
+ * which every restarting group computes alike. If their order is unknown, the groups erase nothing
+ * until an operator has chosen one. The restarting group with the lowest ID takes what nobody
+ * claims, unless another has imported rows of it.
  */
 public final class RestartRanges {
   /** The ownership of a group that has lost nothing, or has finished its restart. */
@@ -99,6 +100,7 @@ public final class RestartRanges {
       reports.addAll(reportsById.values());
       reportsById.values().forEach(report -> addClaims(report, reportsById, groups, claims));
     }
+    checkChoiceCounts(groups, reports);
     List<KeyRange> ranges = new ArrayList<>(selectUnclaimed(own, reports, claims));
     for (Claim claim : claims) {
       if (claim.groupId == groupId) {
@@ -145,6 +147,27 @@ public final class RestartRanges {
       }
     }
     return null;
+  }
+
+  /** Returns the number of operators' choices in {@code groups}, which never falls. */
+  static int countChoices(List<GroupPlacement> groups) {
+    return groups.stream().mapToInt(group -> GroupRestart.listYieldedRanges(group).size()).sum();
+  }
+
+  /**
+   * Throws while a group may still open an epoch that it has decided with other choices. Both
+   * groups of a choice could then drop its range, or both keep it.
+   */
+  private static void checkChoiceCounts(List<GroupPlacement> groups, List<Report> reports) {
+    int choiceCount = countChoices(groups);
+    for (Report report : reports) {
+      if (report.restarting && report.moves.choiceCount() != choiceCount) {
+        throw new RpcException(
+            RpcException.Code.UNAVAILABLE,
+            "The restart waits, because groupId=%d has acknowledged choiceCount=%d, and the map has %d"
+                .formatted(report.groupId, report.moves.choiceCount(), choiceCount));
+      }
+    }
   }
 
   /** Returns a {@link MoveState#sequence} that orders the restart after every move. */
@@ -235,7 +258,42 @@ public final class RestartRanges {
   /** Returns the parts of {@code claim} that it has neither yielded nor lost to a later claim. */
   private static List<KeyRange> listRemainingRanges(Claim claim, List<Claim> claims) {
     return KeyRange.subtractAll(
-        KeyRange.subtractAll(List.of(claim.range), claim.yieldedRanges),
+        listLatestRanges(claim, claims), listEffectiveYields(claim, claims));
+  }
+
+  /**
+   * Returns the yielded parts of {@code claim} that have a remaining claim with fewer yields. The
+   * chosen group may have dropped the range by a decision from before the choice.
+   */
+  private static List<KeyRange> listEffectiveYields(Claim claim, List<Claim> claims) {
+    List<KeyRange> result = new ArrayList<>();
+    if (claim.yieldedRanges.isEmpty()) {
+      return result;
+    }
+    for (Claim other : claims) {
+      if (other.groupId != claim.groupId && other.range.overlaps(claim.range)) {
+        // Each yield of the other claim cancels one of this claim.
+        List<KeyRange> otherYields = other.yieldedRanges;
+        List<KeyRange> otherRanges = listLatestRanges(other, claims);
+        for (KeyRange yielded : claim.yieldedRanges) {
+          List<KeyRange> excess = List.of(yielded);
+          List<KeyRange> unusedYields = new ArrayList<>();
+          for (KeyRange otherYield : otherYields) {
+            unusedYields.addAll(KeyRange.subtractAll(List.of(otherYield), excess));
+            excess = KeyRange.subtractAll(excess, List.of(otherYield));
+          }
+          otherYields = unusedYields;
+          result.addAll(KeyRange.subtractAll(excess, KeyRange.subtractAll(excess, otherRanges)));
+        }
+      }
+    }
+    return result;
+  }
+
+  /** Returns the parts of {@code claim} that no provably later claim overlaps. */
+  private static List<KeyRange> listLatestRanges(Claim claim, List<Claim> claims) {
+    return KeyRange.subtractAll(
+        List.of(claim.range),
         claims.stream()
             .filter(later -> later.groupId != claim.groupId && isLater(later, claim))
             .map(Claim::range)
@@ -329,7 +387,7 @@ public final class RestartRanges {
   /** A leader without an epoch of its own may be in a restart that this node's map lacks. */
   private static Report getReport(GroupPlacement group, List<ReplicaState> survey) {
     ReplicaState leader = LeaderSurvey.getLeader(group.id(), survey);
-    boolean restarting = group.isRestarting(leader.record().epoch());
+    boolean restarting = group.isRestarting(leader.record().epoch()) || leader.followsAcceptance();
     if (!restarting && leader.record().term() < leader.log().lastTerm()) {
       throw new RpcException(
           RpcException.Code.UNAVAILABLE,

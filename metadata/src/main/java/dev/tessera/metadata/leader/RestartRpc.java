@@ -42,6 +42,7 @@ public final class RestartRpc {
    * @param moves null before wire version 3
    * @param restartIndex the group's last restart has kept no entry at this index or above; 0 if
    *     unknown
+   * @param followsAcceptance see {@link NodeContext#followsAcceptance}
    */
   public record ReplicaState(
       NodeRef node,
@@ -51,7 +52,20 @@ public final class RestartRpc {
       MoveState.@Nullable Outgoing move,
       LogSummary log,
       @Nullable MoveState moves,
-      long restartIndex) {
+      long restartIndex,
+      boolean followsAcceptance) {
+    public ReplicaState(
+        NodeRef node,
+        int groupId,
+        boolean leading,
+        EpochRecord record,
+        MoveState.@Nullable Outgoing move,
+        LogSummary log,
+        @Nullable MoveState moves,
+        long restartIndex) {
+      this(node, groupId, leading, record, move, log, moves, restartIndex, false);
+    }
+
     public ReplicaState(
         NodeRef node,
         int groupId,

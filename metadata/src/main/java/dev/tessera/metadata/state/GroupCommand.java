@@ -135,6 +135,10 @@ public sealed interface GroupCommand {
   @Tag(21)
   record ExpireCalls(byte[] afterRow, byte[] lastRow) implements GroupCommand {}
 
+  /** Raises {@link MoveState#choiceCount}. Needs wire version 3. */
+  @Tag(22)
+  record AcknowledgeChoices(int choiceCount) implements GroupCommand {}
+
   /**
    * Changes no row. Each replica runs {@code reads} at this log index, so that the leader can
    * verify the rows of a move. Needs wire version 3.

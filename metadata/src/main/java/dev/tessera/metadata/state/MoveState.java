@@ -13,18 +13,21 @@ import org.jspecify.annotations.Nullable;
  * @param sequence a Lamport clock that each adoption and restart advances, so that the later owner
  *     of a range has a higher value than any state in which an earlier one owned it
  * @param numberOffset added to the log index of a new move, because a restart repeats indexes
+ * @param choiceCount the number of operators' choices between claims that every later decision of a
+ *     restart includes
  */
 public record MoveState(
     @Nullable Outgoing outgoing,
     @Nullable Incoming incoming,
     List<MoveId> lastImports,
     long sequence,
-    long numberOffset) {
+    long numberOffset,
+    int choiceCount) {
   static final MoveState NONE = new MoveState(null, null, List.of());
 
   public MoveState(
       @Nullable Outgoing outgoing, @Nullable Incoming incoming, List<MoveId> lastImports) {
-    this(outgoing, incoming, lastImports, 0, 0);
+    this(outgoing, incoming, lastImports, 0, 0, 0);
   }
 
   /**
@@ -71,20 +74,30 @@ public record MoveState(
   }
 
   MoveState withOutgoing(@Nullable Outgoing newOutgoing) {
-    return new MoveState(newOutgoing, incoming, lastImports, sequence, numberOffset);
+    return new MoveState(newOutgoing, incoming, lastImports, sequence, numberOffset, choiceCount);
   }
 
   MoveState withIncoming(@Nullable Incoming newIncoming) {
-    return new MoveState(outgoing, newIncoming, lastImports, sequence, numberOffset);
+    return new MoveState(outgoing, newIncoming, lastImports, sequence, numberOffset, choiceCount);
   }
 
   MoveState raiseSequence(long minSequence) {
     return new MoveState(
-        outgoing, incoming, lastImports, Math.max(sequence, minSequence), numberOffset);
+        outgoing,
+        incoming,
+        lastImports,
+        Math.max(sequence, minSequence),
+        numberOffset,
+        choiceCount);
   }
 
   MoveState withNumberOffset(long newOffset) {
-    return new MoveState(outgoing, incoming, lastImports, sequence, newOffset);
+    return new MoveState(outgoing, incoming, lastImports, sequence, newOffset, choiceCount);
+  }
+
+  MoveState raiseChoiceCount(int minCount) {
+    return new MoveState(
+        outgoing, incoming, lastImports, sequence, numberOffset, Math.max(choiceCount, minCount));
   }
 
   MoveState markSeen(MoveId id) {
@@ -98,7 +111,8 @@ public record MoveState(
         incoming,
         Stream.concat(otherSources, Stream.of(id)).toList(),
         sequence,
-        numberOffset);
+        numberOffset,
+        choiceCount);
   }
 
   /** Decides the outgoing move {@code number}, unless it is already decided or gone. */

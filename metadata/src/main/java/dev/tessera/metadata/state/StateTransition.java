@@ -94,6 +94,8 @@ final class StateTransition {
               clockMillis,
               changes,
               deleted -> dates = dates.addDeletedDates(deleted, dateLimitMillis));
+      case GroupCommand.AcknowledgeChoices choices ->
+          moves = moves.raiseChoiceCount(choices.choiceCount());
       case GroupCommand.MergeSettings merge ->
           SettingsRows.mergeEntries(merge.entries(), view, changes);
     }

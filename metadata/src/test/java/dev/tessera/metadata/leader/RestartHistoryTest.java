@@ -203,8 +203,9 @@ class RestartHistoryTest {
         pending.remove(group);
         continue;
       }
-      List<ReplicaState> survey = groups.stream().map(Group::toReport).toList();
       List<GroupPlacement> placements = groups.stream().map(Group::toPlacement).toList();
+      group.acknowledgeChoices(RestartRanges.countChoices(placements));
+      List<ReplicaState> survey = groups.stream().map(Group::toReport).toList();
       GroupState state = group.machine.getState();
       try {
         RangeChange.Replace change =
@@ -221,7 +222,7 @@ class RestartHistoryTest {
             chooseKeeper(RestartRanges.findConflict(placements, survey), expectedOwnerIds);
           }
         } else {
-          assertThat(wait).hasMessageContaining("unclaimed range");
+          assertThat(wait).hasMessageFindingMatch("unclaimed range|has acknowledged choiceCount");
         }
       }
     }
@@ -241,8 +242,6 @@ class RestartHistoryTest {
             .orElseGet(() -> conflict.groups().get(random.nextInt(2)));
     groups.get(conflict.getOtherGroup(keeper).id() - 1).yieldedRanges.add(conflict.range());
     choiceCount++;
-    // RestartEpoch opens no epoch with a decision from before a choice.
-    groups.forEach(group -> group.decision = null);
   }
 
   private Group drawGroup() {
@@ -257,6 +256,7 @@ class RestartHistoryTest {
     final List<KeyRange> yieldedRanges = new ArrayList<>();
     GroupStateMachine machine;
     boolean restarts;
+    int survivingEntryCount;
     RangeChange.Replace decision;
 
     Group(int id) {
@@ -267,6 +267,12 @@ class RestartHistoryTest {
     boolean apply(GroupCommand command) {
       entries.add(new Entry(++stepCount, command));
       return machine.apply(entries.size(), 1, GroupCommand.CODEC.encode(command)).accepted();
+    }
+
+    void acknowledgeChoices(int count) {
+      if (count > getMoves().choiceCount()) {
+        apply(new GroupCommand.AcknowledgeChoices(count));
+      }
     }
 
     void changeEpoch(RangeChange change) {
@@ -284,6 +290,7 @@ class RestartHistoryTest {
     void loseEndOfLog() {
       entries.subList(random.nextInt(2, entries.size() + 1), entries.size()).clear();
       restarts = true;
+      survivingEntryCount = entries.size();
       replayLog();
     }
 
@@ -328,7 +335,7 @@ class RestartHistoryTest {
           getMoves().outgoing(),
           new LogSummary(1, entries.size(), List.of(), false, 0),
           getMoves(),
-          entries.size() + 1);
+          survivingEntryCount + 1);
     }
 
     @Override

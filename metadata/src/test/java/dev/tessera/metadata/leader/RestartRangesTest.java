@@ -17,6 +17,7 @@ import dev.tessera.raft.LogRecovery.LogSummary;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -76,7 +77,7 @@ class RestartRangesTest {
 
   @Test
   void keepsARangeThatItHasAdoptedAfterTheOtherSurvivorsLastEntry() {
-    GroupState adopted = createState(new MoveState(null, null, List.of(), 1, 0), LOW, MIDDLE);
+    GroupState adopted = createState(new MoveState(null, null, List.of(), 1, 0, 0), LOW, MIDDLE);
 
     assertThat(decideRanges(adopted, true, createLeader(1, null, MIDDLE, HIGH)).ranges())
         .containsExactly(LOW, MIDDLE);
@@ -126,29 +127,67 @@ class RestartRangesTest {
 
   @Test
   void finishesIfARangeHasPassedThroughAThirdGroup() {
-    GroupState state = createState(HAS_IMPORTED, LOW, MIDDLE);
-    List<ReplicaState> survey = List.of(createSurvivor(1, 20, HAS_IMPORTED));
     GroupRestart restart = new GroupRestart(1_000, 1, List.of(NODE), List.of());
     GroupRestart yielding = restart.withYieldedRange(MIDDLE);
     BiFunction<GroupRestart, GroupRestart, Replace> decide =
         (other, own) ->
-            RestartRanges.decideRanges(
-                GROUP_ID,
-                state,
-                List.of(
-                    createPlacement(1).withRestart(other),
-                    createPlacement(GROUP_ID).withRestart(own)),
-                survey,
-                survey);
+            decideWithChoices(
+                other, own, other.yieldedRanges().size() + own.yieldedRanges().size());
 
     assertThatThrownBy(() -> decide.apply(restart, restart)).hasMessageContaining("erases nothing");
     assertThat(decide.apply(yielding, restart).ranges()).containsExactly(LOW, MIDDLE);
     assertThat(decide.apply(restart, yielding).ranges()).containsExactly(LOW);
   }
 
+  /** Group 1 may have an {@code Open} in flight that drops or keeps the range. */
+  @Test
+  void waitsUntilEveryRestartingGroupHasAcknowledgedAChoice() {
+    GroupRestart restart = new GroupRestart(1_000, 1, List.of(NODE), List.of());
+    GroupRestart yielding = restart.withYieldedRange(MIDDLE);
+
+    assertThatThrownBy(() -> decideWithChoices(restart, yielding, 0))
+        .hasMessageContaining("groupId=1 has acknowledged choiceCount=0");
+    assertThatThrownBy(() -> decideWithChoices(yielding, restart, 0))
+        .hasMessageContaining("groupId=1 has acknowledged choiceCount=0");
+  }
+
+  @Test
+  void needsAnotherChoiceIfBothRemainingGroupsHaveYielded() {
+    GroupRestart once = new GroupRestart(1_000, 1, List.of(NODE), List.of(), List.of(MIDDLE));
+    GroupRestart twice = once.withYieldedRange(MIDDLE);
+
+    assertThatThrownBy(() -> decideWithChoices(once, once, 2))
+        .hasMessageContaining("erases nothing");
+    assertThat(decideWithChoices(twice, once, 3).ranges()).containsExactly(LOW, MIDDLE);
+    assertThat(decideWithChoices(once, twice, 3).ranges()).containsExactly(LOW);
+  }
+
+  @Test
+  void keepsAYieldedRangeThatTheChosenGroupHasDropped() {
+    GroupState state = createState(new MoveState(null, null, List.of(), 0, 0, 1), LOW, MIDDLE);
+    List<ReplicaState> survey = List.of(createLeader(1, null, HIGH));
+    GroupRestart restart = new GroupRestart(1_000, 1, List.of(NODE), List.of(), List.of(MIDDLE));
+    List<GroupPlacement> groups =
+        List.of(createPlacement(1), createPlacement(GROUP_ID).withRestart(restart));
+
+    assertThat(RestartRanges.decideRanges(GROUP_ID, state, groups, survey, survey).ranges())
+        .containsExactly(LOW, MIDDLE);
+  }
+
+  /** Both disks were accepted. Only that of this group has the adoption. */
+  @Test
+  void keepsARangeThatAGroupWithAnAcceptedOldDiskStillClaims() {
+    GroupState state = createState(new MoveState(null, null, List.of(), 1, 0, 0), LOW, MIDDLE);
+    ReplicaState other =
+        new ReplicaState(
+            NODE, 1, true, createRecord(1, MIDDLE, HIGH), null, LOG, NO_MOVES, 0, true);
+
+    assertThat(decideRanges(state, false, other).ranges()).containsExactly(LOW, MIDDLE);
+  }
+
   @Test
   void keepsAYieldedRangeThatItHasAdoptedAgain() {
-    GroupState state = createState(new MoveState(null, null, List.of(), 1, 0), LOW, MIDDLE);
+    GroupState state = createState(new MoveState(null, null, List.of(), 1, 0, 1), LOW, MIDDLE);
     List<ReplicaState> survey = List.of(createLeader(1, null, HIGH));
     GroupRestart restart = new GroupRestart(1_000, 1, List.of(NODE), List.of(), List.of(MIDDLE));
     List<GroupPlacement> groups =
@@ -214,6 +253,21 @@ class RestartRangesTest {
         List.of(placement, createPlacement(GROUP_ID)),
         List.of(other),
         List.of(other));
+  }
+
+  /**
+   * Both groups claim {@code MIDDLE} in an unknown order. This one has acknowledged all choices.
+   */
+  private static Replace decideWithChoices(
+      GroupRestart other, GroupRestart own, int otherChoiceCount) {
+    List<GroupPlacement> groups =
+        List.of(createPlacement(1).withRestart(other), createPlacement(GROUP_ID).withRestart(own));
+    IntFunction<MoveState> createMoves =
+        choiceCount -> new MoveState(null, null, HAS_IMPORTED.lastImports(), 0, 0, choiceCount);
+    GroupState state =
+        createState(createMoves.apply(RestartRanges.countChoices(groups)), LOW, MIDDLE);
+    List<ReplicaState> survey = List.of(createSurvivor(1, 20, createMoves.apply(otherChoiceCount)));
+    return RestartRanges.decideRanges(GROUP_ID, state, groups, survey, survey);
   }
 
   private static GroupPlacement createPlacement(int groupId) {

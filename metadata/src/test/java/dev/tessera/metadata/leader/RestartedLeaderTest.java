@@ -67,6 +67,15 @@ class RestartedLeaderTest {
           List.of(PLACEMENT, new GroupPlacement(2, List.of(), List.of(), List.of(NODE), 0)),
           List.of(),
           WireVersions.VERSION_3);
+  private static final ClusterMap MAP_WITHOUT_RESTART =
+      new ClusterMap(
+          1,
+          List.of(),
+          List.of(
+              new GroupPlacement(1, List.of(), List.of(), List.of(NODE), 0),
+              MAP.groups().getLast()),
+          List.of(),
+          WireVersions.VERSION_3);
 
   private final TestGroup otherGroup = new TestGroup();
   private final InMemoryKeyValueStore store = new InMemoryKeyValueStore();
@@ -228,8 +237,7 @@ class RestartedLeaderTest {
   @Test
   void skipsEpochsAndInvalidatesEntriesOnceAfterAnAcceptedDisk() {
     restartGroup();
-    raftTerm = AcceptanceTerms.computeNextTerm(raftTerm, 0);
-    term = new LeaderTerm(1, raftTerm, term.getNode(), createLog(), machine);
+    acceptDisk();
 
     EpochRecord first = changeEpoch();
 
@@ -238,6 +246,59 @@ class RestartedLeaderTest {
     assertThat(first.ranges())
         .containsExactly(new OwnedRange(OWN, Versions.getOpenVersion(first.epoch())));
     assertThat(changeEpoch().epoch()).isEqualTo(first.epoch() + 1);
+  }
+
+  @Test
+  void dropsARangeWhoseHandOffAnAcceptedDiskHasLost() {
+    map = MAP_WITHOUT_RESTART;
+    otherRange = new KeyRange(TestGroup.createKey("c"), ObjectKey.MAX);
+    acceptDisk();
+
+    assertThat(changeEpoch().ranges())
+        .extracting(OwnedRange::range)
+        .containsExactly(new KeyRange(OWN.start(), otherRange.start()));
+  }
+
+  @Test
+  void takesARangeWhoseAdoptionAnAcceptedDiskHasLost() {
+    map = MAP_WITHOUT_RESTART;
+    otherRange = new KeyRange(TestGroup.createKey("x"), ObjectKey.MAX);
+    acceptDisk();
+
+    assertThat(changeEpoch().ranges())
+        .extracting(OwnedRange::range)
+        .containsExactly(OWN, new KeyRange(OWN.end(), otherRange.start()));
+  }
+
+  @Test
+  void abortsAnImportWhoseStartAnAcceptedDiskHasLost() {
+    map = MAP_WITHOUT_RESTART;
+    MoveId id = new MoveId(1, 50);
+    otherMoves = new MoveState(null, new MoveState.Incoming(id, OWN, 0), List.of(id));
+    acceptDisk();
+    changeEpoch();
+
+    new RangeMover(term, null).resumeMove().join();
+
+    assertThat(sentCommands).containsExactly(new GroupCommand.AbortImport(id));
+  }
+
+  @Test
+  void recordsLostDatesAfterAnAcceptedDisk() {
+    map = MAP_WITHOUT_RESTART;
+    advanceDateLimit(1_000_000, 1_100_000);
+    acceptDisk();
+
+    assertThat(new MajorityClock(term).getDateLimitMillis()).isZero();
+
+    changeEpoch();
+
+    assertThat(getLostDates()).containsExactly(new LostDates(OWN, 1_040_000, RESTART_MILLIS));
+  }
+
+  private void acceptDisk() {
+    raftTerm = AcceptanceTerms.computeNextTerm(raftTerm, 0);
+    term = new LeaderTerm(1, raftTerm, term.getNode(), createLog(), machine);
   }
 
   private EpochRecord changeEpoch() {
