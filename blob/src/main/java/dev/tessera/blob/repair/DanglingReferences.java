@@ -147,12 +147,32 @@ public final class DanglingReferences {
         .toList();
   }
 
+  /**
+   * Returns the restart hash under which no tombstone of {@code volumeId} is referenced, or {@link
+   * #NO_RESTART_HASH}. Any lost blob counts, because a scan lists only a bounded number of them.
+   */
+  synchronized int getVerifiedRestartHash(int volumeId) {
+    int currentHash = computeRestartHash(peers.getMap());
+    return isChecked(volumeId, currentHash) && lostBlobsByBatch.isEmpty()
+        ? currentHash
+        : NO_RESTART_HASH;
+  }
+
+  /**
+   * Returns whether a peer's {@link #getVerifiedRestartHash} covers every known loss of history.
+   */
+  boolean isCurrentRestartHash(int verifiedRestartHash) {
+    return verifiedRestartHash == computeRestartHash(peers.getMap());
+  }
+
+  private boolean isChecked(int volumeId, int currentHash) {
+    return index.getProperty(Property.CHECKED_RESTART_HASH) == currentHash
+        || (restartHash == currentHash && checkedVolumeIds.contains(volumeId));
+  }
+
   /** Adds the lost blobs to {@code report}, and one corrupt blob until its volume is checked. */
   synchronized VolumeReport extendReport(VolumeReport report) {
-    int currentHash = computeRestartHash(peers.getMap());
-    boolean checked =
-        index.getProperty(Property.CHECKED_RESTART_HASH) == currentHash
-            || (restartHash == currentHash && checkedVolumeIds.contains(report.volumeId()));
+    boolean checked = isChecked(report.volumeId(), computeRestartHash(peers.getMap()));
     return new VolumeReport(
         report.volumeId(),
         report.membershipVersion(),

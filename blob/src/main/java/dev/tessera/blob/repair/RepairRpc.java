@@ -40,8 +40,11 @@ public final class RepairRpc {
    * Batches in key order. Empty at the end of the volume.
    *
    * @param retainedBlobs their deleted blobs that downloads still need; empty before wire version 3
+   * @param verifiedRestartHash see {@link DanglingReferences#getVerifiedRestartHash}; 0 before wire
+   *     version 3
    */
-  public record BatchPage(List<BatchSummary> batches, List<BlobRef> retainedBlobs) {}
+  public record BatchPage(
+      List<BatchSummary> batches, List<BlobRef> retainedBlobs, int verifiedRestartHash) {}
 
   /** The volumes in which {@code nodeId} should compare itself with {@code senderId}. */
   public record SyncRequest(int nodeId, int senderId, List<VolumeSuffix> volumes) {}

@@ -51,8 +51,9 @@ public final class RepairService {
     this.missedWrites = missedWrites;
     schedule = new SyncSchedule(peers);
     copier = new BlobCopier(peers, store, bytesPerSecond, metrics);
-    synchronizer = new VolumeSynchronizer(peers, store.getIndex(), leases, copier);
     danglingReferences = new DanglingReferences(peers, store.getIndex());
+    synchronizer =
+        new VolumeSynchronizer(peers, store.getIndex(), leases, copier, danglingReferences);
     repairer = new CorruptionRepairer(peers, store, leases, schedule, copier, danglingReferences);
     checker = new SegmentChecker(store);
     handover = new VolumeHandover(peers, store, checker, copier, sweeper);

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Merges a peer's index of a volume into this node's: copies the blobs that are absent here, and
  * adopts the peer's tombstones, so that a replica which missed a deletion does not spread garbage.
- * A deleted blob is copied only while both nodes retain it for a download.
+ * A deleted blob is copied only while both nodes retain it for a download. A tombstone that may be
+ * from a lost history deletes no blob that is stored here.
  */
 final class VolumeSynchronizer {
   private static final int BATCHES_PER_PAGE = 1024;
@@ -33,12 +34,19 @@ final class VolumeSynchronizer {
   private final BlobIndex index;
   private final Leases leases;
   private final BlobCopier copier;
+  private final DanglingReferences danglingReferences;
 
-  VolumeSynchronizer(Peers peers, BlobIndex index, Leases leases, BlobCopier copier) {
+  VolumeSynchronizer(
+      Peers peers,
+      BlobIndex index,
+      Leases leases,
+      BlobCopier copier,
+      DanglingReferences danglingReferences) {
     this.peers = peers;
     this.index = index;
     this.leases = leases;
     this.copier = copier;
+    this.danglingReferences = danglingReferences;
   }
 
   /** Serves a peer's pass. After this, no write under an older membership is acknowledged here. */
@@ -57,12 +65,14 @@ final class VolumeSynchronizer {
               .formatted(volumeId, knownVersion, request.membershipVersion()));
     }
     List<BlobRef> retainedBlobs = new ArrayList<>();
+    int verifiedRestartHash = 0;
     if (peers.getMap().allowsWireVersion(WireVersions.VERSION_3)) {
+      verifiedRestartHash = danglingReferences.getVerifiedRestartHash(volumeId);
       batches.stream()
           .filter(batch -> batch.deletedSlots() != 0 && leases.isRetained(batch.key()))
           .forEach(batch -> retainedBlobs.addAll(index.listDeferredBlobs(batch.key())));
     }
-    return new BatchPage(batches, retainedBlobs);
+    return new BatchPage(batches, retainedBlobs, verifiedRestartHash);
   }
 
   Outcome runPass(Pass pass) throws InterruptedException {
@@ -77,7 +87,7 @@ final class VolumeSynchronizer {
         if (batches.isEmpty()) {
           return complete ? Outcome.COMPLETE : Outcome.INCOMPLETE;
         }
-        complete &= mergeBatches(pass.peer(), batches);
+        complete &= mergeBatches(pass.peer(), page);
         copyRetainedBlobs(pass.peer(), page.retainedBlobs());
         start = batches.getLast().key().getSuccessor();
       }
@@ -98,14 +108,22 @@ final class VolumeSynchronizer {
         Map.of());
   }
 
-  private boolean mergeBatches(NodeRef peer, List<BatchSummary> batches)
-      throws InterruptedException {
+  private boolean mergeBatches(NodeRef peer, BatchPage page) throws InterruptedException {
+    boolean areTombstonesVerified =
+        !peers.getMap().allowsWireVersion(WireVersions.VERSION_3)
+            || danglingReferences.isCurrentRestartHash(page.verifiedRestartHash());
     Map<BatchKey, Long> newTombstones = new HashMap<>();
     List<BlobRef> absentBlobs = new ArrayList<>();
-    for (BatchSummary remote : batches) {
+    for (BatchSummary remote : page.batches()) {
       BatchSummary local = index.readSummary(remote.key());
-      if ((remote.deletedSlots() & ~local.deletedSlots()) != 0) {
-        newTombstones.put(remote.key(), remote.deletedSlots());
+      long deletedSlots = remote.deletedSlots();
+      if (!areTombstonesVerified) {
+        for (BlobRef blob : local.listLiveBlobs()) {
+          deletedSlots &= ~(1L << blob.getSlot());
+        }
+      }
+      if ((deletedSlots & ~local.deletedSlots()) != 0) {
+        newTombstones.put(remote.key(), deletedSlots);
       }
       remote.listLiveBlobs().stream()
           .filter(blob -> local.isAbsent(blob.getSlot()))
