@@ -46,12 +46,12 @@ final class ComparisonLeader {
   void addReport(PageReport report) {
     if (request != null && request.id() == report.requestId()) {
       request.reportsByNodeId().put(report.nodeId(), report);
-    } else if (report.requestId() == PageReport.UNSOLICITED_ID
-        && driver.getLeaderTerm() != 0
-        && pass == null
-        // Such a result has already scheduled the next pass.
-        && !replica.lacksMajority()) {
-      replica.requestPass();
+    } else if (report.requestId() == PageReport.UNSOLICITED_ID && driver.getLeaderTerm() != 0) {
+      replica.recordCopyReport();
+      // A result without a majority has already scheduled the next pass.
+      if (pass == null && !replica.lacksMajority()) {
+        replica.requestPass();
+      }
     }
   }
 

@@ -53,6 +53,7 @@ final class ComparisonReplica implements AutoCloseable {
   private volatile boolean lacksMajority;
   private volatile boolean isPassRequested;
   private volatile boolean isUnverifiedCopy;
+  private volatile boolean hasReportedCopy;
 
   ComparisonReplica(
       String groupName,
@@ -91,6 +92,15 @@ final class ComparisonReplica implements AutoCloseable {
   /** See {@link PageReport#isCopy}. */
   boolean isUnverifiedCopy() {
     return isUnverifiedCopy;
+  }
+
+  void recordCopyReport() {
+    hasReportedCopy = true;
+  }
+
+  /** Returns whether a voter has reported itself as a copy since all replicas were last equal. */
+  boolean hasReportedCopy() {
+    return hasReportedCopy;
   }
 
   /**
@@ -176,6 +186,7 @@ final class ComparisonReplica implements AutoCloseable {
     if (!result.hasDifference()) {
       LOG.info("The replicas of group={} have equal rows", groupName);
       nextPassNanos = System.nanoTime() + host.settings().scrubPeriod().toNanos();
+      hasReportedCopy = false;
       if (result.equalStoreIds().contains(storeId)) {
         Files.deleteIfExists(copyMarker);
         isUnverifiedCopy = false;

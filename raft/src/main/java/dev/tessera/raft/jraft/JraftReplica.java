@@ -220,7 +220,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
       }
       host.diskHealth().recordTableBytes(node.getGroupId(), store.getTableBytes());
       host.diskHealth().sampleFreeSpace();
-      snapshotTrigger.takeSnapshotIfDue(host.diskHealth().getCondition().full());
+      snapshotTrigger.takeSnapshotIfDue(host.diskHealth().getCondition().full(), hasReportedCopy());
       if (!corruptCopyDeleted && disk.canVote()) {
         corruptCopyDeleted = true;
         diskExecutor.execute(() -> failure.tryRun(disk::deleteCorruptCopy));
@@ -284,6 +284,11 @@ final class JraftReplica<R> implements RaftReplica<R> {
   /** Returns whether the last comparison found different rows and no majority of equal replicas. */
   boolean hasDiverged() {
     return comparison.lacksMajority();
+  }
+
+  /** See {@link ComparisonReplica#hasReportedCopy}. */
+  boolean hasReportedCopy() {
+    return comparison.hasReportedCopy();
   }
 
   @Override

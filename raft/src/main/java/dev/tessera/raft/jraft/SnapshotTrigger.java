@@ -43,14 +43,16 @@ final class SnapshotTrigger {
     startPeriod();
   }
 
-  void takeSnapshotIfDue(boolean diskFull) {
+  /** With {@code hasUnverifiedCopy}, a leader keeps its log for a voter that is down too. */
+  void takeSnapshotIfDue(boolean diskFull, boolean hasUnverifiedCopy) {
     if (saving) {
       return;
     }
     long snapshotIndex = driver.getSnapshotIndex();
     // Without new entries, JRaft takes no snapshot and drops the log below the current one.
     if (isIdleSnapshotDue(diskFull)
-        || (isDue(snapshotIndex, diskFull) && node.getLastAppliedLogIndex() > snapshotIndex)) {
+        || (isDue(snapshotIndex, diskFull, hasUnverifiedCopy)
+            && node.getLastAppliedLogIndex() > snapshotIndex)) {
       saving = true;
       lastSnapshotNanos = System.nanoTime();
       node.snapshot(_ -> saving = false);
@@ -96,7 +98,7 @@ final class SnapshotTrigger {
     periodStartIndex = log.getLastIndex();
   }
 
-  private boolean isDue(long snapshotIndex, boolean diskFull) {
+  private boolean isDue(long snapshotIndex, boolean diskFull, boolean hasUnverifiedCopy) {
     long logBytes = log.countBytesAfter(snapshotIndex);
     long ageNanos = logBytes == 0 ? 0 : System.nanoTime() - lastSnapshotNanos;
     if (diskFull) {
@@ -108,8 +110,9 @@ final class SnapshotTrigger {
       return false;
     }
     // Under steady writes, a follower that needs one snapshot after another would never catch up.
+    // Beside an unverified copy, a snapshot would replace the last rows that are not the leader's.
     return driver.getLeaderTerm() == 0
         || logBytes >= settings.maxRetainedLogBytes()
-        || !followers.isAnyBehind(snapshotIndex);
+        || !(hasUnverifiedCopy ? isLogNeeded(snapshotIndex) : followers.isAnyBehind(snapshotIndex));
   }
 }

@@ -8,6 +8,7 @@ import dev.tessera.disk.CorruptDataException;
 import dev.tessera.disk.DurableFiles;
 import dev.tessera.disk.WriteSet;
 import dev.tessera.disk.store.RocksDbStore;
+import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -132,6 +133,43 @@ class DivergenceTest {
   }
 
   @Test
+  void intactReplicaThatIsDownBesideACopyStillRevealsAWrongRow() throws IOException {
+    TestNode intact = stopIntactReplicaBesideDivergedCopy();
+
+    // A new leader has no record of the stopped replica, like one for which it has expired.
+    TestNode follower = leader;
+    leader = followers.getFirst();
+    waitUntil(() -> {
+      follower.replica.transferLeadership(leader.self);
+      return leader.isLeader();
+    });
+    leader.host.setComparisonAllowed(true);
+    follower.host.setComparisonAllowed(true);
+    waitUntil(((JraftReplica<?>) leader.replica)::hasReportedCopy);
+    for (int round = 0; round < 3; round++) {
+      long minIndex = leader.host.summarizeLog(TestNode.GROUP).lastIndex() + 1;
+      waitUntil(() -> {
+        group.writeKeys(20, 8000);
+        return follower.findFirstLogIndex() > minIndex;
+      });
+    }
+    group.restartNode(intact);
+
+    assertWrongRowIsNotAccepted(intact);
+  }
+
+  @Test
+  @ExpectedFailure("Only copies of the leader remain, so no replica has the correct row")
+  void replicaThatLosesItsLogBesideACopyStillRevealsAWrongRow() throws IOException {
+    TestNode intact = stopIntactReplicaBesideDivergedCopy();
+
+    DurableFiles.deleteDirectory(intact.getReplicaDirectory().resolve("log"));
+    group.restartNode(intact);
+
+    assertWrongRowIsNotAccepted(intact);
+  }
+
+  @Test
   void ignoresATableThatTheStateMachineExcludes() {
     plantRow(leader, (char) RowStateMachine.UNCOMPARED_TABLE + EXTRA_KEY);
     allowComparisons();
@@ -173,6 +211,23 @@ class DivergenceTest {
         .failsWithin(TestGroup.TIMEOUT)
         .withThrowableThat()
         .withMessageContaining("reserved");
+  }
+
+  /** The leader has a wrong row, which its snapshot has passed to the first follower. */
+  private TestNode stopIntactReplicaBesideDivergedCopy() throws IOException {
+    plantRow(leader, EXTRA_KEY);
+    replaceWithCopy(followers.getFirst());
+    assertThat(followers.getFirst().state.listKeys()).contains(EXTRA_KEY);
+    group.assertComplete(followers.getLast());
+    followers.getLast().stop();
+    return followers.getLast();
+  }
+
+  private void assertWrongRowIsNotAccepted(TestNode intact) {
+    allowComparisons();
+    waitUntil(() -> intact.countPasses() > 0);
+    assertThat(intact.state.listKeys()).doesNotContain(EXTRA_KEY);
+    waitUntil(intact.host::hasDivergedReplica);
   }
 
   private void assertOnlyRebuilt(TestNode diverged) throws IOException {
