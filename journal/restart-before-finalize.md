@@ -36,8 +36,10 @@ Another run of `group restart` now names the range, and offers two plan IDs, one
 
 - The command names both groups' restarts, so the coordinator rejects the opposite choice afterwards.
 - A yielded range applies only to claims without a sequence, so it cannot affect a later adoption.
-- A leader decides again if a choice arrives before it has proposed its `Open`. Without that, a random history lost a range on both sides: the keeper had decided to drop it, by evidence that ended with a third group's restart.
-  That `Open` could still be proposed in the milliseconds in which the choice travels to the leader, if the decision has been pending since before the operator's previous run of the command.
+- A decision from before a choice can still commit. In a random history, the keeper had decided to drop the range, by evidence that ended with a third group's restart, and the range was erased on both sides.
+  So each restarting group commits the number of choices in its map (`AcknowledgeChoices`) before it decides, which puts every earlier `Open` behind it. No group decides until all of them report that number.
+- A group gives a yielded range up only to a remaining claim with fewer yields. If the keeper has dropped it, the yielding group keeps it; if two of those remain, the operator chooses again.
+- A leader also decides again if a choice arrives before it has proposed its `Open`. That alone left the race open while the choice travelled to the leader.
 - The new component needs wire version 3, so `upgrade finalize` no longer counts nodes that a restart has declared lost.
 
 | Rejected | Why |
@@ -47,10 +49,10 @@ Another run of `group restart` now names the range, and offers two plan IDs, one
 
 ## Tests
 
-`RestartHistoryTest` runs 3,000 random histories without sequences. With two groups, every restart finishes with the latest owner. With four, some wait and none erases the latest owner; the old rule fails at the fourth seed. With an operator's choices, all finish.
+`RestartHistoryTest` runs 3,000 random histories without sequences. With two groups, every restart finishes with the latest owner. With four, some wait and none erases the latest owner; the old rule fails at the fourth seed. With an operator's choices, all finish, and pending decisions survive each choice; without the acknowledgements and the count of yields, seed 1811 leaves a range without its one owner.
 `RestartRangesTest` has the single cases, `VoterResetTest` the index, `RestartPlanTest` the refusal and the choices, `DecommissionTest` two opposite choices, and `WireVersionCommandsTest` the lost node. The simulation does not restart groups.
 The former expected failure `keepsARangeThatItHasAdoptedBeforeWireVersion3` has the same assertion, but the other group now reports the end of its surviving log. With its former input, which lacks that, the restart waits.
 
 ## Cost
 
-`GroupRestart.yieldedRanges`, and the wait for an operator, where the old rule served and was wrong whenever the later owner had the higher ID.
+`GroupRestart.yieldedRanges`, `AcknowledgeChoices`, `MoveState.choiceCount`, and the wait for an operator, where the old rule served and was wrong whenever the later owner had the higher ID.

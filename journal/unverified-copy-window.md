@@ -9,7 +9,18 @@ If that other follower was the wrong one, no majority could outvote it.
 
 **Fix.** A voter that is an unverified copy asks its leader for a pass every 5 s, until one has found all replicas equal. That survives restarts and changes of the leader. A copy does not [verify a move](move-from-diverged-leader.md) either.
 
-**Test.** `DivergenceTest.copyStartsAPassBeforeTheScrubPeriodEnds`.
+A pass needs all voters. So while a copy has reported itself, the leader keeps up to 4 GiB of its log for a voter that is down, instead of dropping it after a minute's silence and two snapshots.
+That voter then catches up with its own rows, and the pass reports the difference.
 
-**Cost and limits.** One pass, at up to 7 MiB/s on each replica, after each snapshot installation. If both followers install snapshots before that pass ends, no independent rows remain.
-A lagging replica's rows belong to another log index, so they cannot be compared before they are replaced. Refusing the second snapshot would leave the group without its third copy for a whole pass.
+**Tests.** `DivergenceTest.copyStartsAPassBeforeTheScrubPeriodEnds` and `intactReplicaThatIsDownBesideACopyStillRevealsAWrongRow`.
+
+**Cost.** One pass, at up to 7 MiB/s on each replica, after each snapshot installation, and that log.
+
+## What remains
+
+The last independent replica can still need a snapshot before a pass ends: it loses its files, it falls behind by more than that log, the leader's disk is full, or a new leader has dropped the entries as a follower.
+`DivergenceTest.replicaThatLosesItsLogBesideACopyStillRevealsAWrongRow` is an expected failure.
+
+No comparison can decide that case. In one history an entry changed a row, and in another a memory error changed it on the leader, at the same index. Once that entry is dropped, the leader and its copy are equal in both,
+and the third replica has no rows, or those of an earlier index. Refusing its snapshot would not bring the entry back, so the group would stay at two replicas for good.
+A digest of all rows that each entry updates could detect the error, though not repair it. It needs the old value of every written and cleared row, and was not built.

@@ -55,6 +55,8 @@ final class RangeRecovery {
 
   private CompletableFuture<RangeChange> prepareRanges(
       List<ReplicaState> first, List<ReplicaState> second) {
+    // Only its own report shows whether this group follows an acceptance.
+    LeaderSurvey.getLeader(term.getGroupId(), second);
     ClusterMap map = term.getNode().clusterMap().get();
     RangeChange.Replace change =
         RestartRanges.decideRanges(term.getGroupId(), term.getState(), map.groups(), first, second);

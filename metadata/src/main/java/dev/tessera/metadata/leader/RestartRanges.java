@@ -101,7 +101,8 @@ public final class RestartRanges {
       reportsById.values().forEach(report -> addClaims(report, reportsById, groups, claims));
     }
     checkChoiceCounts(groups, reports);
-    List<KeyRange> ranges = new ArrayList<>(selectUnclaimed(own, reports, claims));
+    boolean hasAcceptance = leaders.stream().anyMatch(ReplicaState::followsAcceptance);
+    List<KeyRange> ranges = new ArrayList<>(selectUnclaimed(own, reports, claims, hasAcceptance));
     for (Claim claim : claims) {
       if (claim.groupId == groupId) {
         ranges.addAll(KeyRange.subtractAll(subtractLaterClaims(claim, claims), ranges));
@@ -359,28 +360,48 @@ public final class RestartRanges {
   }
 
   private static List<KeyRange> selectUnclaimed(
-      Report own, List<Report> reports, List<Claim> claims) {
+      Report own, List<Report> reports, List<Claim> claims, boolean hasAcceptance) {
     List<KeyRange> unclaimed =
         KeyRange.subtractAll(List.of(KeyRange.ALL), claims.stream().map(Claim::range).toList());
     List<Report> restarting = reports.stream().filter(Report::restarting).toList();
-    List<KeyRange> imported = listImportedRanges(List.of(own));
     int firstGroupId = restarting.stream().mapToInt(Report::groupId).min().orElseThrow();
-    if (firstGroupId == own.groupId) {
-      return KeyRange.subtractAll(
-          unclaimed, KeyRange.subtractAll(listImportedRanges(restarting), imported));
+    List<KeyRange> imported = selectImported(unclaimed, own);
+    if (firstGroupId != own.groupId) {
+      if (!imported.isEmpty()) {
+        throw createUnclaimedException(firstGroupId);
+      }
+      return List.of();
     }
-    if (unclaimed.stream().anyMatch(range -> imported.stream().anyMatch(range::overlaps))) {
-      throw new RpcException(
-          RpcException.Code.UNAVAILABLE,
-          "The restart waits for that of groupId=" + firstGroupId + " to take an unclaimed range");
+    List<Report> others =
+        restarting.stream().filter(report -> report.groupId != own.groupId).toList();
+    // Another importer waits for this group, and then takes the rest.
+    List<KeyRange> selected =
+        others.stream().allMatch(other -> selectImported(unclaimed, other).isEmpty())
+            ? unclaimed
+            : imported;
+    for (Report other : others) {
+      // An acceptance reaches groups at different times, so the other may have been the first.
+      if (hasAcceptance && !selected.isEmpty() && selectImported(unclaimed, other).isEmpty()) {
+        throw createUnclaimedException(other.groupId);
+      }
     }
-    return List.of();
+    return selected;
   }
 
-  private static List<KeyRange> listImportedRanges(List<Report> reports) {
-    return reports.stream()
-        .flatMap(report -> Stream.ofNullable(report.moves.incoming()))
-        .map(Incoming::range)
+  private static RpcException createUnclaimedException(int groupId) {
+    return new RpcException(
+        RpcException.Code.UNAVAILABLE,
+        "The restart waits for that of groupId=" + groupId + " to take an unclaimed range");
+  }
+
+  private static List<KeyRange> selectImported(List<KeyRange> ranges, Report report) {
+    Incoming incoming = report.moves.incoming();
+    if (incoming == null) {
+      return List.of();
+    }
+    return ranges.stream()
+        .map(incoming.range()::intersect)
+        .filter(range -> !range.isEmpty())
         .toList();
   }
 

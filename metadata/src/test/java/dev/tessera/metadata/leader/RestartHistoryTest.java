@@ -45,10 +45,19 @@ class RestartHistoryTest {
   private int stepCount;
   private boolean hasSequences = true;
   private boolean hasOperator;
+  private boolean hasAcceptedDisks;
   private int choiceCount;
 
   @Test
   void givesEachRangeToItsLatestSurvivingOwner() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      assertThat(runHistory(seed, GROUP_COUNT)).as("seed=%d", seed).isTrue();
+    }
+  }
+
+  @Test
+  void givesEachRangeToItsLatestSurvivingOwnerAfterAcceptedDisks() {
+    hasAcceptedDisks = true;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       assertThat(runHistory(seed, GROUP_COUNT)).as("seed=%d", seed).isTrue();
     }
@@ -319,7 +328,7 @@ class RestartHistoryTest {
 
     GroupPlacement toPlacement() {
       GroupRestart restart =
-          restarts
+          restarts && !hasAcceptedDisks
               ? new GroupRestart(
                   FIRST_RESTART_EPOCH, 1, List.of(NODE), List.of(), List.copyOf(yieldedRanges))
               : null;
@@ -335,7 +344,10 @@ class RestartHistoryTest {
           getMoves().outgoing(),
           new LogSummary(1, entries.size(), List.of(), false, 0),
           getMoves(),
-          survivingEntryCount + 1);
+          survivingEntryCount + 1,
+          restarts
+              && hasAcceptedDisks
+              && machine.getState().record().epoch() < FIRST_RESTART_EPOCH);
     }
 
     @Override

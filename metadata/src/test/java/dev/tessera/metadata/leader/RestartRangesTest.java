@@ -185,6 +185,19 @@ class RestartRangesTest {
     assertThat(decideRanges(state, false, other).ranges()).containsExactly(LOW, MIDDLE);
   }
 
+  /** Group 3 may have decided to take it before the acceptance reached this group. */
+  @Test
+  void takesAnUnclaimedRangeOnlyAfterOtherAcceptedGroupsHaveOpened() {
+    GroupState state = createState(NO_MOVES, LOW);
+    ReplicaState other =
+        new ReplicaState(NODE, 3, true, createRecord(1, HIGH), null, LOG, NO_MOVES, 0, true);
+
+    assertThatThrownBy(() -> decideRanges(state, false, other))
+        .hasMessageContaining("groupId=3 to take an unclaimed range");
+    assertThat(decideRanges(state, false, createLeader(3, null, HIGH)).ranges())
+        .containsExactly(LOW, MIDDLE);
+  }
+
   @Test
   void keepsAYieldedRangeThatItHasAdoptedAgain() {
     GroupState state = createState(new MoveState(null, null, List.of(), 1, 0, 1), LOW, MIDDLE);

@@ -1,0 +1,20 @@
+# A returning peer's tombstones deleted revived objects
+
+Found by reading the [fix for returning peers](peer-returns-after-acceptance.md). A test with real blob nodes reproduced it; it was not shown on separate processes.
+
+**Symptom.** An object that was deleted in the abandoned run was readable after `accept-disk`, because the accepted disk and a lagging replica had its bytes. When the third node returned with its ID, both deleted them.
+
+**Cause.** A comparison adopted every tombstone of a peer, whichever history had written it.
+
+**Fix.** Each page of a comparison names the restarts and acceptances under which its sender has [scanned the metadata](revived-references.md) and found no referenced tombstone.
+Unless that matches the receiver's map, those tombstones delete no blob that the receiver stores. The returning peer's own scan reports the blobs as lost, although the other replicas serve them.
+
+**Tests.** `RevivedBlobTest`.
+
+**Cost.** `BatchPage.verifiedRestartHash`, in wire version 3. A replica that catches up during such a scan, or while its peers report revived blobs, keeps the blobs whose deletion it has missed until a later comparison or an orphan round.
+
+## What remains
+
+- A peer that returns before the cluster map shows the acceptance still spreads its tombstones. That is an expected failure in `RevivedBlobTest`. The map shows it a few seconds after the group serves, and the scan that it starts reports those objects.
+  Closing this needs the acceptance in the blob layer before the first comparison, which was not attempted.
+- A new replica adopts such a tombstone if it has no copy yet, so a volume's moves can still drop the copies.
