@@ -84,14 +84,16 @@ final class DateConflicts {
       Mutation mutation, @Nullable ObjectRecord before, ObjectRecord after) {
     // The versions between an uncovered one and the removed one may have been removed before.
     boolean uncovers = mutation instanceof Mutation.DeleteVersion;
+    if (before != null && uncovers) {
+      // The lost dates of a restart cover only writes whose dates are recent.
+      return Math.max(dateLimitMillis, before.getDateRange().selectMillis(dateLimitMillis));
+    }
     if (before != null) {
       // A new null version also succeeds a noncurrent one, whose content may differ. The date range
       // of the current object covers that version's.
       boolean mayReplaceOtherVersion =
           after.getVersion().id().isNull() && !before.getVersion().id().isNull();
-      return !uncovers
-              && !mayReplaceOtherVersion
-              && before.summary().etag().equals(after.summary().etag())
+      return !mayReplaceOtherVersion && before.summary().etag().equals(after.summary().etag())
           ? before.replacedMillis()
           : before.getDateRange().selectMillis(dateLimitMillis);
     }

@@ -5,11 +5,13 @@ import static dev.tessera.metadata.state.TestGroup.createObject;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.metadata.BucketSettings.Versioning;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.protocol.object.LostDates;
+import dev.tessera.protocol.object.VersionId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -112,6 +114,20 @@ class DateConflictsTest {
     destination.changeEpoch(new RangeChange.Keep());
 
     assertThat(destination.getState().getDates().lostDates()).containsExactly(overlapping);
+  }
+
+  /** The lost dates of a restart start near the surviving date limit. */
+  @Test
+  void datesAnUncoveredVersionAtTheDateLimit() {
+    group.ordersTimes = true;
+    group.changeSettings(settings -> settings.withVersioning(Versioning.ENABLED));
+    group.write(createPutAt(5_000));
+    VersionId removed = group.writeVersion(createPutAt(7_000));
+    group.apply(new GroupCommand.Tick(0, 500_000));
+
+    group.write(new Mutation.DeleteVersion(createKey("key"), removed, Condition.NONE, false));
+
+    assertThat(readReplacedMillis(group)).isEqualTo(500_000);
   }
 
   private void moveBucket(TestGroup destination) {
