@@ -1,8 +1,8 @@
 # A returning peer's tombstones deleted revived objects
 
-Found by reading the [fix for returning peers](peer-returns-after-acceptance.md). A test with real blob nodes reproduced it; it was not shown on separate processes.
+Found by reading the [fix for returning peers](peer-returns-after-acceptance.md). A model that tested old disks showed it on real processes, on dae56cb6.
 
-**Symptom.** An object that was deleted in the abandoned run was readable after `accept-disk`, because the accepted disk and a lagging replica had its bytes. When the third node returned with its ID, both deleted them.
+**Symptom.** An object that was deleted in the abandoned run was readable after `accept-disk`, because the accepted disk and a lagging replica had its bytes. When the third node returned with its ID, both deleted them. That also destroyed a revived multipart upload that was completed after the acceptance.
 
 **Cause.** A comparison adopted every tombstone of a peer, whichever history had written it.
 
@@ -15,6 +15,6 @@ Unless that matches the receiver's map, those tombstones delete no blob that the
 
 ## What remains
 
-- A peer that returns before the cluster map shows the acceptance still spreads its tombstones. That is an expected failure in `RevivedBlobTest`. The map shows it a few seconds after the group serves, and the scan that it starts reports those objects.
+- A peer that returns before the cluster map shows the acceptance still spreads its tombstones. That is an expected failure in `RevivedBlobTest`. With running coordinators, the map shows it a few seconds after the group serves, and the scan that it starts reports those objects.
   Closing this needs the acceptance in the blob layer before the first comparison, which was not attempted.
 - A new replica adopts such a tombstone if it has no copy yet, so a volume's moves can still drop the copies.

@@ -45,7 +45,7 @@ the conflict, and the epochs are not skipped.
 
 ## What remains
 
-- A peer that keeps its ID brings the [blob tombstones of the lost run](abandoned-tombstones.md). Writes after the acceptance are not affected.
+- A peer that keeps its ID brings the [blob tombstones of the lost run](abandoned-tombstones.md).
 - The generation has no clock. If one copy is accepted twice, and the coordinators were restored too, a peer that saw the first accepted run rejects the second. This was not tested.
 - A witness or gateway that was only cut off must be stopped before the acceptance.
 
