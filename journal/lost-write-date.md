@@ -13,6 +13,8 @@ No date in that interval validates an object of the range. An object whose own d
 - A deposed leader that resumes after a pause appends a tick with the current time, which the restart commits. So a jump of the limit within the log's last 30 s does not count.
 - The interval starts at 0 for a range whose rows are an unfinished copy, for a log from before wire version 3, and if the clocks are behind the limit.
 - A version that a deletion uncovers is dated after the group's date limit. It used to follow the removed version's date, however old, so the interval missed it; a model that tested metadata recovery found that.
+- If the log's last time is behind its limit, the interval starts a minute before that time. A model that tested the fix had corrected clocks that ran 85 s ahead, and restarted the group after they had caught up: the lost date gave 304.
+  If they are set back only in the lost part of the log, no survivor can know; that is an expected failure. Starting every interval at 0 would change the `Last-Modified` of every object.
 - Each restart has its own intervals, and an adoption carries those that overlap its range.
 - A gateway gets them in the same status as the restart's epoch, and a replica refuses a read that names an epoch from before the restart. Neither the cluster map nor a coordinator's clock takes part.
 

@@ -13,10 +13,15 @@ import java.util.stream.Stream;
  * @param lostDates those of this group's restarts, and of the groups from which it adopted ranges
  * @param jumpStartMillis the date limit before its last series of jumps
  * @param jumpEndMillis the date limit after its last jump
+ * @param lagMillis how far the log's last time is behind the limit, after the clocks were set back
  */
 public record DateHistory(
-    long deletedMillis, List<LostDates> lostDates, long jumpStartMillis, long jumpEndMillis) {
-  static final DateHistory NONE = new DateHistory(0, List.of(), 0, 0);
+    long deletedMillis,
+    List<LostDates> lostDates,
+    long jumpStartMillis,
+    long jumpEndMillis,
+    long lagMillis) {
+  static final DateHistory NONE = new DateHistory(0, List.of(), 0, 0, 0);
 
   /** A larger step of the date limit shows that the leader was paused, or that there was none. */
   private static final long MAX_STEP_MILLIS = 5_000;
@@ -30,18 +35,25 @@ public record DateHistory(
    * current time, and a restart commits them. So a recent jump of the limit does not count.
    */
   public long computeLossStartMillis(long limitMillis) {
-    return Math.max(0, getStableLimitMillis(limitMillis) - DateConflicts.RECENT_MILLIS);
+    long endMillis = Math.min(getStableLimitMillis(limitMillis), limitMillis - lagMillis);
+    return Math.max(0, endMillis - DateConflicts.RECENT_MILLIS);
   }
 
   private long getStableLimitMillis(long limitMillis) {
     return limitMillis - jumpEndMillis < JUMP_DURATION_MILLIS ? jumpStartMillis : limitMillis;
   }
 
+  /** {@code newLimitMillis} is the time of a log entry, or 0 if it has none. */
   DateHistory recordLimitStep(long limitMillis, long newLimitMillis) {
-    return newLimitMillis - limitMillis > MAX_STEP_MILLIS
-        ? new DateHistory(
-            deletedMillis, lostDates, getStableLimitMillis(limitMillis), newLimitMillis)
-        : this;
+    long stepMillis = newLimitMillis - limitMillis;
+    if (stepMillis > MAX_STEP_MILLIS) {
+      return new DateHistory(
+          deletedMillis, lostDates, getStableLimitMillis(limitMillis), newLimitMillis, 0);
+    }
+    long newLagMillis = -stepMillis > MAX_STEP_MILLIS ? -stepMillis : 0;
+    return newLimitMillis == 0 || newLagMillis == lagMillis
+        ? this
+        : new DateHistory(deletedMillis, lostDates, jumpStartMillis, jumpEndMillis, newLagMillis);
   }
 
   /** Ignores a date far ahead of {@code limitMillis}, which one wrong clock has given an object. */
@@ -53,7 +65,7 @@ public record DateHistory(
 
   DateHistory raiseDeletedMillis(long millis) {
     return millis > deletedMillis
-        ? new DateHistory(millis, lostDates, jumpStartMillis, jumpEndMillis)
+        ? new DateHistory(millis, lostDates, jumpStartMillis, jumpEndMillis, lagMillis)
         : this;
   }
 
@@ -66,6 +78,7 @@ public record DateHistory(
             .distinct()
             .toList(),
         jumpStartMillis,
-        jumpEndMillis);
+        jumpEndMillis,
+        lagMillis);
   }
 }

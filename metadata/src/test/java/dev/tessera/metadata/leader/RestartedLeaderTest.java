@@ -34,6 +34,7 @@ import dev.tessera.raft.AcceptanceTerms;
 import dev.tessera.raft.LogRecovery.LogSummary;
 import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcMethod;
@@ -193,6 +194,27 @@ class RestartedLeaderTest {
     restartGroup();
 
     assertThat(getLostDates()).containsExactly(new LostDates(OWN, 0, RESTART_MILLIS + 100_000));
+  }
+
+  @Test
+  void recordsLostDatesFromTheTimeOfClocksThatWereSetBack() {
+    advanceDateLimit(1_000_000, 1_100_000);
+    advanceDateLimit(900_000, 910_000);
+
+    restartGroup();
+
+    assertThat(getLostDates()).containsExactly(new LostDates(OWN, 850_000, RESTART_MILLIS));
+  }
+
+  @Test
+  @ExpectedFailure("Only the lost log shows that the clocks were set back")
+  void recordsTheDateOfAWriteAfterClocksWereSetBackInTheLostLog() {
+    advanceDateLimit(1_000_000, 1_100_000);
+    long lostWriteSeconds = 900;
+
+    restartGroup();
+
+    assertThat(getLostDates()).anyMatch(dates -> dates.containsSecond(lostWriteSeconds));
   }
 
   @Test
