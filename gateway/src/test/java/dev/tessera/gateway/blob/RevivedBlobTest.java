@@ -41,6 +41,20 @@ class RevivedBlobTest extends BlobClusterFixture {
   }
 
   @Test
+  @ExpectedFailure("A node reports its referenced tombstones without asking the other replicas")
+  void returningPeerReportsNoBlobAsLostThatOtherReplicasServe() throws IOException {
+    startCluster(3);
+    stopPeerWithAbandonedTombstones();
+    publishAcceptance();
+
+    startPeerWithAbandonedTombstones();
+
+    FaultyNode peer = cluster.getNode(3);
+    waitUntil(() -> peer.getReport().volumes().getFirst().corruptCount() == 0);
+    assertThat(peer.countLostBlobs()).isZero();
+  }
+
+  @Test
   void adoptsTombstonesOfAPeerThatHasCheckedThemAfterAnAcceptance() throws IOException {
     startCluster(3);
     FakeGroup group = new FakeGroup(cluster, client);
