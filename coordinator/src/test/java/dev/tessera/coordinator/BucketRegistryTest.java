@@ -137,6 +137,21 @@ class BucketRegistryTest {
     assertThat(network.await(second.listBuckets())).isEmpty();
   }
 
+  @Test
+  void takesAReusedIdForARepetitionOnlyIfOneOfItsConnectionsIsNew() {
+    BucketRegistry onReused = first.withCall(new BucketCall(1, 1, 7, true));
+    BucketRegistry onNew = first.withCall(new BucketCall(1, 1, 6, true));
+    for (int jobCount = 1; jobCount <= 2; jobCount++) {
+      Bucket bucket = network.await(onReused.createBucket("photos", NO_DEADLINE)).orElseThrow();
+      network.await(
+          first.finishDeletion(
+              network.await(first.startDeletion(bucket, NO_DEADLINE)).orElseThrow(), true));
+    }
+
+    assertThatThrownBy(() -> network.await(onNew.createBucket("photos", NO_DEADLINE)))
+        .matches(failure -> RpcException.hasCode(failure, RpcException.Code.ABORTED));
+  }
+
   private BucketRegistry createAttempt(long callHash, int attemptNumber) {
     return first.withCall(new BucketCall(callHash, attemptNumber, 0));
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tessera.rpc.ExpectedFailure;
+import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.WireVersions;
 import java.io.IOException;
 import java.time.Clock;
@@ -468,6 +469,17 @@ class LostResponseTest extends GatewayFixture {
     getOutcome(request);
     metadata.admitting = false;
     assertThat(getOutcome(request)).isNotEqualTo("503 SlowDown");
+  }
+
+  @Test
+  void doesNotClaimThatARetryWasNotAppliedIfTheRecordOfItsRejectionIsShed() throws IOException {
+    String[] source = {"x-amz-copy-source", "/photos/source"};
+    put("source", "first");
+    assertThat(sendAttempt(1, "PUT", "/photos/key", "", source)).isEqualTo("200");
+    metadata.failure = new RpcException(RpcException.Code.OVERLOADED, "The write queue is full");
+
+    assertThat(sendAttempt(2, "PUT", "/photos/key", "", "x-amz-copy-source", "/missing/source"))
+        .isEqualTo(UNKNOWN);
   }
 
   private String signFirstAttempt(

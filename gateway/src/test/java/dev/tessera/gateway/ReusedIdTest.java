@@ -16,7 +16,8 @@ import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
 
 /**
  * Forked processes of the SDK for C++ draw the same IDs. So the first attempt of one equals a
- * request that libcurl has sent again, and its second attempt equals the retry of another.
+ * request that libcurl has sent again, except for its connection, and its second attempt equals the
+ * retry of another.
  */
 class ReusedIdTest extends GatewayFixture {
   private static final String UNKNOWN = "503 ServiceUnavailable";
@@ -25,6 +26,9 @@ class ReusedIdTest extends GatewayFixture {
 
   private Instant signingTime = Instant.now();
   private String userAgent = "aws-sdk-cpp/1.11";
+
+  /** libcurl sends a request of a reused connection again, as the first of a new connection. */
+  private boolean reusesConnection = true;
 
   @ParameterizedTest
   @ValueSource(strings = {"aws-sdk-cpp/1.11", "aws-sdk-cpp/1.11 CRTS3NativeClient"})
@@ -42,6 +46,7 @@ class ReusedIdTest extends GatewayFixture {
   void appliesAnAttemptOnceThatTheSdkForCppSendsAgain() throws IOException {
     sendPut(1, "first");
     put("key", "later");
+    reusesConnection = false;
 
     assertThat(List.of(sendPut(1, "first"), sendPut(2, "first"), sendPut(3, "first")))
         .containsOnly(UNKNOWN);
@@ -51,9 +56,42 @@ class ReusedIdTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedFailure("The second call and its retries equal an attempt that libcurl has sent again")
-  void appliesEachCallOfForkedProcessesThatSignInOneSecond() throws IOException {
+  void refusesADelayedAttemptWhoseRepetitionHasApplied() throws IOException {
+    reusesConnection = false;
     sendPut(1, "first");
+    put("key", "later");
+    reusesConnection = true;
+
+    assertThat(sendPut(1, "first")).isEqualTo(UNKNOWN);
+    assertThat(getText("key")).isEqualTo("later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void appliesEachCallOfForkedProcessesThatSignInOneSecond(boolean isReused) throws IOException {
+    reusesConnection = isReused;
+    for (int jobCount = 1; jobCount <= 3; jobCount++) {
+      assertThat(sendPut(1, "first")).isEqualTo("200");
+      assertThat(getText("key")).isEqualTo("first");
+      assertThat(sendAttempt(1, "DELETE", "/photos/key", "")).isEqualTo("204");
+      assertThat(metadata.objects).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("On the proxy's connections, the repetition equals the call of a forked process")
+  void appliesAnAttemptOnceThatIsSentAgainThroughAProxy() throws IOException {
+    sendPut(1, "first");
+    put("key", "later");
+    sendPut(1, "first");
+    assertThat(getText("key")).isEqualTo("later");
+  }
+
+  @Test
+  @ExpectedFailure("The second call and its retries equal an attempt that libcurl has sent again")
+  void appliesEqualCallsOnAReusedAndANewConnection() throws IOException {
+    sendPut(1, "first");
+    reusesConnection = false;
     put("key", "later");
     assertThat(List.of(sendPut(1, "first"), sendPut(2, "first"))).contains("200");
   }
@@ -66,6 +104,7 @@ class ReusedIdTest extends GatewayFixture {
       assertThat(sendAttempt(1, "POST", "/photos?delete", batch)).isEqualTo("200");
     }
     put("key", "later");
+    reusesConnection = false;
 
     assertThat(sendAttempt(1, "DELETE", "/photos/key", "")).isEqualTo(UNKNOWN);
     assertThat(sendAttempt(1, "POST", "/photos?delete", batch)).isEqualTo(UNKNOWN);
@@ -76,6 +115,7 @@ class ReusedIdTest extends GatewayFixture {
   void doesNotUndoTheCallOfAnotherProcessWithTheSameId() throws IOException {
     sendPut(1, "first");
     assertThat(sendPut(1, "later")).isEqualTo("200");
+    reusesConnection = false;
 
     assertThat(List.of(sendPut(1, "first"), sendPut(2, "first"))).containsOnly(UNKNOWN);
     assertThat(getText("key")).isEqualTo("later");
@@ -130,6 +170,7 @@ class ReusedIdTest extends GatewayFixture {
   @Test
   void neitherGrantsNorDeniesAConditionTwice() throws IOException {
     assertThat(sendPut(1, "first", "If-None-Match", "*")).isEqualTo("200");
+    reusesConnection = false;
     assertThat(sendPut(1, "first", "If-None-Match", "*")).isEqualTo(UNKNOWN);
     assertThat(sendPut(2, "first", "If-None-Match", "*")).isEqualTo(UNKNOWN);
   }
@@ -139,6 +180,7 @@ class ReusedIdTest extends GatewayFixture {
     put("key", "old");
     assertThat(sendPut(1, "first", "If-None-Match", "*")).isEqualTo("412 PreconditionFailed");
     s3.deleteObject(request -> request.bucket(BUCKET).key("key"));
+    reusesConnection = false;
 
     assertThat(sendPut(1, "first", "If-None-Match", "*")).isEqualTo(UNKNOWN);
     assertThat(metadata.objects).isEmpty();
@@ -158,6 +200,7 @@ class ReusedIdTest extends GatewayFixture {
   void addsOneVersionForAnAttemptThatIsSentAgain() throws IOException {
     getOutcome(sign("PUT", "/photos?versioning", VERSIONING.formatted("Enabled")));
     sendPut(1, "first");
+    reusesConnection = false;
     sendPut(1, "first");
     assertThat(s3.listObjectVersions(request -> request.bucket(BUCKET)).versions()).hasSize(1);
   }
@@ -184,6 +227,7 @@ class ReusedIdTest extends GatewayFixture {
             + s3.createMultipartUpload(request -> request.bucket(BUCKET).key("key")).uploadId();
     for (int attemptNumber : new int[] {1, 1, 2}) {
       assertThat(sendAttempt(attemptNumber, "DELETE", target, "")).isEqualTo("204");
+      reusesConnection = false;
     }
   }
 
@@ -191,8 +235,11 @@ class ReusedIdTest extends GatewayFixture {
   void confirmsABucketChangeOnlyWhileItIsInEffect() throws IOException {
     for (int attemptNumber : new int[] {1, 1, 2}) {
       assertThat(sendAttempt(attemptNumber, "PUT", "/albums", "")).isEqualTo("200");
+      reusesConnection = false;
     }
+    reusesConnection = true;
     assertThat(sendAttempt(1, "DELETE", "/albums", "")).isEqualTo("204");
+    reusesConnection = false;
     assertThat(sendAttempt(1, "DELETE", "/albums", "")).isEqualTo("204");
     assertThat(sendAttempt(3, "PUT", "/albums", "")).isEqualTo(UNKNOWN);
 
@@ -207,6 +254,7 @@ class ReusedIdTest extends GatewayFixture {
     String target = "/photos?versioning";
     assertThat(sendAttempt(1, "PUT", target, VERSIONING.formatted("Suspended"))).isEqualTo("200");
     getOutcome(sign("PUT", target, VERSIONING.formatted("Enabled")));
+    reusesConnection = false;
 
     for (int attemptNumber = 1; attemptNumber <= 2; attemptNumber++) {
       assertThat(sendAttempt(attemptNumber, "PUT", target, VERSIONING.formatted("Suspended")))
@@ -234,12 +282,18 @@ class ReusedIdTest extends GatewayFixture {
             "User-Agent",
             userAgent);
     Clock clock = Clock.fixed(signingTime, ZoneOffset.UTC);
-    return getOutcome(
+    String request =
         sign(
             options -> options.putProperty(HttpSigner.SIGNING_CLOCK, clock),
             method,
             target,
             body,
-            Stream.concat(attemptHeaders, Stream.of(headers)).toArray(String[]::new)));
+            Stream.concat(attemptHeaders, Stream.of(headers)).toArray(String[]::new));
+    try (RawConnection connection = new RawConnection(address)) {
+      if (reusesConnection) {
+        connection.send(sign("GET", "/", "")).receive();
+      }
+      return connection.send(request).receive().getOutcome();
+    }
   }
 }

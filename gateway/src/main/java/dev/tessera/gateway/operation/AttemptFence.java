@@ -115,7 +115,19 @@ record AttemptFence(
                         isConfirmed
                             ? completedFuture(createChangeResponse(request))
                             : failedFuture(failure))
-                : failedFuture(failure));
+                : failedFuture(failure))
+        .exceptionallyCompose(failure -> failedFuture(replaceSlowDown(request, failure)));
+  }
+
+  /**
+   * SlowDown promises that the write did not apply, but another attempt may have. The write itself
+   * can be shed, and so can the record of its rejection.
+   */
+  private Throwable replaceSlowDown(Request request, Throwable failure) {
+    return (Invocations.isRetry(request) || buckets.mayBeRepeated(request))
+            && Failures.isSlowDown(failure)
+        ? Failures.createUnavailable("The gateway is overloaded.")
+        : failure;
   }
 
   /**
@@ -158,10 +170,6 @@ record AttemptFence(
         return failedFuture(failure);
       }
       S3Exception error = Failures.toS3Exception(failure, request.exchange.getRequestId());
-      if (error.getError() == S3Error.SLOW_DOWN) {
-        // SlowDown promises that the write did not apply, but another attempt may have.
-        throw Failures.createUnavailable("The gateway is overloaded.");
-      }
       String bucketName = request.head.bucket();
       int status = error.getError().getStatus();
       if (request.operation == null

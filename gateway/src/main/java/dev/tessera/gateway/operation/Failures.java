@@ -103,6 +103,12 @@ final class Failures {
         && exception.getError() == error;
   }
 
+  /** Returns whether {@link #toS3Exception} maps {@code failure} to {@code SlowDown}. */
+  static boolean isSlowDown(Throwable failure) {
+    return hasError(failure, S3Error.SLOW_DOWN)
+        || RpcException.hasCode(failure, RpcException.Code.OVERLOADED);
+  }
+
   static S3Exception createNoSuchBucket() {
     return S3Error.NO_SUCH_BUCKET.withMessage("The specified bucket does not exist.");
   }

@@ -90,7 +90,7 @@ final class Invocations {
         kind,
         hasUniqueId,
         hasCallRows ? findResponseDetails(request, mutation) : null,
-        hashSignature(headers, metadata),
+        markReusedConnection(hashSignature(headers, metadata), request),
         mayReuseId(headers, metadata));
   }
 
@@ -131,6 +131,16 @@ final class Invocations {
             && (hasRandomId(headers) || isSdkForCpp(headers))
         ? computeHash(authorization.getBytes(UTF_8))
         : 0;
+  }
+
+  /** See {@link Invocation#isRepetition}. */
+  private static long markReusedConnection(long signatureHash, Request request) {
+    if (signatureHash == 0 || !isSdkForCpp(request.head.headers())) {
+      return signatureHash;
+    }
+    return request.exchange.reusesConnection()
+        ? signatureHash | Invocation.REUSED_CONNECTION_BIT
+        : signatureHash & ~Invocation.REUSED_CONNECTION_BIT;
   }
 
   /**

@@ -100,7 +100,8 @@ public final class CallHistory {
 
     boolean isRepeatedBy(Invocation invocation) {
       return invocation.hasUniqueId()
-          || (signatureHash != 0 && signatureHash == invocation.signatureHash());
+          || Invocation.isRepetition(
+              signatureHash, invocation.signatureHash(), invocation.mayReuseId());
     }
   }
 

@@ -19,6 +19,8 @@ public record BucketCall(long hash, int attemptNumber, long signatureHash, boole
   public boolean isRetryOf(BucketCall earlier) {
     return attemptNumber == 0
         || attemptNumber > earlier.attemptNumber
-        || (signatureHash != 0 && equals(earlier));
+        || (hash == earlier.hash
+            && attemptNumber == earlier.attemptNumber
+            && Invocation.isRepetition(earlier.signatureHash, signatureHash, mayReuseId));
   }
 }

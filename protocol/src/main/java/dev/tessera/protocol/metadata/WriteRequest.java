@@ -47,7 +47,8 @@ public record WriteRequest(
    *     attemptNumber} is 0; needs a {@code kind}
    * @param response what this attempt will report; needs a {@code kind}
    * @param signatureHash equal if an HTTP client or a proxy sends this attempt again; 0 without a
-   *     {@code kind}, or if the client may send a constant ID
+   *     {@code kind}, or if the client may send a constant ID. With {@code mayReuseId}, the lowest
+   *     bit is {@link #REUSED_CONNECTION_BIT} instead.
    * @param mayReuseId whether another call may have the same ID, content and signature; needs a
    *     {@code kind} and an {@code attemptNumber}
    */
@@ -61,6 +62,9 @@ public record WriteRequest(
       long signatureHash,
       boolean mayReuseId) {
     public static final int MAX_ATTEMPT_NUMBER = 999_999;
+
+    /** Set in a {@code signatureHash} if the request was not the first of its connection. */
+    public static final long REUSED_CONNECTION_BIT = 1;
 
     /**
      * How long a group remembers a call after its last attempt. The signature of an earlier attempt
@@ -102,6 +106,16 @@ public record WriteRequest(
         @Nullable ResponseDetails response,
         long signatureHash) {
       this(hash, attemptNumber, callHash, kind, hasUniqueId, response, signatureHash, false);
+    }
+
+    /**
+     * Returns whether two requests with these signature hashes may be one that was sent twice, in
+     * either order. With {@code mayReuseId} the sender is libcurl, which does that only from a
+     * reused connection to a new one.
+     */
+    public static boolean isRepetition(long storedHash, long signatureHash, boolean mayReuseId) {
+      return storedHash != 0
+          && (storedHash ^ signatureHash) == (mayReuseId ? REUSED_CONNECTION_BIT : 0);
     }
 
     public Invocation withKind(Kind newKind) {

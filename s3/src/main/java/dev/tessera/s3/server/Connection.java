@@ -74,6 +74,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean moving;
   private boolean inactive;
   private boolean malformed;
+  private boolean hasFinishedExchange;
   private int idleCheckCount;
 
   /** A connection without a {@code slot} responds to its first request with 503. */
@@ -160,6 +161,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   boolean isConnected() {
     return channel.isActive() && !listener.revoked && (slot == null || !slot.isEvicted());
+  }
+
+  boolean hasFinishedExchange() {
+    return hasFinishedExchange;
   }
 
   void recordAuthentication() {
@@ -351,6 +356,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void finishExchange(Exchange current) {
     if (current.keepAlive) {
       exchange = null;
+      hasFinishedExchange = true;
       if (!inactive) {
         loop.countFinishedRequest();
       }

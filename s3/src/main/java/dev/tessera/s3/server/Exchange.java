@@ -17,6 +17,7 @@ public final class Exchange {
   private final HttpRequest request;
   private final RequestBody body;
   private final String requestId;
+  private final boolean reusesConnection;
   final boolean keepAliveRequested;
   boolean responseStarted;
   boolean responseWritten;
@@ -30,6 +31,7 @@ public final class Exchange {
     this.request = request;
     this.body = body;
     this.requestId = requestId;
+    this.reusesConnection = connection.hasFinishedExchange();
     this.keepAliveRequested = HttpUtil.isKeepAlive(request);
     connection.getProbe().recordRequest(request);
   }
@@ -48,6 +50,11 @@ public final class Exchange {
 
   public @Nullable SocketAddress getRemoteAddress() {
     return connection.getRemoteAddress();
+  }
+
+  /** Returns whether another request has preceded this one on its connection. */
+  public boolean reusesConnection() {
+    return reusesConnection;
   }
 
   /** Returns whether the client may still be waiting for the response. */
