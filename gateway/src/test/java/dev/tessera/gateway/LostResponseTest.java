@@ -12,6 +12,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +103,56 @@ class LostResponseTest extends GatewayFixture {
     for (int index = 0; index < 130; index++) {
       assertThat(sendAttempt(2, "DELETE", "/photos/key" + index, "")).isEqualTo(UNKNOWN);
     }
+  }
+
+  @Test
+  void findsABatchUnderEachOfManyFormerIds() throws IOException {
+    String batch = "<Delete><Object><Key>key</Key></Object></Delete>";
+    List<String> requests = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      String[] headers = {
+        "amz-sdk-invocation-id", new UUID(0, index).toString(), "amz-sdk-request", "attempt=1"
+      };
+      requests.add(sign("POST", "/photos?delete", batch, headers));
+      assertThat(getOutcome(requests.getLast())).isEqualTo("200");
+      headers[3] = "attempt=2";
+      requests.add(sign("POST", "/photos?delete", batch, headers));
+      recreateBucket();
+    }
+    put("key", "later");
+
+    for (String request : requests) {
+      assertThat(getOutcome(request)).isEqualTo(UNKNOWN);
+    }
+    assertThat(getText("key")).isEqualTo("later");
+  }
+
+  @Test
+  void checksMostFormerIdsOnceForAllKeysOfABatch() throws IOException {
+    int formerIdCount = 100;
+    int keyCount = 50;
+    for (int index = 0; index < formerIdCount; index++) {
+      recreateBucket();
+    }
+    put("key0", "first");
+    String entries =
+        IntStream.range(0, keyCount)
+            .mapToObj("<Object><Key>key%d</Key></Object>"::formatted)
+            .collect(Collectors.joining());
+    for (int attemptNumber = 1; attemptNumber <= 2; attemptNumber++) {
+      metadata.writeDeadlines.clear();
+      assertThat(
+              sendAttempt(
+                  attemptNumber, "POST", "/photos?delete", "<Delete>" + entries + "</Delete>"))
+          .isEqualTo("200");
+      assertThat(metadata.writeDeadlines.size()).isLessThan(10 * (formerIdCount + keyCount));
+    }
+    assertThat(metadata.objects).isEmpty();
+  }
+
+  private void recreateBucket() {
+    s3.deleteBucket(request -> request.bucket(BUCKET));
+    s3.createBucket(request -> request.bucket(BUCKET));
   }
 
   @Test

@@ -37,7 +37,7 @@ record AttemptFence(
     MissingBucketRecorder missingBuckets,
     RejectionBudget budget) {
   /** The former IDs that one key checks at once. */
-  private static final int MAX_CHECK_COUNT = 128;
+  static final int MAX_CHECK_COUNT = 128;
 
   /** The same for DeleteObjects, whose 1,000 keys must not fill their event loop's write queue. */
   private static final int MAX_BATCH_CHECK_COUNT = 8;
@@ -58,24 +58,56 @@ record AttemptFence(
     return checkFormerIds(request, name, key -> buckets.checkAttempt(request, key));
   }
 
+  /**
+   * The same before a commit to {@code bucketId}. DeleteObjects skips the IDs that it never used.
+   */
+  CompletableFuture<?> checkFormerIds(Request request, long bucketId, String name) {
+    if (!usesMarkers(request, name)) {
+      return checkFormerIds(request, name);
+    }
+    return selectFormerIds(request, bucketId)
+        .thenCompose(formerIds ->
+            checkIds(request, formerIds, name, key -> buckets.checkAttempt(request, key)));
+  }
+
+  private CompletableFuture<List<FormerBucketId>> selectFormerIds(Request request, long bucketId) {
+    if (request.batchMarkers == null) {
+      request.batchMarkers = new BatchMarkers(request, buckets);
+    }
+    return request.batchMarkers.selectFormerIds(
+        bucketId, registry.getFormerIds(request.head.bucket()));
+  }
+
   private CompletableFuture<?> checkFormerIds(
       Request request, String name, Function<ObjectKey, CompletableFuture<Boolean>> check) {
-    List<FormerBucketId> formerIds = registry.getFormerIds(request.head.bucket());
+    return checkIds(request, registry.getFormerIds(request.head.bucket()), name, check);
+  }
+
+  private static CompletableFuture<?> checkIds(
+      Request request,
+      List<FormerBucketId> formerIds,
+      String name,
+      Function<ObjectKey, CompletableFuture<Boolean>> check) {
     int pageSize =
         request.operation == Operation.DELETE_OBJECTS && !name.isEmpty()
             ? MAX_BATCH_CHECK_COUNT
             : MAX_CHECK_COUNT;
+    return checkInPages(
+        formerIds,
+        pageSize,
+        former -> ignoreClosedBucket(check.apply(ObjectKey.of(former.id(), name))));
+  }
+
+  /** Runs {@code check} for all {@code formerIds}, at most {@code pageSize} at once. */
+  static CompletableFuture<?> checkInPages(
+      List<FormerBucketId> formerIds,
+      int pageSize,
+      Function<FormerBucketId, CompletableFuture<Boolean>> check) {
     CompletableFuture<?> checked = completedFuture(true);
     for (int start = 0; start < formerIds.size(); start += pageSize) {
       List<FormerBucketId> page =
           formerIds.subList(start, Math.min(formerIds.size(), start + pageSize));
-      checked =
-          checked.thenCompose(_ ->
-              Futures.collectAll(
-                  page.stream()
-                      .map(former ->
-                          ignoreClosedBucket(check.apply(ObjectKey.of(former.id(), name))))
-                      .toList()));
+      checked = checked.thenCompose(_ -> Futures.collectAll(page.stream().map(check).toList()));
     }
     return checked;
   }
@@ -247,7 +279,11 @@ record AttemptFence(
       return check.apply(Mutation.CheckAttempt.ORDER_CHECK.key());
     }
     return buckets
-        .withBucket(request.head.bucket(), bucket -> check.apply(ObjectKey.of(bucket.id(), name)))
+        .withBucket(
+            request.head.bucket(),
+            bucket ->
+                markBatch(request, bucket.id(), name)
+                    .thenCompose(_ -> check.apply(ObjectKey.of(bucket.id(), name))))
         .exceptionallyCompose(failure ->
             Failures.hasError(failure, S3Error.NO_SUCH_BUCKET)
                 ? check
@@ -256,6 +292,17 @@ record AttemptFence(
                 : failedFuture(failure))
         // The rejection would be wrong if an earlier attempt had applied in a bucket that is gone.
         .thenCompose(_ -> checkFormerIds(request, name, check));
+  }
+
+  /** The record of a rejected entry needs its marker too. */
+  private CompletableFuture<?> markBatch(Request request, long bucketId, String name) {
+    return usesMarkers(request, name) ? selectFormerIds(request, bucketId) : completedFuture(true);
+  }
+
+  private boolean usesMarkers(Request request, String name) {
+    return request.operation == Operation.DELETE_OBJECTS
+        && !name.isEmpty()
+        && buckets.hasCheckedCallRow(request);
   }
 
   private CompletableFuture<Boolean> recordMissingBucket(Request request) {
@@ -270,7 +317,7 @@ record AttemptFence(
   }
 
   /** A group looks for the record before it finds the bucket closed. */
-  private static CompletableFuture<Boolean> ignoreClosedBucket(CompletableFuture<Boolean> check) {
+  static CompletableFuture<Boolean> ignoreClosedBucket(CompletableFuture<Boolean> check) {
     return check.exceptionallyCompose(failure ->
         Futures.unwrap(failure) instanceof BucketClosedException
             ? completedFuture(true)

@@ -144,6 +144,12 @@ final class BucketResolver {
     return mayBeRepeated(request) && !mayReuseId(request);
   }
 
+  /** Returns whether {@code request} stores the rows of a call, and looks for them. */
+  boolean hasCheckedCallRow(Request request) {
+    return Invocations.hasCallRow(request, metadata)
+        && Invocations.canIdentifyRetries(request, metadata);
+  }
+
   /** See {@link Invocations#mayReuseId}. */
   boolean mayReuseId(Request request) {
     return Invocations.mayReuseId(request.head.headers(), metadata);
@@ -189,7 +195,7 @@ final class BucketResolver {
         : checkAttempt(request, key);
   }
 
-  private CompletableFuture<Boolean> writeCheck(
+  CompletableFuture<Boolean> writeCheck(
       Request request,
       Mutation.CheckAttempt check,
       @Nullable ClientConnection connection,

@@ -41,6 +41,9 @@ final class Request implements Requester, ClientConnection {
   /** Limits the stamps of this request's mutations, which attempt checks do not have. */
   ClientConnection mutationConnection = this;
 
+  /** Set by the first key of a DeleteObjects that checks its bucket's former IDs. */
+  @Nullable BatchMarkers batchMarkers;
+
   /** An earlier proof does not count, because the leader cannot order this request by it. */
   long minProofNanos = NO_PROOF;
 

@@ -117,7 +117,7 @@ record Store(
             request.head.bucket(),
             bucket ->
                 attempts
-                    .checkFormerIds(request, name)
+                    .checkFormerIds(request, bucket.id(), name)
                     .thenCompose(_ -> request.recheckAuthorization())
                     .thenCompose(_ ->
                         OverwriteGuard.writeMutation(
