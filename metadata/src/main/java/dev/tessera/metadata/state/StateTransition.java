@@ -212,7 +212,7 @@ final class StateTransition {
         budget != null
             && CallHistory.needsRow(mutation, invocation, MutationStatus.OK)
             && transaction.succeedsWithoutFreeingSpace(mutation);
-    if (budget != null && isCharged && !budget.tryReserveRow(mutation.key())) {
+    if (budget != null && isCharged && !budget.tryReserveRow(mutation, invocation)) {
       return MutationResult.of(MutationStatus.ATTEMPT_ABORTED);
     }
     MutationResult result = transaction.applyMutation(mutation);
@@ -222,7 +222,7 @@ final class StateTransition {
     if (budget != null
         && !isCharged
         && result.status() != MutationStatus.OK
-        && !budget.tryReserveRow(mutation.key())) {
+        && !budget.tryReserveRow(mutation, invocation)) {
       return MutationResult.of(MutationStatus.ATTEMPT_ABORTED);
     }
     calls.addResult(mutation, invocation, result);

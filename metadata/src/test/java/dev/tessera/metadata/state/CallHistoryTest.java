@@ -142,6 +142,34 @@ class CallHistoryTest {
   }
 
   @Test
+  void limitsTheRejectionsOfAFullDiskApartFromItsDeletions() {
+    group.diskFull = true;
+    WriteRequest.Origin origin =
+        new WriteRequest.Origin(
+            0,
+            new WriteRequest.Invocation(
+                6, 1, 8, WriteRequest.Invocation.Kind.REJECTION, false, null, 9),
+            0);
+    int recordedCount = 0;
+    for (int index = 0; index < 20_000; index++) {
+      WriteRequest request =
+          group.createRequest(new Mutation.CheckAttempt(createKey("k".repeat(1000) + index)));
+      WriteResult result =
+          group.applyRequest(
+              new WriteRequest(
+                  1, request.id(), request.deadlineMillis(), request.mutations(), List.of(origin)));
+      if (((WriteResult.Applied) result).getStatuses().contains(MutationStatus.OK)) {
+        recordedCount++;
+      }
+    }
+    group.restart();
+
+    assertThat(sendAttempt(group, CHECK, 2).getStatuses()).containsExactly(MutationStatus.OK);
+    assertThat(sendAttempt(group, DELETE, 3).getStatuses()).containsExactly(MutationStatus.OK);
+    assertThat(recordedCount).isBetween(15_000, 16_000);
+  }
+
+  @Test
   void leavesNoRowInTheSourceOfAMove() {
     sendAttempt(group, PUT, 1);
     assertThat(group.countCallRows()).isOne();
