@@ -9,4 +9,4 @@ Beyond it such a call gets 503 and changes nothing. A deletion that finds its ob
 
 **Test.** `CallHistoryTest`, which stored 10,000 of 10,000 rows before. It was not run on real processes.
 
-**Cost.** Above about 100 such calls per second and group, SDKs get 503 instead of 204 or 507, also for a DeleteObjects that names a missing key.
+**Cost.** Above about 100 such calls per second and group, SDKs get 503 instead of 204 or 507, also for a DeleteObjects that names a missing key. Rejections later got [their own budget](rejections-before-deletions.md).

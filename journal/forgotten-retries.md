@@ -12,6 +12,6 @@ The coordinators keep a name's former IDs as long. What [denied retries](denied-
 **The first fix kept only a name's newest 8 former IDs** beyond 70 s, and only while at most 10,000 names had any. After 500 recreations and 150 s, a repeated DELETE removed a later object on real processes; it now gets 503.
 All IDs stay for 35 to 38 minutes. CreateBucket gets 503 while its name has 1,024, or the cluster 50,000. `BucketRegistryTest` and `LostResponseTest` show that.
 
-**Cost.** For that time, each SDK write to a reused name checks each former ID. On a loaded machine, a DELETE took 33, 40 and 49 ms after 10, 100 and 500 recreations. A DeleteObjects of 1,000 keys took 0.6 s and 3 s, and then got 503.
+**Cost.** For that time, each SDK write to a reused name checks each former ID. On a loaded machine, a DELETE took 33, 40 and 49 ms after 10, 100 and 500 recreations. A DeleteObjects of 1,000 keys took 0.6 s and 3 s, and then got 503, which [was fixed later](batches-in-recreated-buckets.md).
 
 [Slow attempts](slow-attempts.md) were fixed later.

@@ -44,7 +44,7 @@ Contents are compared, not writes, so forked workers that write one directory ma
 | No fault, forks that delete a recreated key 1.1 s apart: failures | 0 of 8 | 0 of 8 |
 | The same without a delay | 0 of 8 | **4 of 8** |
 
-**The last row is the cost.** The retries after a 503 are again equal in both histories, since even the random generators are, so none may apply. Only a call that is signed in another second can.
+**The last row was the cost,** until [the position on the connection](forked-calls-refused.md) told most such calls apart. The retries after a 503 are again equal in both histories, since even the random generators are, so none may apply. Only a call that is signed in another second can.
 Two ways to serve both were not built. Delaying each write of that SDK for a second, or each overwrite of it, would put every call with that signature before the overwrite, but would slow all users of that SDK.
 That a connection went on to its next request proves no delivery behind a proxy.
 
