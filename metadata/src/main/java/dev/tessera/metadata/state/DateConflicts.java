@@ -86,7 +86,7 @@ final class DateConflicts {
     boolean uncovers = mutation instanceof Mutation.DeleteVersion;
     if (before != null && uncovers) {
       // The lost dates of a restart cover only writes whose dates are recent.
-      return Math.max(dateLimitMillis, before.getDateRange().selectMillis(dateLimitMillis));
+      return Math.max(dateLimitMillis, before.getDateRange().minMillis());
     }
     if (before != null) {
       // A new null version also succeeds a noncurrent one, whose content may differ. The date range
