@@ -10,11 +10,16 @@ The client took that for the response, and reused the connection. Its next PUT r
 **Rule.** Only a client that has shown a trait of LWP gets an interim response. Besides its agent name and `TE`, LWP sends `Connection: close`, or `Keep-Alive: 300` in the first request of a connection.
 A client that asks to close its connection has no next request to mislead.
 
-**What remains.** A forward proxy's tunnel and the socket option `PeerHTTPVersion` suppress both. If the application also removes `TE`, and sends no body or no agent name, its request equals that of the Netty client.
+**What remains.** A forward proxy's tunnel and the socket option `PeerHTTPVersion` suppress both. If the application also removes `TE`, and changes the agent name, its request equals that of other clients.
 It gets a partial status line, and reports 200 if its gateway fails before the commit. No probe suits both kinds of client.
 
-**Failed attempt.** Such a request first got a 307 instead of a probe. A model that tested the fix showed that HTTP::Tiny and Go without compression have LWP's order, and do not follow it: 11 and 20 of 40 overwrites failed without a fault.
-With a partial status line for all such requests, LWP behind a forward proxy reported 22 false 200s. So LWP's order with an agent name and a length is a trait too: those two clients handle an interim response, and the Netty client sorts the length first.
+Each answer to a request with LWP's order and an agent name was built, and then broken by a model that tested it:
+
+| Answer | Result | Verdict |
+|---|---|---|
+| A 307 instead of a probe | HTTP::Tiny and Go without compression do not follow it: 11 and 20 of 40 overwrites failed without a fault. | Reverted |
+| `100 Continue`, if it has a length | Boost.Beast takes it as final: 100 of 100 new keys got 200 and did not exist, without a fault. | Reverted |
+| A partial status line, as in f76dcc0 | LWP behind a forward proxy reported 22 false 200s while its gateway was killed repeatedly. | Kept, because it needs both that configuration and a fault |
 
 **Tests.** `ClientProbeTest.sendsAnInterimResponseOnlyToLwp`, and an expected failure for the rest. On real processes, all 1,600 PUTs get 200 and exist, and LWP loses none of 3,240 uploads through gateway faults.
 

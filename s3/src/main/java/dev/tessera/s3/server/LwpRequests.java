@@ -16,20 +16,14 @@ final class LwpRequests {
   private LwpRequests() {}
 
   /**
-   * Returns whether {@code headers} have a trait of LWP. The other clients with such a trait close
-   * their connection, or handle an interim response.
+   * Returns whether {@code headers} are those of LWP, or of a client that closes its connection.
    */
   static boolean isFromLwp(HttpHeaders headers) {
-    // These also pass through a proxy that changes the order or the case.
-    if (headers.get(HttpHeaderNames.USER_AGENT, "").contains("libwww-perl")
-        || headers.get(HttpHeaderNames.TE, "").contains("deflate")) {
-      return true;
-    }
-    boolean hasAgentAndLength =
-        headers.contains(HttpHeaderNames.USER_AGENT)
-            && headers.contains(HttpHeaderNames.CONTENT_LENGTH);
-    return (hasAgentAndLength || headers.containsValue(HttpHeaderNames.CONNECTION, "close", true))
-        && hasLwpOrder(headers);
+    // The first two also pass through a proxy that changes the order or the case.
+    return headers.get(HttpHeaderNames.USER_AGENT, "").contains("libwww-perl")
+        || headers.get(HttpHeaderNames.TE, "").contains("deflate")
+        || (headers.containsValue(HttpHeaderNames.CONNECTION, "close", true)
+            && hasLwpOrder(headers));
   }
 
   /** LWP sends {@code Keep-Alive} in the first request of a persistent connection, and no other. */

@@ -221,9 +221,8 @@ class ClientProbeTest {
     "Connection:close Host Content-Length, INTERIM_RESPONSE",
     "Connection:close Accept-Encoding Authorization Host User-Agent X-Amz-Date Content-Length, INTERIM_RESPONSE",
     "Keep-Alive:300 Connection Date Host If-Match Content-Type Amz-Sdk-Request Origin, INTERIM_RESPONSE",
-    "Authorization Host User-Agent X-Amz-Date Content-Length, INTERIM_RESPONSE",
-    "Host Content-Length User-Agent, STATUS_LINE_PREFIX",
-    "Host Transfer-Encoding User-Agent, STATUS_LINE_PREFIX",
+    "Authorization Host User-Agent X-Amz-Date Content-Length, STATUS_LINE_PREFIX",
+    "Host User-Agent Content-Length, STATUS_LINE_PREFIX",
     "Host Content-Length, STATUS_LINE_PREFIX",
     "Host, STATUS_LINE_PREFIX",
     "host content-length, STATUS_LINE_PREFIX",
@@ -238,7 +237,7 @@ class ClientProbeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Host Content-Length", "Host User-Agent"})
+  @ValueSource(strings = {"Host Content-Length", "Host User-Agent Content-Length"})
   void recognizesLwpByTheFirstRequestOfItsConnection(String headers) {
     receiveRequest("Keep-Alive:300 Connection:Keep-Alive Host");
     assertThat(receiveRequest(headers)).isEqualTo(ProbeMethod.INTERIM_RESPONSE);
@@ -247,7 +246,7 @@ class ClientProbeTest {
   @Test
   @ExpectedFailure("Its request equals that of a client for which only a partial line works")
   void sendsNoPartialStatusLineToLwpWithoutAnyOfItsTraits() {
-    assertThat(receiveRequest("Host User-Agent")).isNotEqualTo(STATUS_LINE_PREFIX);
+    assertThat(receiveRequest("Host User-Agent Content-Length")).isNotEqualTo(STATUS_LINE_PREFIX);
   }
 
   /** Takes headers of the form {@code NAME} or {@code NAME:VALUE}, separated by spaces. */
