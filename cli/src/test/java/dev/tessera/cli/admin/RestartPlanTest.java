@@ -1,9 +1,12 @@
 package dev.tessera.cli.admin;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessera.metadata.leader.RestartRanges;
 import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
+import dev.tessera.metadata.state.GroupState;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.GroupRestart;
@@ -11,9 +14,11 @@ import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.raft.LogRecovery.LogSummary;
+import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RestartPlanTest {
@@ -100,15 +105,7 @@ class RestartPlanTest {
     GroupRestart restart = new GroupRestart(1_000, 4, List.of(FIRST), List.of());
     GroupPlacement first = GROUP.withRestart(restart);
     GroupPlacement second = new GroupPlacement(2, VOTERS, List.of(), VOTERS, 0, restart);
-    EpochRecord record =
-        new EpochRecord(
-            1,
-            true,
-            1,
-            FIRST,
-            List.of(new OwnedRange(KeyRange.ALL, 0)),
-            EpochRecord.INITIAL.witness(),
-            VOTERS);
+    EpochRecord record = createRecordWithAllKeys();
     List<ReplicaState> leaders =
         List.of(
             new ReplicaState(FIRST, 1, true, record, null, INTACT),
@@ -125,6 +122,45 @@ class RestartPlanTest {
         second.withRestart(choices.getFirst().toCommand().requests().getLast().restart());
     assertThat(RangeChoice.listChoices(List.of(first, yielded), leaders)).isEmpty();
     assertThat(RangeChoice.listChoices(List.of(first, second), leaders.subList(0, 1))).isEmpty();
+  }
+
+  /** Neither log has a move sequence, because both are from before wire version 3. */
+  @Test
+  @ExpectedFailure("A choice is stored in a group's restart, which an accepted group lacks")
+  void offersAChoiceBetweenTwoAcceptedGroupsWithUnorderedClaims() {
+    List<GroupPlacement> groups =
+        List.of(GROUP, new GroupPlacement(2, VOTERS, List.of(), VOTERS, 0));
+    List<ReplicaState> leaders =
+        Stream.of(1, 2)
+            .map(groupId ->
+                new ReplicaState(
+                    FIRST,
+                    groupId,
+                    true,
+                    createRecordWithAllKeys(),
+                    null,
+                    INTACT,
+                    GroupState.INITIAL.moves(),
+                    0,
+                    true))
+            .toList();
+    RestartRanges.Conflict conflict = requireNonNull(RestartRanges.findConflict(groups, leaders));
+
+    assertThat(RangeChoice.listChoices(groups, leaders))
+        .as("the choices for the conflict of groupIds=%s", conflict.restartingGroupIds())
+        .extracting(choice -> choice.keeper().id())
+        .containsExactly(1, 2);
+  }
+
+  private static EpochRecord createRecordWithAllKeys() {
+    return new EpochRecord(
+        1,
+        true,
+        1,
+        FIRST,
+        List.of(new OwnedRange(KeyRange.ALL, 0)),
+        EpochRecord.INITIAL.witness(),
+        VOTERS);
   }
 
   @Test

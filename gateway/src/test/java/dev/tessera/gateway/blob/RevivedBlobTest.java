@@ -55,6 +55,41 @@ class RevivedBlobTest extends BlobClusterFixture {
   }
 
   @Test
+  @ExpectedFailure("A new replica adopts an unverified tombstone if it has no copy of the blob yet")
+  void volumeMoveKeepsRevivedBlobs() throws IOException {
+    startCluster(5);
+    Map<BlobRef, byte[]> revived = stopPeerWithAbandonedTombstones();
+    publishAcceptance();
+    cluster.getNode(3).start();
+    List<FaultyNode> outgoingNodes = cluster.nodes.subList(0, 2);
+    List<FaultyNode> incomingNodes = cluster.nodes.subList(3, 5);
+
+    // The new replicas compare the volume with node 3 first.
+    outgoingNodes.forEach(FaultyNode::stop);
+    cluster.addReplicas(1, 4, 5);
+    waitUntil(() ->
+        incomingNodes.stream()
+            .allMatch(node ->
+                node.getReport().volumes().stream()
+                    .anyMatch(volume -> !volume.unsyncedPeers().contains(3))));
+    for (FaultyNode node : outgoingNodes) {
+      node.start();
+    }
+    waitUntil(() ->
+        cluster.nodes.stream()
+            .allMatch(node ->
+                node.isSynced(2) && node.getReport().volumes().getFirst().corruptCount() == 0));
+    for (FaultyNode node : outgoingNodes) {
+      client.awaitStatus(node, revived.keySet(), ReadStatus.FOUND);
+    }
+    cluster.setVolume(1, 3, 4, 5);
+
+    for (FaultyNode node : incomingNodes) {
+      assertThat(client.listStatuses(node, revived.keySet())).containsExactly(ReadStatus.FOUND);
+    }
+  }
+
+  @Test
   void adoptsTombstonesOfAPeerThatHasCheckedThemAfterAnAcceptance() throws IOException {
     startCluster(3);
     FakeGroup group = new FakeGroup(cluster, client);
@@ -78,7 +113,7 @@ class RevivedBlobTest extends BlobClusterFixture {
   /** Returns the referenced blobs for which only node 3 has a tombstone. */
   private Map<BlobRef, byte[]> stopPeerWithAbandonedTombstones() throws IOException {
     Map<BlobRef, byte[]> contents = new FakeGroup(cluster, client).uploadMix(20);
-    for (FaultyNode node : cluster.nodes) {
+    for (FaultyNode node : cluster.nodes.subList(0, 3)) {
       client.awaitStatus(node, contents.keySet(), ReadStatus.FOUND);
     }
     cluster.getNode(1).stop();

@@ -16,7 +16,9 @@ import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
+import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcMethod;
@@ -24,24 +26,33 @@ import dev.tessera.rpc.VirtualScheduler;
 import dev.tessera.rpc.WireVersions;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.foreign.Arena;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A range copy from the real state machine, while SDK calls add rows behind its scan. */
 class RangeCopyTest implements RpcClient {
   private static final int CALLS_PER_CHUNK = 1_000;
   private static final int LOADED_CHUNK_COUNT = 20;
+  private static final int HOT_KEY_COUNT = 2_049;
+  private static final int MAX_ROUND_COUNT = 500;
+  private static final int DESTINATION_ID = 2;
+  private static final KeyRange RANGE = KeyRange.ofBucket(TestGroup.BUCKET_ID);
 
   private final VirtualScheduler scheduler = new VirtualScheduler();
   private final TestGroup group = new TestGroup();
-  private final RangeCopy copy = createCopy();
+  private final RangeCopy copy = createCopy(this);
 
   /** The rows that were written during the copy, and that the destination lacks. */
   private final Set<ByteBuffer> unsentRows = new HashSet<>();
@@ -62,6 +73,63 @@ class RangeCopyTest implements RpcClient {
     assertThat(copied).isCompleted();
     assertThat(chunkCount).isEqualTo(LOADED_CHUNK_COUNT);
     assertThat(maxUnsentCount).isLessThan(5 * CALLS_PER_CHUNK);
+  }
+
+  @Test
+  @ExpectedFailure("A copy does not slow down the writes of its range")
+  void finishesWhileEachRoundHasMoreWritesThanAChunk() {
+    HotKeyLoad load = new HotKeyLoad();
+    RangeCopy loadedCopy = createCopy(load);
+
+    CompletableFuture<Empty> copied = loadedCopy.copyInBackground();
+    load.runRounds(copied, loadedCopy::trackWrites);
+
+    assertThat(copied).isCompleted();
+  }
+
+  @Test
+  @ExpectedFailure("A copy has no limit on its rounds, and a group runs one move at a time")
+  void moveThatCannotFinishDoesNotBlockOtherMoves() {
+    HotKeyLoad load = new HotKeyLoad();
+    RangeMover mover = new RangeMover(createTerm(load), null);
+    load.runRounds(mover.moveRange(RANGE, DESTINATION_ID), mover::trackWrites);
+
+    CompletableFuture<Empty> nextMove =
+        mover.moveRange(KeyRange.ofBucket(TestGroup.BUCKET_ID + 1), DESTINATION_ID);
+
+    assertThat(nextMove).isNotCompletedExceptionally();
+  }
+
+  /** A destination that answers each call after one write to each hot key of the source. */
+  private final class HotKeyLoad implements RpcClient {
+    private final Queue<Runnable> pendingResponses = new ArrayDeque<>();
+
+    @Override
+    @SuppressWarnings("unchecked") // The copy calls only the import method.
+    public <Q, R> CompletableFuture<R> call(
+        String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+      CompletableFuture<R> response = new CompletableFuture<>();
+      pendingResponses.add(() -> response.complete((R) Empty.INSTANCE));
+      return response;
+    }
+
+    /** Returns when {@code operation} is done, or after {@code MAX_ROUND_COUNT} rounds. */
+    void runRounds(
+        CompletableFuture<?> operation, BiConsumer<List<WriteRequest>, ApplyResult> writeTracker) {
+      List<Mutation> mutations =
+          IntStream.range(0, HOT_KEY_COUNT)
+              .<Mutation>mapToObj(index ->
+                  new Mutation.DeleteObject(TestGroup.createKey("k" + index), Condition.NONE))
+              .toList();
+      WriteRequest request = new WriteRequest(1, new WriteRequest.Id(1, 1), 0, mutations);
+      ApplyResult result = group.writeCalls(mutations, List.of());
+      scheduler.advanceClock(1);
+      for (int round = 0; round < MAX_ROUND_COUNT && !operation.isDone(); round++) {
+        writeTracker.accept(List.of(request), result);
+        pendingResponses.remove().run();
+        scheduler.advanceClock(100);
+      }
+    }
   }
 
   @Override
@@ -92,15 +160,39 @@ class RangeCopyTest implements RpcClient {
     return group.writeCalls(mutations, origins);
   }
 
+  private RangeCopy createCopy(RpcClient client) {
+    LeaderTerm term = createTerm(client);
+    return new RangeCopy(
+        term,
+        new GroupCaller(term, DESTINATION_ID),
+        new MoveState.Outgoing(1, DESTINATION_ID, RANGE, MoveState.Phase.COPYING));
+  }
+
+  /** Returns a log that supports only {@code propose}, and applies each entry at once. */
+  @SuppressWarnings("unchecked")
+  private ReplicatedLog<ApplyResult> createLog() {
+    return (ReplicatedLog<ApplyResult>)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ReplicatedLog.class},
+            (_, method, arguments) -> {
+              if (!method.getName().equals("propose")) {
+                throw new UnsupportedOperationException("method=" + method.getName());
+              }
+              return completedFuture(group.apply(GroupCommand.CODEC.decode((byte[]) arguments[0])));
+            });
+  }
+
   /** Before wire version 3, a copy reads snapshots and needs no log. */
-  private RangeCopy createCopy() {
+  private LeaderTerm createTerm(RpcClient client) {
     NodeRef self = new NodeRef(1, "node");
-    GroupPlacement destination = new GroupPlacement(2, List.of(), List.of(), List.of(self), 0);
+    GroupPlacement destination =
+        new GroupPlacement(DESTINATION_ID, List.of(), List.of(), List.of(self), 0);
     NodeContext node =
         new NodeContext(
             self,
             scheduler,
-            this,
+            client,
             Runnable::run,
             new ObjectRowCache(64 << 10, Arena.ofAuto()),
             ReadLimits.NONE,
@@ -110,11 +202,6 @@ class RangeCopyTest implements RpcClient {
             () -> Instant.EPOCH,
             new SplittableRandom(1),
             new SimpleMeterRegistry());
-    LeaderTerm term = new LeaderTerm(1, 1, node, null, group.getMachine());
-    return new RangeCopy(
-        term,
-        new GroupCaller(term, destination.id()),
-        new MoveState.Outgoing(
-            1, destination.id(), KeyRange.ofBucket(TestGroup.BUCKET_ID), MoveState.Phase.COPYING));
+    return new LeaderTerm(1, 1, node, createLog(), group.getMachine());
   }
 }

@@ -1,5 +1,6 @@
 package dev.tessera.raft.jraft;
 
+import static dev.tessera.raft.jraft.TestGroup.canCommit;
 import static dev.tessera.raft.jraft.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,9 +39,5 @@ class CutOffLostNodesTest {
     assertThat(lostNodes)
         .as("the replicas that have stopped")
         .anyMatch(node -> node.failure.isDone());
-  }
-
-  private static boolean canCommit(TestNode node) {
-    return TestGroup.hasSucceeded(node.replica.propose(new byte[16], node.state.leaderTerm));
   }
 }

@@ -7,11 +7,14 @@ import static org.awaitility.Awaitility.await;
 import dev.tessera.disk.FileDamage;
 import dev.tessera.disk.log.SegmentLog;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -78,6 +81,39 @@ class DiskPressureTest {
 
     follower.stop();
     await().atMost(Duration.ofSeconds(30)).until(() -> !group.awaitLeader().replica.isDiskFull());
+  }
+
+  /** A dangling link makes {@code mkdir} fail, as it does on a disk without a free block. */
+  @Test
+  @ExpectedFailure("A replica stops if it cannot create the directory of a snapshot")
+  void servesReadsWhileNoDiskHasSpaceForASnapshot() throws IOException {
+    for (TestNode node : group.nodes) {
+      node.minFreeBytes = Long.MAX_VALUE;
+      node.stop();
+      node.startHost();
+    }
+    for (TestNode node : group.nodes) {
+      node.openReplica(group.initialVoters);
+      Files.createSymbolicLink(
+          node.getReplicaDirectory().resolve("snapshots/temp"), directory.resolve("missing"));
+    }
+
+    // On a full disk, one segment of entries makes a snapshot due.
+    int entryBytes = Math.toIntExact(leader.snapshotLogBytes);
+    waitUntil(() ->
+        group.nodes.stream()
+            .anyMatch(node ->
+                node.failure.isDone()
+                    || TestGroup.hasSucceeded(
+                        node.replica.propose(new byte[entryBytes], node.state.leaderTerm))));
+    Object failure =
+        CompletableFuture.anyOf(
+                group.nodes.stream().map(node -> node.failure).toArray(CompletableFuture<?>[]::new))
+            .completeOnTimeout(null, TestGroup.TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+            .join();
+
+    assertThat(failure).as("the failure that has stopped a replica").isNull();
+    waitUntil(() -> TestGroup.hasSucceeded(group.awaitLeader().replica.awaitReadIndex()));
   }
 
   @Test

@@ -301,6 +301,44 @@ class LastContactTest {
     assertThat(group.initialVoters).contains(absent.self);
   }
 
+  /** The coordinator's disk is restored too, so only the absent node has seen the first run. */
+  @Test
+  @ExpectedFailure("Two acceptances of one copy start from the same generation")
+  void keepsACopyThatWasAcceptedTwice() throws IOException {
+    stopObservers();
+    stopNodes();
+    List<TestNode> copiedNodes = List.of(coordinator, restored, lagging);
+    for (TestNode node : copiedNodes) {
+      copyDisk(node);
+    }
+    lagging.acceptsDisk = true;
+    restored.acceptsDisk = true;
+    restartWithoutAbsentNode();
+    group.assertComplete(restored);
+    group.restartNode(absent);
+    for (TestNode node : List.of(restored, lagging)) {
+      waitUntil(() ->
+          absent.identity.getLedger().getObservation(node.self.id(), "").position().sequence()
+              > node.identity.createReport(0).progress().start().sequence());
+    }
+    stopNodes();
+    for (TestNode node : copiedNodes) {
+      restoreDisk(node);
+    }
+    restartWithoutAbsentNode();
+    group.writeKeys(10, 16);
+
+    group.restartNode(absent);
+
+    waitUntil(() ->
+        isRetired(restored)
+            || isRetired(absent)
+            || absent.failure.isDone()
+            || absent.state.listKeys().equals(restored.state.listKeys()));
+    assertThat(isRetired(restored)).as("the retirement of the accepted disk").isFalse();
+    group.assertComplete(restored);
+  }
+
   @Test
   void diskThatAllItsVotersAcceptedNeedsNoEvidenceForLaterVoters() throws IOException {
     stopObservers();
@@ -356,16 +394,40 @@ class LastContactTest {
   @ParameterizedTest(name = "isSeenByCoordinator={0}")
   @ValueSource(booleans = {false, true})
   void machineThatWasRestoredWithItsMemoryRetires(boolean isSeenByCoordinator) {
-    Progress now = restored.identity.createReport(0).progress();
-    Position later = new Position(now.current().sequence() + 1_000, 0);
-
-    (isSeenByCoordinator ? coordinator : absent)
-        .identity
-        .getLedger()
-        .recordProgress(restored.self, "", new Progress(now.incarnation(), now.start(), later));
+    recordLaterGeneration(isSeenByCoordinator ? coordinator : absent);
 
     waitUntil(() -> restored.identity.getRetirement().isDone());
     group.assertComplete(lagging);
+  }
+
+  /** The other two nodes receive the same messages as when the observer has failed. */
+  @Test
+  @ExpectedFailure("A machine that was restored with its memory is not verified again")
+  void machineThatWasRestoredWithItsMemoryFormsNoMajorityBeforeAnObserverAnswers()
+      throws IOException {
+    List<TestNode> majority = List.of(restored, lagging);
+    majority.forEach(node -> node.isUnreachable = absent.address::equals);
+    absent.isUnreachable = _ -> true;
+    // The restart ends the calls that are in flight.
+    group.restartNode(absent);
+    recordLaterGeneration(absent);
+
+    waitUntil(() -> isRetired(restored) || majority.stream().anyMatch(TestGroup::canCommit));
+    boolean hasCommitted = !isRetired(restored);
+    group.nodes.forEach(node -> node.isUnreachable = _ -> false);
+    waitUntil(() -> isRetired(restored));
+
+    assertThat(hasCommitted).as("a commit by the restored machine's majority").isFalse();
+  }
+
+  /** Makes {@code observer} remember a later generation of the restored node's present run. */
+  private void recordLaterGeneration(TestNode observer) {
+    Progress now = restored.identity.createReport(0).progress();
+    Position later = new Position(now.current().sequence() + 1_000, 0);
+    observer
+        .identity
+        .getLedger()
+        .recordProgress(restored.self, "", new Progress(now.incarnation(), now.start(), later));
   }
 
   @Test

@@ -149,6 +149,10 @@ final class TestGroup implements AutoCloseable {
         .until(condition::getAsBoolean);
   }
 
+  static boolean canCommit(TestNode node) {
+    return hasSucceeded(node.replica.propose(new byte[16], node.state.leaderTerm));
+  }
+
   static boolean hasSucceeded(CompletableFuture<?> result) {
     return result
         .handle((_, failure) -> failure == null)
