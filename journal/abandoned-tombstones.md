@@ -18,4 +18,4 @@ Unless that matches the receiver's map, those tombstones delete no blob that the
 - A peer that returns before the cluster map shows the acceptance still spreads its tombstones. That is an expected failure in `RevivedBlobTest`. With running coordinators, the map shows it a few seconds after the group serves, and the scan that it starts reports those objects.
   Closing this needs the acceptance in the blob layer before the first comparison, which was not attempted.
 - `status` and `bucket lost-objects` name such objects although they are readable, with two copies. That is an expected failure too; no fix was attempted.
-- A new replica adopts such a tombstone if it has no copy yet, so a volume's moves can still drop the copies.
+- A new replica adopts such a tombstone if it has no copy yet, so a volume's moves can still drop the copies. `RevivedBlobTest.volumeMoveKeepsRevivedBlobs` is the expected failure; no fix was attempted.

@@ -8,4 +8,4 @@
 
 **Test.** `RangeCopyTest`: 20,000 rows waited before, and now under 5,000. It was not run on real processes.
 
-**What remains.** A range that gets over 2,048 writes during each round of the copy still cannot move until its load falls.
+**What remains.** A range that gets over 2,048 writes during each round of the copy still [cannot move](endless-range-copy.md) until its load falls.

@@ -21,4 +21,5 @@ On real processes, both gateways are ready and all 40 keys take writes; the two 
 and its objects of the last minute before the outage get the acceptance's time as their `Last-Modified`.
 
 **Limits.** It needs `upgrade finalize` before the acceptance. A range that moved into a group in its abandoned run has lost its older objects too, because the source has erased them: 4 of those 40 keys.
-By reading the code, not tested: if two accepted groups claim one range and both copies are from before `upgrade finalize`, they wait, and `group restart` offers no choice for them.
+If two accepted groups claim one range and both copies are from before `upgrade finalize`, they wait, and `group restart` offers no choice for them.
+A choice is stored in a group's restart, which an accepted group lacks. `RestartPlanTest.offersAChoiceBetweenTwoAcceptedGroupsWithUnorderedClaims` is the expected failure. It was not run on real processes, and no fix was attempted.

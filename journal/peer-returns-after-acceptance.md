@@ -46,7 +46,8 @@ the conflict, and the epochs are not skipped.
 ## What remains
 
 - A peer that keeps its ID brings the [blob tombstones of the lost run](abandoned-tombstones.md).
-- The generation has no clock. If one copy is accepted twice, and the coordinators were restored too, a peer that saw the first accepted run rejects the second. This was not tested.
+- The generation has no clock. If one copy is accepted twice, and the coordinators were restored too, a peer that saw the first accepted run rejects the second.
+  The accepted disk then gives up its ID, and sets aside the writes since that acceptance. `LastContactTest.keepsACopyThatWasAcceptedTwice` is the expected failure. It was not run on real processes, and no fix was attempted.
 - A witness or gateway that was only cut off must be stopped before the acceptance.
 
 ## Tests

@@ -9,6 +9,7 @@ makes higher. It now gives up its ID in that case (`LastContactTest.machineThatW
 
 The node is not verified again, because it cannot notice the restore. Until a node that saw its later state answers, usually within a second, it can form a majority with a replica that missed the same writes.
 To those two, that is identical to ordinary operation with one node down. The same holds for a snapshot from the last second.
+`LastContactTest.machineThatWasRestoredWithItsMemoryFormsNoMajorityBeforeAnObserverAnswers` is the expected failure. It injects the observation too, so it shows the commit, and no lost write.
 
 ## The whole cluster
 
