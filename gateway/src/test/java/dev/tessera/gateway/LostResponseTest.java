@@ -150,6 +150,28 @@ class LostResponseTest extends GatewayFixture {
     assertThat(metadata.objects).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void doesNotRejectAnAppliedBatchWhoseBucketWasDeleted(int attemptNumber) throws IOException {
+    String batch = "<Delete><Object><Key>key</Key></Object></Delete>";
+    String[] headers = {
+      "amz-sdk-invocation-id", new UUID(0, 1).toString(), "amz-sdk-request", "attempt=1"
+    };
+    put("key", "content");
+    String first = sign("POST", "/photos?delete", batch, headers);
+    assertThat(getOutcome(first)).isEqualTo("200");
+    s3.deleteBucket(request -> request.bucket(BUCKET));
+
+    headers[3] = "attempt=" + attemptNumber;
+    assertThat(
+            getOutcome(attemptNumber == 1 ? first : sign("POST", "/photos?delete", batch, headers)))
+        .isEqualTo(UNKNOWN);
+    headers[1] = new UUID(0, 2).toString();
+    assertThat(getOutcome(sign("POST", "/photos?delete", batch, headers)))
+        .as("another call")
+        .isEqualTo("404 NoSuchBucket");
+  }
+
   private void recreateBucket() {
     s3.deleteBucket(request -> request.bucket(BUCKET));
     s3.createBucket(request -> request.bucket(BUCKET));

@@ -119,6 +119,40 @@ record AttemptFence(
     return connection.checkAttempt();
   }
 
+  /**
+   * Returns the {@code response} to DeleteObjects, but {@code NoSuchBucket} only if no earlier
+   * attempt has deleted one of {@code names} from a former bucket.
+   */
+  <T> CompletableFuture<T> checkMissingBucket(
+      Request request, List<String> names, CompletableFuture<T> response) {
+    return response.exceptionallyCompose(failure -> {
+      List<FormerBucketId> deletedIds =
+          registry.getFormerIds(request.head.bucket()).stream()
+              .filter(former -> former.id() != FormerBucketId.MISSING_BUCKET_ID)
+              .toList();
+      boolean isRetry = Invocations.isRetry(request);
+      if (!Failures.hasError(failure, S3Error.NO_SUCH_BUCKET)
+          || deletedIds.isEmpty()
+          || !(isRetry || buckets.mayBeRepeated(request))) {
+        return response;
+      }
+      List<String> validNames =
+          names.stream()
+              .filter(name -> name.getBytes(UTF_8).length <= Names.MAX_KEY_BYTES)
+              .toList();
+      if (isRetry) {
+        validNames.forEach(name -> reserveRecord(request, name));
+      }
+      return Futures.collectAll(
+              validNames.stream()
+                  .map(name ->
+                      checkIds(request, deletedIds, name, key -> buckets.checkAttempt(request, key))
+                          .thenApply(_ -> true))
+                  .toList())
+          .thenCompose(_ -> response);
+    });
+  }
+
   private CompletableFuture<?> checkEmptyKey(Request request) {
     return buckets.withBucket(
         request.head.bucket(),

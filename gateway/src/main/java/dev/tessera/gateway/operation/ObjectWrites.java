@@ -147,19 +147,24 @@ record ObjectWrites(Store store) {
                           : store.attempts().recordBatchErrors(request).thenApply(_ -> response);
                     });
               };
+          List<String> allowedNames =
+              objects.stream()
+                  .filter(object ->
+                      Authorizer.allowsDeletion(
+                          request, object.getText("Key"), object.findText("VersionId")))
+                  .map(object -> object.getText("Key"))
+                  .toList();
           // One admission covers the batch, because SDKs do not retry the errors of single keys. A
           // denied key must not count against its prefix.
-          return objects.stream()
-              .filter(object ->
-                  Authorizer.allowsDeletion(
-                      request, object.getText("Key"), object.findText("VersionId")))
-              .findFirst()
-              .map(object ->
-                  store.admitWrite(
-                      request,
-                      object.getText("Key"),
-                      () -> store.attempts().checkBatch(request).thenCompose(_ -> deleteAll.get())))
-              .orElseGet(deleteAll);
+          if (allowedNames.isEmpty()) {
+            return deleteAll.get();
+          }
+          CompletableFuture<S3Response> result =
+              store.admitWrite(
+                  request,
+                  allowedNames.getFirst(),
+                  () -> store.attempts().checkBatch(request).thenCompose(_ -> deleteAll.get()));
+          return store.attempts().checkMissingBucket(request, allowedNames, result);
         });
   }
 
