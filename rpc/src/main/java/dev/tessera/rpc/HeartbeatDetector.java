@@ -66,6 +66,7 @@ public final class HeartbeatDetector implements FailureDetector {
   private final RpcClient heartbeatClient;
   private final Map<String, PeerState> peers = new ConcurrentHashMap<>();
   private final List<Consumer<String>> listeners = new CopyOnWriteArrayList<>();
+  private final HeartbeatLimiter limiter = new HeartbeatLimiter();
 
   /** Advances by {@link #TICK_MILLIS} per tick, however late the tick is. */
   private volatile long tickClockMillis;
@@ -76,9 +77,6 @@ public final class HeartbeatDetector implements FailureDetector {
   private long lastTickMillis;
   private double localDelayMillis;
   private double meanLatenessMillis;
-
-  /** The suspected peers share one heartbeat per tick, however large a lost zone is. */
-  private long lastReservedTickMillis;
 
   /** {@code heartbeatClient} belongs to {@code scheduler}, which should have little other work. */
   public HeartbeatDetector(Scheduler scheduler, RpcClient heartbeatClient) {
@@ -179,6 +177,7 @@ public final class HeartbeatDetector implements FailureDetector {
     long previousMillis = tickClockMillis;
     tickClockMillis = previousMillis + TICK_MILLIS;
     peers.values().forEach(PeerState::runTick);
+    limiter.runTick(peers.values().stream().filter(peer -> peer.isSuspected).count());
   }
 
   /** Returns the decaying maximum of the samples. */
@@ -244,6 +243,9 @@ public final class HeartbeatDetector implements FailureDetector {
         peers.remove(address);
         setSuspected(false);
       } else if (isAlive) {
+        if (isSuspected) {
+          limiter.refillTokens();
+        }
         setSuspected(false);
         lastResponseMillis = tickClockMillis;
         wasDisconnected = false;
@@ -258,7 +260,11 @@ public final class HeartbeatDetector implements FailureDetector {
         // A call that is pending at one tick may have only just started.
         if (tickClockMillis >= nextHeartbeatMillis
             && (isWatched() || silenceMillis > TICK_MILLIS)) {
-          sendHeartbeat();
+          if (isSuspected) {
+            limiter.addCandidate(address, silenceMillis, this::sendHeartbeat);
+          } else {
+            sendHeartbeat();
+          }
         }
       }
     }
@@ -290,10 +296,6 @@ public final class HeartbeatDetector implements FailureDetector {
           tickClockMillis
               + Math.min(
                   silenceMillis / SILENCE_TO_HEARTBEAT_PERIOD_RATIO, MAX_HEARTBEAT_PERIOD_MILLIS);
-      if (isSuspected) {
-        lastReservedTickMillis = Math.max(lastReservedTickMillis, tickClockMillis) + TICK_MILLIS;
-        nextHeartbeatMillis = Math.max(nextHeartbeatMillis, lastReservedTickMillis);
-      }
       Futures.onComplete(
           heartbeatClient.call(
               address, HEARTBEAT, Empty.INSTANCE, MAX_TIMEOUT_MILLIS + getStarvationMarginMillis()),

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.rpc.RpcException.Code;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +29,7 @@ class HeartbeatDetectorTest implements Scheduler, RpcClient {
   private long workMillis;
   private long timerLatenessMillis;
   private boolean isPeerKilled;
+  private final Set<String> killedAddresses = new HashSet<>();
   private int heartbeatCount;
 
   @BeforeEach
@@ -165,6 +169,68 @@ class HeartbeatDetectorTest implements Scheduler, RpcClient {
     assertThat(accepted).isCompleted();
   }
 
+  @Test
+  void limitsHeartbeatsToLostZone() {
+    killZone("a", 24);
+    heartbeatCount = 0;
+    advanceClock(10_000);
+    assertThat(heartbeatCount).isBetween(45, 55);
+  }
+
+  @Test
+  void noticesReturnOfZoneWhileAnotherIsLost() {
+    List<String> returning = killZone("a", 80);
+    List<String> lost = killZone("b", 80);
+    returning.forEach(killedAddresses::remove);
+    advanceClock(1_000);
+    assertThat(detector.listSuspectedAddresses(0)).hasSizeLessThan(160);
+    advanceClock(9_000);
+    assertThat(detector.listSuspectedAddresses(0)).containsExactlyInAnyOrderElementsOf(lost);
+  }
+
+  @Test
+  void noticesReturnOfZoneAtOnePeerPerTick() {
+    killZone("a", 24);
+    killedAddresses.clear();
+    advanceClock(250 + 24 * TICK_MILLIS);
+    assertThat(detector.listSuspectedAddresses(0)).isEmpty();
+  }
+
+  @Test
+  void noticesRestartOfAnotherPeerWhileZoneIsLost() {
+    killZone("a", 24);
+    isPeerKilled = true;
+    sendRequests(5_000);
+    assertThat(detector.isSuspected(PEER)).isTrue();
+    isPeerKilled = false;
+    advanceClock(450);
+    assertThat(detector.isSuspected(PEER)).isFalse();
+  }
+
+  @Test
+  void noticesReturnOfEachPeerOfLostZoneWithinOneCycle() {
+    for (String address : killZone("a", 80)) {
+      killedAddresses.remove(address);
+      advanceClock(10_500);
+      assertThat(detector.isSuspected(address)).as("address=%s", address).isFalse();
+      killedAddresses.add(address);
+      detector.probePeer(address);
+      advanceClock(100);
+      killedAddresses.forEach(detector::isSuspected);
+    }
+  }
+
+  /** Returns the addresses of new peers that have been suspected for 5 s. */
+  private List<String> killZone(String zone, int peerCount) {
+    List<String> addresses =
+        IntStream.range(0, peerCount).mapToObj(port -> zone + ":" + port).toList();
+    killedAddresses.addAll(addresses);
+    addresses.forEach(detector::probePeer);
+    advanceClock(5_000);
+    assertThat(detector.listSuspectedAddresses(0)).containsAll(addresses);
+    return addresses;
+  }
+
   private void sendRequests(long durationMillis) {
     for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
       var _ = client.call(PEER, WORK, Empty.INSTANCE, 1_000);
@@ -187,7 +253,7 @@ class HeartbeatDetectorTest implements Scheduler, RpcClient {
     boolean isHeartbeat = method.id() == HeartbeatDetector.HEARTBEAT.id();
     heartbeatCount += isHeartbeat ? 1 : 0;
     CompletableFuture<R> result = new CompletableFuture<>();
-    if (isPeerKilled) {
+    if (isPeerKilled || killedAddresses.contains(address)) {
       schedule(1, () -> result.completeExceptionally(new RpcException(Code.DISCONNECTED, "Reset")));
     }
     schedule(
