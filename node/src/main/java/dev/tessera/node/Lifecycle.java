@@ -58,7 +58,7 @@ final class Lifecycle {
     haltProcess(0);
   }
 
-  private void runShutdownSteps() {
+  void runShutdownSteps() {
     for (AutoCloseable step : shutdownSteps) {
       try {
         step.close();
