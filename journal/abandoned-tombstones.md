@@ -9,6 +9,9 @@ Found by reading the [fix for returning peers](peer-returns-after-acceptance.md)
 **Fix.** Each page of a comparison names the restarts and acceptances under which its sender has [scanned the metadata](revived-references.md) and found no referenced tombstone.
 Unless that matches the receiver's map, those tombstones delete no blob that the receiver stores. The returning peer's own scan reports the blobs as lost, although the other replicas serve them.
 
+That was not enough: a new replica adopted such a tombstone before it had copied the blob. A model that tested the fix added three nodes, and lost 12 to 19 of 40 completed uploads.
+A node now adopts an unverified tombstone only in its last pending comparison of that volume. Adopting none at all failed `DanglingReferenceTest`, because the report of a lost blob then did not reach a new replica.
+
 **Tests.** `RevivedBlobTest`. On real processes, the revived object and the completed upload stay readable.
 
 **Cost.** `BatchPage.verifiedRestartHash`, in wire version 3. A replica that catches up during such a scan, or while its peers report revived blobs, keeps the blobs whose deletion it has missed until a later comparison or an orphan round.
@@ -18,4 +21,3 @@ Unless that matches the receiver's map, those tombstones delete no blob that the
 - A peer that returns before the cluster map shows the acceptance still spreads its tombstones. That is an expected failure in `RevivedBlobTest`. With running coordinators, the map shows it a few seconds after the group serves, and the scan that it starts reports those objects.
   Closing this needs the acceptance in the blob layer before the first comparison, which was not attempted.
 - `status` and `bucket lost-objects` name such objects although they are readable, with two copies. That is an expected failure too; no fix was attempted.
-- A new replica adopts such a tombstone if it has no copy yet, so a volume's moves can still drop the copies. `RevivedBlobTest.volumeMoveKeepsRevivedBlobs` is the expected failure; no fix was attempted.

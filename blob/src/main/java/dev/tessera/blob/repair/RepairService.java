@@ -105,7 +105,7 @@ public final class RepairService {
 
   private void runDuePasses() throws InterruptedException {
     for (SyncSchedule.Pass pass = schedule.startPass(); pass != null; pass = schedule.startPass()) {
-      schedule.finishPass(pass, synchronizer.runPass(pass));
+      schedule.finishPass(pass, synchronizer.runPass(pass, schedule.isLastPass(pass)));
     }
   }
 

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * Merges a peer's index of a volume into this node's: copies the blobs that are absent here, and
  * adopts the peer's tombstones, so that a replica which missed a deletion does not spread garbage.
  * A deleted blob is copied only while both nodes retain it for a download. A tombstone that may be
- * from a lost history deletes no blob that is stored here.
+ * from a lost history is adopted only for a blob that neither this node nor another peer has.
  */
 final class VolumeSynchronizer {
   private static final int BATCHES_PER_PAGE = 1024;
@@ -75,7 +75,8 @@ final class VolumeSynchronizer {
     return new BatchPage(batches, retainedBlobs, verifiedRestartHash);
   }
 
-  Outcome runPass(Pass pass) throws InterruptedException {
+  /** {@code isLastPass} says that this node has copied the blobs of all other peers. */
+  Outcome runPass(Pass pass, boolean isLastPass) throws InterruptedException {
     boolean complete = true;
     BatchKey start = new BatchKey(pass.volume().id(), pass.fromGeneration(), 0);
     try {
@@ -87,7 +88,7 @@ final class VolumeSynchronizer {
         if (batches.isEmpty()) {
           return complete ? Outcome.COMPLETE : Outcome.INCOMPLETE;
         }
-        complete &= mergeBatches(pass.peer(), page);
+        complete &= mergeBatches(pass.peer(), page, isLastPass);
         copyRetainedBlobs(pass.peer(), page.retainedBlobs());
         start = batches.getLast().key().getSuccessor();
       }
@@ -108,7 +109,8 @@ final class VolumeSynchronizer {
         Map.of());
   }
 
-  private boolean mergeBatches(NodeRef peer, BatchPage page) throws InterruptedException {
+  private boolean mergeBatches(NodeRef peer, BatchPage page, boolean isLastPass)
+      throws InterruptedException {
     boolean areTombstonesVerified =
         !peers.getMap().allowsWireVersion(WireVersions.VERSION_3)
             || danglingReferences.isCurrentRestartHash(page.verifiedRestartHash());
@@ -116,7 +118,7 @@ final class VolumeSynchronizer {
     List<BlobRef> absentBlobs = new ArrayList<>();
     for (BatchSummary remote : page.batches()) {
       BatchSummary local = index.readSummary(remote.key());
-      long deletedSlots = remote.deletedSlots();
+      long deletedSlots = areTombstonesVerified || isLastPass ? remote.deletedSlots() : 0;
       if (!areTombstonesVerified) {
         for (BlobRef blob : local.listLiveBlobs()) {
           deletedSlots &= ~(1L << blob.getSlot());

@@ -55,7 +55,6 @@ class RevivedBlobTest extends BlobClusterFixture {
   }
 
   @Test
-  @ExpectedFailure("A new replica adopts an unverified tombstone if it has no copy of the blob yet")
   void volumeMoveKeepsRevivedBlobs() throws IOException {
     startCluster(5);
     Map<BlobRef, byte[]> revived = stopPeerWithAbandonedTombstones();
