@@ -12,6 +12,8 @@ Unless that matches the receiver's map, those tombstones delete no blob that the
 That was not enough: a new replica adopted such a tombstone before it had copied the blob. A model that tested the fix added three nodes, and lost 12 to 19 of 40 completed uploads.
 A node now adopts an unverified tombstone only in its last pending comparison of that volume. Adopting none at all failed `DanglingReferenceTest`, because the report of a lost blob then did not reach a new replica.
 
+The repair of a corrupt record also adopted the first tombstone that a peer named, which lost 16 and 21 of 36 objects in that model's runs. It now asks every live replica first.
+
 **Tests.** `RevivedBlobTest`. On real processes, the revived object and the completed upload stay readable.
 
 **Cost.** `BatchPage.verifiedRestartHash`, in wire version 3. A replica that catches up during such a scan, or while its peers report revived blobs, keeps the blobs whose deletion it has missed until a later comparison or an orphan round.

@@ -172,6 +172,23 @@ class LostResponseTest extends GatewayFixture {
         .isEqualTo("404 NoSuchBucket");
   }
 
+  @Test
+  @ExpectedFailure("The deletion of a version has a row that no check of its key reads")
+  void doesNotRejectAnAppliedVersionDeletionWhoseBucketWasDeleted() throws IOException {
+    s3.putBucketVersioning(request ->
+        request
+            .bucket(BUCKET)
+            .versioningConfiguration(configuration -> configuration.status("Enabled")));
+    put("key", "content");
+    String target =
+        "/photos/key?versionId="
+            + s3.headObject(request -> request.bucket(BUCKET).key("key")).versionId();
+    assertThat(sendAttempt(1, "DELETE", target, "")).isEqualTo("204");
+    s3.deleteBucket(request -> request.bucket(BUCKET));
+
+    assertThat(sendAttempt(2, "DELETE", target, "")).isIn("204", UNKNOWN);
+  }
+
   private void recreateBucket() {
     s3.deleteBucket(request -> request.bucket(BUCKET));
     s3.createBucket(request -> request.bucket(BUCKET));

@@ -99,6 +99,8 @@ final class CorruptionRepairer {
     sources.sort(
         Comparator.comparing((NodeRef node) -> !liveNodes.contains(node))
             .thenComparing(node -> !volume.listTarget().contains(node)));
+    // A tombstone may be from a lost history, so it counts only if no source has the blob.
+    Set<BlobRef> deletedBlobs = new HashSet<>();
     for (NodeRef source : sources) {
       if (locations.isEmpty() || unavailableNodes.contains(source)) {
         continue;
@@ -106,7 +108,7 @@ final class CorruptionRepairer {
       try {
         BlobCopier.Result result =
             copier.copyBlobs(source, List.copyOf(locations.keySet()), locations);
-        store.getIndex().deleteBlobs(result.deletedBlobs, leases::isRetained);
+        deletedBlobs.addAll(result.deletedBlobs);
         // A full node that is leaving needs no copy, and its corrupt records would block the move.
         if (volume.listOutgoing().contains(peers.self()) && volume.listTarget().contains(source)) {
           records.discardRecords(
@@ -115,13 +117,18 @@ final class CorruptionRepairer {
                   .toList(),
               volume.membershipVersion());
         }
-        locations.keySet().retainAll(result.missingBlobs);
+        Set<BlobRef> remainingBlobs = new HashSet<>(result.missingBlobs);
+        remainingBlobs.addAll(result.deletedBlobs);
+        locations.keySet().retainAll(remainingBlobs);
       } catch (RpcException failure) {
         LOG.debug("Cannot repair blobs from node={}: {}", source, failure.getMessage());
         unavailableNodes.add(source);
       }
     }
     if (sources.stream().filter(liveNodes::contains).noneMatch(unavailableNodes::contains)) {
+      deletedBlobs.retainAll(locations.keySet());
+      store.getIndex().deleteBlobs(List.copyOf(deletedBlobs), leases::isRetained);
+      locations.keySet().removeAll(deletedBlobs);
       records.markLost(
           locations.entrySet().stream()
               .map(entry -> new LocatedBlob(entry.getKey(), entry.getValue()))

@@ -253,7 +253,7 @@ class BlobRepairTest extends BlobClusterFixture {
         .toList();
   }
 
-  private static void corruptSegments(FaultyNode node) throws IOException {
+  static void corruptSegments(FaultyNode node) throws IOException {
     for (Path segment : node.listSegments()) {
       byte[] noise = new byte[(int) Files.size(segment)];
       new Random(1).nextBytes(noise);

@@ -29,6 +29,23 @@ class RevivedBlobTest extends BlobClusterFixture {
   }
 
   @Test
+  void repairOfACorruptCopyAdoptsNoTombstoneWhileAPeerHasTheBlob() throws IOException {
+    startCluster(3, BlobCluster.createSettings(200, BlobCluster.NEVER_MILLIS));
+    Map<BlobRef, byte[]> revived = stopPeerWithAbandonedTombstones();
+    publishAcceptance();
+    startPeerWithAbandonedTombstones();
+    // The repair asks node 3 first.
+    cluster.setVolume(1, 3, 2, 1);
+    waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.isSynced(2)));
+    FaultyNode node = cluster.getNode(1);
+
+    BlobRepairTest.corruptSegments(node);
+
+    waitUntil(() -> node.getCount("tessera.blob.corruptions") > 0);
+    client.awaitStatus(node, revived.keySet(), ReadStatus.FOUND);
+  }
+
+  @Test
   @ExpectedFailure("The blob layer learns of an acceptance only from the cluster map")
   void peerThatReturnsBeforeTheMapShowsTheAcceptanceDeletesNoRevivedBlob() throws IOException {
     startCluster(3);

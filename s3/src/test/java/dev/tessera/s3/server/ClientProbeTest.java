@@ -223,6 +223,8 @@ class ClientProbeTest {
     "Keep-Alive:300 Connection Date Host If-Match Content-Type Amz-Sdk-Request Origin, INTERIM_RESPONSE",
     "Authorization Host User-Agent X-Amz-Date Content-Length, STATUS_LINE_PREFIX",
     "Host User-Agent Content-Length, STATUS_LINE_PREFIX",
+    "Host Content-Length User-Agent, STATUS_LINE_PREFIX",
+    "Host Transfer-Encoding User-Agent, STATUS_LINE_PREFIX",
     "Host Content-Length, STATUS_LINE_PREFIX",
     "Host, STATUS_LINE_PREFIX",
     "host content-length, STATUS_LINE_PREFIX",
