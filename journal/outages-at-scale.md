@@ -43,7 +43,7 @@ The work is on both sides of the cut, and in `perf` samples the failure detector
 | Needless work | Fix | Test, which fails without it |
 |---|---|---|
 | A process with many suspected peers sent 40 heartbeats/s for the whole outage. | `HeartbeatLimiter`: 5/s with 5 to 25 suspected peers, rising to 40/s with 200. Each peer that returns allows 10 more at once. | `HeartbeatDetectorTest` |
-| Every storage node reports its disk generation to three witnesses, so it suspected them and sent them heartbeats. No request of a blob node depends on that. | Those reports bypass the detector. | `NodeTest` |
+| Every storage node reports its disk generation to three witnesses, so it suspected them and sent them heartbeats. No request of a blob node depends on that. | None. Letting those reports bypass the detector (0f6c4f77) was reverted: a model that tested it found that `status` then named no observer that a waiting disk could not reach, and advised `accept-disk`. The figures after the fixes are from a build with it. | None |
 
 **Cost.** During a zone's outage, the return of one of its nodes can take 10 s to notice instead of 2 s (80 suspected peers), unless a call reaches it first. A whole zone, or the peer that failed last, is noticed within about a second.
 `status` no longer learns from those reports that a storage node cannot reach a gateway, a coordinator, or a witness of none of its groups.

@@ -58,7 +58,7 @@ final class Lifecycle {
     haltProcess(0);
   }
 
-  void runShutdownSteps() {
+  private void runShutdownSteps() {
     for (AutoCloseable step : shutdownSteps) {
       try {
         step.close();

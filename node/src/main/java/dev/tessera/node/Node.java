@@ -147,20 +147,18 @@ final class Node {
 
   /** Locks {@code directory}, checks that it has not rolled back, and starts the Raft host. */
   Disk openDisk(Path directory, RaftSettings settings) throws IOException {
-    RpcLoop unmonitoredLoop = RpcLoop.start("raft", credentials);
-    RpcLoop loop = unmonitoredLoop.withDetector(detector);
+    RpcLoop loop = startLoop("raft");
     PrivateFiles.createDirectories(directory);
     NodeIdentity identity = NodeIdentity.open(directory);
     lifecycle.addShutdownStep(identity);
     lifecycle.addShutdownStep(server); // No request may arrive after the directory is unlocked.
     DirectoryBinding.checkOrCreate(directory, description.role(), description.advertisedAddress());
-    // A monitored exchange would make every storage node send heartbeats to each lost observer.
     identity.verifyDisk(
         description.advertisedAddress(),
         description.coordinatorAddresses(),
         server,
         loop.scheduler(),
-        unmonitoredLoop.client());
+        loop.client());
     diskIdentity = identity;
     Gauge.builder("tessera.disk.awaited.peers", () -> getAwaitedAddresses().size())
         .register(meters);
