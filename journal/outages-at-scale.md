@@ -46,7 +46,6 @@ The work is on both sides of the cut, and in `perf` samples the failure detector
 | Every storage node reports its disk generation to three witnesses, so it suspected them and sent them heartbeats. No request of a blob node depends on that. | None. Letting those reports bypass the detector (0f6c4f77) was reverted: a model that tested it found that `status` then named no observer that a waiting disk could not reach, and advised `accept-disk`. The figures after the fixes are from a build with it. | None |
 
 **Cost.** During a zone's outage, the return of one of its nodes can take 10 s to notice instead of 2 s (80 suspected peers), unless a call reaches it first. A whole zone, or the peer that failed last, is noticed within about a second.
-`status` no longer learns from those reports that a storage node cannot reach a gateway, a coordinator, or a witness of none of its groups.
 
 **What failed.** With the limit on any number of peers, three nodes that returned together were noticed apart, and `ZoneLossTest` had 64 writes with two copies. So up to four peers have no limit.
 The limit alone left 4,300 attempts/s and doubled CPU time of the blob nodes after the kill of all witnesses; with both fixes these were 1,500/s and unchanged.
