@@ -7,10 +7,11 @@
 **Cause.** `sync` skips such an object, and the second pass covered only the last day. rclone also keeps its own properties and the user's metadata under one set of names,
 so it drops `tier`, `content-type`, `cache-control` and `md5chksum`, and rewrites `mtime` and `btime`.
 
-**Fix.** The recipe keeps the date of its last complete pass in a file.
+**Fix.** The recipe keeps the date of its last complete pass in a file. It also compares the user metadata of both ends, from the headers that rclone logs, because its listings show the merged set.
+A comparison with the AWS CLI would start two programs for every object.
 
-**Open.** No option of rclone 1.60 that we know separates those names, and its listings show the same merged set. A comparison with the AWS CLI would start two programs for every object. It was not built.
+**Open.** No option of rclone 1.60 that we know separates those names, so such objects need a copy by hand. The check skips `btime`: rclone sets it anew in every copy, so each backup of a migrated object would fail.
 
-**Test.** `MigrationIT.repeatedBackupCopiesMetadataThatChangedDaysAgo`, and an expected failure for the names.
+**Tests.** `MigrationIT.repeatedBackupCopiesMetadataThatChangedDaysAgo` and `checkNamesMetadataThatRcloneDropped`, and an expected failure for the copy of those names.
 
-**Cost.** A backup copies every object again that was written since the day before the previous one.
+**Cost.** The check sends one HEAD at a time for every object, to each end. A backup copies every object again that was written since the day before the previous one.

@@ -88,6 +88,25 @@ class MigrationIT {
   }
 
   @Test
+  void checkNamesMetadataThatRcloneDropped() {
+    Map<String, String> metadata = Map.of("tier", "gold", "owner", "ana");
+    putSource("trip", "ana");
+    client.putObject(
+        request -> request.bucket("source").key("trip/a b.jpg").metadata(metadata),
+        RequestBody.fromString("content"));
+
+    Launcher.Result incomplete = runStep(String.join("", steps));
+    assertThat(incomplete.exitStatus()).isNotZero();
+    assertThat(incomplete.output().lines())
+        .containsExactly("missing: trip/a%20b.jpg X-Amz-Meta-Tier: gold");
+
+    client.putObject(
+        request -> request.bucket("photos").key("trip/a b.jpg").metadata(metadata),
+        RequestBody.fromString("content"));
+    runStep(String.join("", steps.subList(2, steps.size()))).requireSuccess();
+  }
+
+  @Test
   @ExpectedFailure("rclone takes this name for the storage class")
   void copiesMetadataWhoseNameRcloneReserves() {
     client.putObject(
