@@ -63,6 +63,25 @@ def compute_digest(body):
     return hashlib.md5(body).hexdigest()
 
 
+def read_validating_date(client, target, first_date):
+    """Returns the first Last-Modified that validates the object. After a date conflict, an earlier one precedes it (docs/s3-compatibility.md)."""
+    dates = [first_date]
+
+    def is_validated():
+        try:
+            dates.append(client.head_object(IfModifiedSince=dates[-1], **target)["LastModified"])
+            return False
+        except ClientError as error:
+            if error.response["ResponseMetadata"]["HTTPStatusCode"] != 304:
+                raise
+            return True
+
+    wait_until(is_validated, 5, "304 for the Last-Modified of %s" % target)
+    if len(dates) > 1:
+        log_message(target, "was not validated by first_date=%s, but by date=%s" % (first_date, dates[-1]))
+    return dates[-1]
+
+
 def add_machine_addresses():
     for host_number in range(1, 11):
         subprocess.run(["ip", "address", "add", "10.0.0.%d/32" % host_number, "dev", "lo"], check=True)
@@ -290,7 +309,7 @@ class KeyModel:
                                has_hold=response.get("ObjectLockLegalHoldStatus") == "ON", mode=response.get("ObjectLockMode"))
                 if response.get("TagCount"):
                     version["tag"] = client.get_object_tagging(**target)["TagSet"][0]["Value"]
-                timestamps[entry["VersionId"]] = (response["ETag"], str(response["LastModified"]), str(response.get("ObjectLockRetainUntilDate")))
+                timestamps[entry["VersionId"]] = (response["ETag"], str(read_validating_date(client, target, response["LastModified"])), str(response.get("ObjectLockRetainUntilDate")))
             versions.append(version)
         uploads = {upload["UploadId"]: [part["ETag"].strip('"') for part in client.list_parts(UploadId=upload["UploadId"], **self.target).get("Parts", [])]
                    for upload in client.list_multipart_uploads(**query).get("Uploads", [])}
