@@ -6,8 +6,10 @@ import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.metadata.WriteRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Removes the former bucket IDs that one leader has seen, on its monotonic clock, for as long as
@@ -37,7 +39,23 @@ final class FormerIdExpiry {
             changes.add(new StateChange.PutFormerIds(name, recentIds));
           }
         });
+    planExpiredDate(state, expiredVersion).ifPresent(changes::add);
     return changes;
+  }
+
+  /** The date of an expired ID still matters if the clocks are set back to before it. */
+  private static Optional<StateChange> planExpiredDate(ClusterState state, long expiredVersion) {
+    List<FormerBucketId> keptIds =
+        state.formerBucketIds().getOrDefault(FormerBucketId.EXPIRED_NAME, List.of());
+    long keptMillis = keptIds.isEmpty() ? 0 : keptIds.getFirst().dateMillis();
+    return state.formerBucketIds().values().stream()
+        .flatMap(List::stream)
+        .filter(former -> former.baseVersion() < expiredVersion && former.dateMillis() > keptMillis)
+        .max(Comparator.comparingLong(FormerBucketId::dateMillis))
+        .map(former ->
+            new StateChange.PutFormerIds(
+                FormerBucketId.EXPIRED_NAME,
+                List.of(new FormerBucketId(former.id(), Long.MAX_VALUE, former.dateMillis()))));
   }
 
   private long pollExpiredVersion(long nowMillis) {

@@ -28,4 +28,25 @@ class DeletedBucketDateTest {
         .extracting(FormerBucketId::dateMillis)
         .containsExactly(7_000L);
   }
+
+  @Test
+  void keepsTheLatestDateOfAllExpiredIds(@TempDir Path directory) {
+    SimulatedCluster cluster = new SimulatedCluster(directory);
+    cluster.startCluster(3);
+    BucketRegistry registry = cluster.getRegistry("gateway1");
+
+    for (long dateMillis : new long[] {7_000, 9_000, 8_000}) {
+      Bucket bucket =
+          cluster.network.await(registry.createBucket("photos", NO_DEADLINE)).orElseThrow();
+      Bucket deleting =
+          cluster.network.await(registry.startDeletion(bucket, NO_DEADLINE)).orElseThrow();
+      cluster.network.await(registry.finishDeletion(deleting, true, dateMillis));
+      cluster.network.runFor(39 * 60_000);
+      assertThat(registry.getFormerIds("photos")).isEmpty();
+    }
+
+    assertThat(registry.getFormerIds(FormerBucketId.EXPIRED_NAME))
+        .extracting(FormerBucketId::dateMillis)
+        .containsExactly(9_000L);
+  }
 }

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.cluster.FormerBucketId;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.object.LostDates;
 import dev.tessera.protocol.object.ObjectRecord;
-import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.s3.Timestamps;
 import java.io.IOException;
 import java.time.Instant;
@@ -375,10 +375,10 @@ class DateConditionTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedFailure("The date of a deleted bucket expires with its former ID")
   void distrustsADateOfALongDeletedBucketAfterTheClocksAreSetBack() throws IOException {
     metadata.applyTick(SECOND_MILLIS);
     recreateBucketAt(0);
+    registry.getFormerIds(FormerBucketId.EXPIRED_NAME).addAll(registry.getFormerIds(BUCKET));
     registry.getFormerIds(BUCKET).clear();
     put("key", "BBBB");
 

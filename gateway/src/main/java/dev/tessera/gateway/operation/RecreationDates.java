@@ -56,8 +56,12 @@ record RecreationDates(BucketRegistry registry, MetadataClient metadata) {
   }
 
   private long getFormerDateMillis(Bucket bucket) {
+    return Math.max(getDateMillis(bucket.name()), getDateMillis(FormerBucketId.EXPIRED_NAME));
+  }
+
+  private long getDateMillis(String name) {
     long dateMillis = 0;
-    for (FormerBucketId former : registry.getFormerIds(bucket.name())) {
+    for (FormerBucketId former : registry.getFormerIds(name)) {
       dateMillis = Math.max(dateMillis, former.dateMillis());
     }
     return dateMillis;

@@ -14,6 +14,9 @@ public record FormerBucketId(long id, long baseVersion, long dateMillis) {
   /** While this name lists {@link #MISSING_BUCKET_ID}, each new bucket gets that former ID. */
   public static final String ANY_NAME = "";
 
+  /** No valid bucket name. Its only entry never expires, and has the latest expired date. */
+  public static final String EXPIRED_NAME = "/";
+
   public FormerBucketId(long id, long baseVersion) {
     this(id, baseVersion, 0);
   }
