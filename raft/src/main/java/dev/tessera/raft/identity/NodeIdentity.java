@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -286,7 +287,7 @@ public final class NodeIdentity implements AutoCloseable {
             .filterAwaited(Set.copyOf(ledger.findRaftPeersSeenSince(current.sequence() - 1))));
     // Two peers that rejoin empty could be the majority of a group.
     boolean retiresPeers = awaited.size() <= 1 || allowsEarlierReleases;
-    Position next = AcceptedGenerations.computeNextGeneration(current, retiresPeers);
+    Position next = AcceptedGenerations.computeNextGeneration(current, retiresPeers, ledger.findHighestAcceptanceNumber(), Instant.now());
     storeIdentity(previous.nodeId(), next);
     state =
         new State(previous.nodeId(), new Progress(previous.progress().incarnation(), next, next));
@@ -363,6 +364,17 @@ public final class NodeIdentity implements AutoCloseable {
   /** Returns whether the sender of {@code report} last saw a run that an operator has abandoned. */
   public boolean isFromAbandonedHistory(DiskReport report) {
     return AcceptedGenerations.isAbandoned(report.ofReceiver(), state.progress().current());
+  }
+
+  /**
+   * Revokes a {@code peer} that last saw an abandoned run, if its release may not retire by itself.
+   * Any other peer decides that, because its disk may have been accepted after this one.
+   */
+  public void revokeIfEarlierReleasesAllowed(NodeRef peer) {
+    // A coordinator has no cluster map before its group has a leader.
+    if (allowsEarlierReleases || getVerification().isCoordinator()) {
+      revokeNode(peer);
+    }
   }
 
   /** Valid after {@link #verifyDisk}. */
@@ -511,7 +523,7 @@ public final class NodeIdentity implements AutoCloseable {
   private Position computeNextGeneration(boolean isVerified) {
     Position current = state.progress().current();
     if (isVerified) {
-      return new Position(current.sequence() + 1, 0);
+      return AcceptedGenerations.incrementGeneration(current);
     }
     return getVerification().isVerifiedForAnyGroup()
         ? new Position(current.sequence(), current.logIndex() + 1)

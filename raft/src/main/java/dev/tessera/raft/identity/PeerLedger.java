@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,9 @@ public final class PeerLedger {
   private final Set<List<Long>> acceptances = ConcurrentHashMap.newKeySet();
   private final LongSupplier ownGeneration;
 
+  /** The highest acceptance number that {@link #detectFork} has received in this run. */
+  private final AtomicLong reportedAcceptanceNumber = new AtomicLong();
+
   PeerLedger(List<Entry> stored, LongSupplier ownGeneration) {
     this.ownGeneration = ownGeneration;
     stored.forEach(entry -> entries.put(new Key(entry.node().id(), entry.scope()), entry));
@@ -59,7 +63,7 @@ public final class PeerLedger {
    * contacts. Some of its groups write, so it loses those that stop accepting its reports.
    */
   Set<Integer> findLastContactIds(int ownId, Position start) {
-    if (start.logIndex() == 0) {
+    if (!AcceptedGenerations.hasMinorCount(start)) {
       return findStoredContactsAt(start.sequence());
     }
     Set<Observation> recent =
@@ -138,13 +142,22 @@ public final class PeerLedger {
     if (AcceptedGenerations.followsAcceptance(generation) && !entry.observation().equals(REVOKED)) {
       acceptances.add(
           List.of(
-              (long) entry.node().id(), AcceptedGenerations.getFirstAbandonedCount(generation)));
+              (long) entry.node().id(), AcceptedGenerations.getAcceptanceNumber(generation)));
     }
   }
 
   /** Returns the number of acceptances of other nodes' disks that this run knows. It only grows. */
   int getAcceptanceCount() {
     return acceptances.size();
+  }
+
+  /** Returns the highest acceptance number that is stored here or was reported in this run. */
+  long findHighestAcceptanceNumber() {
+    return entries.values().stream()
+        .map(Entry::observation)
+        .filter(observation -> !observation.equals(REVOKED))
+        .mapToLong(observation -> AcceptedGenerations.getAcceptanceNumber(observation.position()))
+        .reduce(reportedAcceptanceNumber.get(), Math::max);
   }
 
   /** Applies {@link #detectFork} to each of {@code acceptedNodes}. */
@@ -159,12 +172,16 @@ public final class PeerLedger {
   /**
    * Returns whether this node has shared a group with a run that {@code nodeId}, which is now at
    * {@code generation}, has abandoned. Its log may then conflict with acknowledged writes.
+   * A later acceptance of this node's disk supersedes that of {@code nodeId}.
    */
   boolean detectFork(int nodeId, Position generation) {
+    long acceptanceNumber = AcceptedGenerations.getAcceptanceNumber(generation);
+    reportedAcceptanceNumber.accumulateAndGet(acceptanceNumber, Math::max);
     boolean isForked =
         AcceptedGenerations.followsAcceptance(generation)
             && AcceptedGenerations.isAbandoned(getObservation(nodeId, NODE_SCOPE), generation)
-            && !listReplicaEntries(nodeId).isEmpty();
+            && !listReplicaEntries(nodeId).isEmpty()
+            && AcceptedGenerations.getAcceptanceNumber(new Position(ownGeneration.getAsLong(), 0)) <= acceptanceNumber;
     if (isForked) {
       forkedNodeIds.add(nodeId);
     }

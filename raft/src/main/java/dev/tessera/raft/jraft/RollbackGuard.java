@@ -126,8 +126,7 @@ final class RollbackGuard {
    */
   boolean admitMessage(Envelope envelope) {
     if (identity.isFromAbandonedHistory(envelope.generation())) {
-      // A node of an earlier release does not retire by itself.
-      identity.revokeNode(envelope.sender());
+      identity.revokeIfEarlierReleasesAllowed(envelope.sender());
       return false;
     }
     if (isAcceptancePending()) {

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tessera.raft.identity.DiskVerification;
 import dev.tessera.raft.identity.NodeIdentity;
+import dev.tessera.raft.identity.Observation;
 import dev.tessera.raft.identity.Position;
 import dev.tessera.raft.identity.Progress;
 import dev.tessera.rpc.ExpectedFailure;
@@ -303,7 +304,6 @@ class LastContactTest {
 
   /** The coordinator's disk is restored too, so only the absent node has seen the first run. */
   @Test
-  @ExpectedFailure("Two acceptances of one copy start from the same generation")
   void keepsACopyThatWasAcceptedTwice() throws IOException {
     stopObservers();
     stopNodes();
@@ -337,6 +337,44 @@ class LastContactTest {
             || absent.state.listKeys().equals(restored.state.listKeys()));
     assertThat(isRetired(restored)).as("the retirement of the accepted disk").isFalse();
     group.assertComplete(restored);
+  }
+
+  /** The second accepted disk has seen the run that the first acceptance abandoned. */
+  @Test
+  void keepsTheLaterOfTwoAcceptedDisks() throws IOException {
+    stopObservers();
+    copyDisk(absent);
+    long copiedGeneration = absent.identity.getGeneration();
+    waitUntil(() -> getSeenGeneration(restored, absent) > copiedGeneration);
+    stopNodes();
+    restoreDisk(absent);
+    copyDisk(coordinator);
+    copyDisk(lagging);
+    coordinator.startHost();
+    lagging.startHost();
+    absent.acceptsDisk = true;
+    group.restartNode(absent);
+    waitUntil(() -> absent.identity.getAcceptedSequence() > 0);
+    stopNodes();
+    restoreDisk(coordinator);
+    restoreDisk(lagging);
+    restored.acceptsDisk = true;
+    restartWithoutAbsentNode();
+    group.writeKeys(10, 16);
+
+    group.restartNode(absent);
+
+    waitUntil(() ->
+        isRetired(restored)
+            || getSeenGeneration(restored, absent) >= absent.identity.getAcceptedSequence());
+    assertThat(isRetired(restored)).as("the retirement of the later accepted disk").isFalse();
+    group.assertComplete(absent);
+    group.assertComplete(restored);
+  }
+
+  private static long getSeenGeneration(TestNode observer, TestNode node) {
+    Observation seen = observer.identity.getLedger().getObservation(node.self.id(), "");
+    return seen == null ? 0 : seen.position().sequence();
   }
 
   @Test
