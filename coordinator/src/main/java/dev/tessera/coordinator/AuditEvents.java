@@ -141,6 +141,12 @@ final class AuditEvents {
               + (restart.yieldedRanges().isEmpty()
                   ? ""
                   : " yieldedRanges=" + restart.yieldedRanges()));
+    } else if (!group.yieldedRanges().isEmpty()
+        && state.map().groups().stream()
+            .noneMatch(previous ->
+                previous.id() == group.id() && previous.yieldedRanges().equals(group.yieldedRanges()))) {
+      addEvent(
+          Category.NODE, "RestartGroup", "group-" + group.id(), "yieldedRanges=" + group.yieldedRanges());
     }
   }
 

@@ -106,6 +106,37 @@ class DecommissionTest {
   }
 
   @Test
+  void storesAChoiceBetweenGroupsWithoutARestartAndKeepsItInALaterRestart() {
+    List<GroupPlacement> groups = cluster.getStatus().map().groups().subList(0, 2);
+    GroupPlacement yielder = groups.getLast();
+    BiFunction<GroupPlacement, GroupPlacement, Command> createChoice =
+        (keeping, yielding) ->
+            new Command.RestartGroups(
+                List.of(
+                    new Command.RestartGroups.Request(keeping.id(), GroupRestart.getChoiceBase(keeping)),
+                    new Command.RestartGroups.Request(
+                        yielding.id(), GroupRestart.getChoiceBase(yielding).withYieldedRange(KeyRange.ALL))));
+
+    cluster.execute(createChoice.apply(groups.getFirst(), yielder));
+
+    assertThatThrownBy(() -> cluster.execute(createChoice.apply(yielder, groups.getFirst())))
+        .hasMessageContaining("has changed");
+    assertThatThrownBy(() -> cluster.execute(createChoice.apply(groups.getFirst(), yielder)))
+        .hasMessageContaining("has changed");
+    assertThat(cluster.getStatus().map().groups().subList(0, 2))
+        .allMatch(group -> group.restart() == null)
+        .extracting(GroupRestart::listYieldedRanges)
+        .containsExactly(List.of(), List.of(KeyRange.ALL));
+
+    GroupRestart restart = new GroupRestart(1_000, 1, yielder.replicas(), List.of(), List.of(KeyRange.ALL));
+    cluster.execute(
+        new Command.RestartGroups(List.of(new Command.RestartGroups.Request(yielder.id(), restart))));
+
+    assertThat(GroupRestart.listYieldedRanges(cluster.getStatus().map().groups().get(1)))
+        .containsExactly(KeyRange.ALL);
+  }
+
+  @Test
   void acceptsOnlyOneOfTwoOppositeChoicesOfARange() {
     List<GroupPlacement> groups = cluster.getStatus().map().groups().subList(0, 2);
     GroupRestart first = new GroupRestart(1_000, 1, groups.getFirst().replicas(), List.of());

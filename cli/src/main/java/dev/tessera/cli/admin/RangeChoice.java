@@ -1,7 +1,6 @@
 package dev.tessera.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.tessera.metadata.leader.RestartRanges;
 import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
@@ -15,7 +14,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * One way to end the wait of two restarting groups that both claim {@code range}, in an unknown
+ * One way to end the wait of two restarting or accepted groups that both claim {@code range}, in an unknown
  * order: {@code yielder} erases its objects in that range.
  */
 record RangeChoice(KeyRange range, GroupPlacement keeper, GroupPlacement yielder) {
@@ -33,7 +32,7 @@ record RangeChoice(KeyRange range, GroupPlacement keeper, GroupPlacement yielder
     if (conflict != null) {
       for (GroupPlacement keeper : conflict.groups()) {
         GroupPlacement yielder = conflict.getOtherGroup(keeper);
-        if (conflict.restartingGroupIds().contains(keeper.id()) && yielder.restart() != null) {
+        if (conflict.restartingGroupIds().contains(keeper.id()) && (yielder.restart() != null || conflict.restartingGroupIds().contains(yielder.id()))) {
           choices.add(new RangeChoice(conflict.range(), keeper, yielder));
         }
       }
@@ -50,10 +49,10 @@ record RangeChoice(KeyRange range, GroupPlacement keeper, GroupPlacement yielder
 
   /** Names the keeper too, so that the coordinator rejects it after the opposite choice. */
   RestartGroups toCommand() {
-    GroupRestart yielding = requireNonNull(yielder.restart()).withYieldedRange(range);
+    GroupRestart yielding = GroupRestart.getChoiceBase(yielder).withYieldedRange(range);
     return new RestartGroups(
         List.of(
-            new RestartGroups.Request(keeper.id(), requireNonNull(keeper.restart())),
+            new RestartGroups.Request(keeper.id(), GroupRestart.getChoiceBase(keeper)),
             new RestartGroups.Request(yielder.id(), yielding)));
   }
 }

@@ -14,7 +14,6 @@ import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.raft.LogRecovery.LogSummary;
-import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
 import java.util.Set;
@@ -126,7 +125,6 @@ class RestartPlanTest {
 
   /** Neither log has a move sequence, because both are from before wire version 3. */
   @Test
-  @ExpectedFailure("A choice is stored in a group's restart, which an accepted group lacks")
   void offersAChoiceBetweenTwoAcceptedGroupsWithUnorderedClaims() {
     List<GroupPlacement> groups =
         List.of(GROUP, new GroupPlacement(2, VOTERS, List.of(), VOTERS, 0));
@@ -150,6 +148,12 @@ class RestartPlanTest {
         .as("the choices for the conflict of groupIds=%s", conflict.restartingGroupIds())
         .extracting(choice -> choice.keeper().id())
         .containsExactly(1, 2);
+    assertThat(RangeChoice.listChoices(groups, leaders))
+        .extracting(RangeChoice::computeId)
+        .doesNotHaveDuplicates();
+    List<GroupPlacement> chosen =
+        List.of(groups.getFirst().withYieldedRanges(List.of(KeyRange.ALL)), groups.getLast());
+    assertThat(RestartRanges.findConflict(chosen, leaders)).isNull();
   }
 
   private static EpochRecord createRecordWithAllKeys() {

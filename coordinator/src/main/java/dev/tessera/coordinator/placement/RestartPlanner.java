@@ -32,7 +32,7 @@ public final class RestartPlanner {
     }
     NodePool pool = new NodePool(view.getNodes(ObservedNode::acceptsGroups), replicaCounts, random);
     List<StateChange> changes = new ArrayList<>();
-    // A choice between two claims of a range amends restarts that are under way.
+    // A choice between two claims of a range amends restarts or acceptances that are under way.
     boolean isChoice =
         command.requests().stream()
             .anyMatch(
@@ -45,7 +45,7 @@ public final class RestartPlanner {
         continue;
       }
       if (group == null
-          || (group.restart() != null && group.restart().firstEpoch() >= restart.firstEpoch())
+          || GroupRestart.getChoiceBase(group).firstEpoch() >= restart.firstEpoch()
           || !restart.yieldedRanges().equals(GroupRestart.listYieldedRanges(group))
           || !restart.survivors().stream().allMatch(view::isLive)) {
         throw createOutdatedRejection(request);
@@ -70,13 +70,13 @@ public final class RestartPlanner {
       throw createRejection("A choice between two groups needs 'tessera upgrade finalize' first");
     }
     if (group == null
-        || !restart.withYieldedRanges(GroupRestart.listYieldedRanges(group)).equals(group.restart())
+        || !restart.withYieldedRanges(GroupRestart.listYieldedRanges(group)).equals(GroupRestart.getChoiceBase(group))
         || Collections.indexOfSubList(
                 restart.yieldedRanges(), GroupRestart.listYieldedRanges(group))
             != 0) {
       throw createOutdatedRejection(request);
     }
-    return List.of(new StateChange.PutGroup(group.withRestart(restart)));
+    return List.of(new StateChange.PutGroup(group.withYieldedRanges(restart.yieldedRanges())));
   }
 
   private static RpcException createOutdatedRejection(RestartGroups.Request request) {

@@ -50,8 +50,9 @@ public final class EpochChange {
     return term.propose(new GroupCommand.Seal())
         .thenCompose(sealResult -> {
           EpochRecord sealed = sealResult.state().record();
+          RangeRecovery recovery = followsAcceptance ? new RangeRecovery(term) : null;
           CompletableFuture<RangeChange> decision =
-              followsAcceptance ? recoverRanges() : decideRanges(sealed);
+              recovery != null ? recoverRanges(recovery) : decideRanges(sealed);
           // During a move, the witness validates reads until this fence.
           CompletableFuture<Empty> fenced = decision.thenCompose(_ -> fenceEpoch(sealed));
           return decision
@@ -64,7 +65,7 @@ public final class EpochChange {
                           identity,
                           ReplicaReconciler.selectFenceSet(term),
                           rangeChange))
-              .thenCompose(open -> fenced.thenCompose(_ -> term.propose(open)));
+              .thenCompose(open -> fenced.thenCompose(_ -> recovery != null ? recovery.proposeOpen(open) : term.propose(open)));
         })
         .thenApply(openResult -> openResult.state().record());
   }
@@ -74,8 +75,7 @@ public final class EpochChange {
   }
 
   /** The abandoned entries may have moved ranges. Only this change may skip epochs. */
-  private CompletableFuture<RangeChange> recoverRanges() {
-    RangeRecovery recovery = new RangeRecovery(term);
+  private static CompletableFuture<RangeChange> recoverRanges(RangeRecovery recovery) {
     return recovery.decideRanges().exceptionallyCompose(recovery::delayFailure);
   }
 

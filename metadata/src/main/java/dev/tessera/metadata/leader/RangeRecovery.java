@@ -1,8 +1,10 @@
 package dev.tessera.metadata.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
+import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.KeyRange;
@@ -26,9 +28,11 @@ final class RangeRecovery {
   private static final long CLOCK_TIMEOUT_MILLIS = 2_000;
 
   private final LeaderTerm term;
+  private final int initialChoiceCount;
 
   RangeRecovery(LeaderTerm term) {
     this.term = term;
+    initialChoiceCount = countChoices();
   }
 
   /** Call it only when every {@code Open} of an earlier decision is in the log or has failed. */
@@ -39,6 +43,20 @@ final class RangeRecovery {
             LeaderSurvey.surveyLeaders(term).thenCompose(second -> prepareRanges(first, second)));
   }
 
+  /** A decision from before an operator's choice is safe, but may contradict that choice. */
+  CompletableFuture<ApplyResult> proposeOpen(GroupCommand.Open open) {
+    return countChoices() == initialChoiceCount
+        ? term.propose(open)
+        : failedFuture(
+            new RpcException(
+                RpcException.Code.UNAVAILABLE,
+                "The restart decides again, because yieldedRanges have changed"));
+  }
+
+  private int countChoices() {
+    return RestartRanges.countChoices(term.getNode().clusterMap().get().groups());
+  }
+
   /** Limits the rate of surveys, because the caller retries after {@code failure}. */
   <T> CompletableFuture<T> delayFailure(Throwable failure) {
     CompletableFuture<T> delayed = new CompletableFuture<>();
@@ -47,7 +65,7 @@ final class RangeRecovery {
   }
 
   private CompletableFuture<?> acknowledgeChoices() {
-    int choiceCount = RestartRanges.countChoices(term.getNode().clusterMap().get().groups());
+    int choiceCount = countChoices();
     return choiceCount > term.getState().moves().choiceCount()
         ? term.propose(new GroupCommand.AcknowledgeChoices(choiceCount))
         : completedFuture(Empty.INSTANCE);

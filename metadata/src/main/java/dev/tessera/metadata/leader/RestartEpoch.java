@@ -3,7 +3,6 @@ package dev.tessera.metadata.leader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.cluster.GroupPlacement;
@@ -35,30 +34,15 @@ final class RestartEpoch {
   /** Returns the record of the opened epoch. A failure is delayed, because the caller retries. */
   CompletableFuture<EpochRecord> openEpoch(CompletableFuture<WitnessIdentity> witness) {
     RangeRecovery recovery = new RangeRecovery(term);
-    int choiceCount = countChoices();
     return checkVoters()
         .thenCompose(_ -> fenceSurvivors())
         .thenCompose(_ -> recovery.decideRanges())
         .thenCombine(witness, this::createOpen)
         .thenCompose(open ->
             term.propose(new GroupCommand.Tick(restart.firstEpoch() * CLOCK_MILLIS_PER_EPOCH))
-                .thenCompose(_ -> proposeOpen(open, choiceCount)))
+                .thenCompose(_ -> recovery.proposeOpen(open)))
         .thenApply(result -> result.state().record())
         .exceptionallyCompose(recovery::delayFailure);
-  }
-
-  /** A decision from before an operator's choice is safe, but may contradict that choice. */
-  private CompletableFuture<ApplyResult> proposeOpen(GroupCommand.Open open, int choiceCount) {
-    return countChoices() == choiceCount
-        ? term.propose(open)
-        : failedFuture(
-            new RpcException(
-                RpcException.Code.UNAVAILABLE,
-                "The restart decides again, because yieldedRanges have changed"));
-  }
-
-  private int countChoices() {
-    return RestartRanges.countChoices(term.getNode().clusterMap().get().groups());
   }
 
   /** The group stays sealed until then, so that no write is acknowledged with a single copy. */

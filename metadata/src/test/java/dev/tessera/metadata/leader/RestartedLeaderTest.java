@@ -58,6 +58,7 @@ class RestartedLeaderTest {
   private static final KeyRange OWN = new KeyRange(ObjectKey.MIN, TestGroup.createKey("m"));
   private static final KeyRange OTHER = new KeyRange(OWN.end(), ObjectKey.MAX);
   private static final long RESTART_MILLIS = 9_000_000;
+  private static final String DOWN_ADDRESS = "down";
   private static final GroupRestart RESTART = new GroupRestart(100, 1, List.of(NODE), List.of());
   private static final GroupPlacement PLACEMENT =
       new GroupPlacement(1, List.of(), List.of(), List.of(NODE), 0, RESTART);
@@ -90,6 +91,8 @@ class RestartedLeaderTest {
   private long logIndex;
   private long raftTerm = 1;
   private int fencedEpoch;
+  private List<NodeRef> voters = List.of(NODE);
+  private long secondClockOffsetMillis;
 
   @BeforeEach
   void startLeader() {
@@ -245,6 +248,37 @@ class RestartedLeaderTest {
     assertThat(term.getState().record().epoch()).isEqualTo(1);
   }
 
+  @Test
+  void opensNoEpochAfterAnAcceptedDiskWithADecisionFromBeforeAnOperatorsChoice() {
+    map = MAP_WITHOUT_RESTART;
+    acceptDisk();
+    CompletableFuture<WitnessIdentity> witness = new CompletableFuture<>();
+    CompletableFuture<EpochRecord> opened =
+        new EpochChange(term, () -> completedFuture(new RangeChange.Keep())).openNextEpoch(witness);
+
+    GroupPlacement yielder = map.groups().getLast().withYieldedRanges(List.of(OWN));
+    map = new ClusterMap(2, List.of(), List.of(map.groups().getFirst(), yielder), List.of(), map.wireVersion());
+    witness.complete(WITNESS);
+
+    assertThat(opened).isCompletedExceptionally();
+    assertThat(changeEpoch().epoch()).isEqualTo(1 + EpochChange.ACCEPTANCE_EPOCH_GAP);
+  }
+
+  @Test
+  void waitsAfterAnAcceptedDiskUntilTheClocksOfTwoRunningVotersAgree() {
+    map = MAP_WITHOUT_RESTART;
+    voters = List.of(NODE, new NodeRef(2, "second"), new NodeRef(3, DOWN_ADDRESS));
+    acceptDisk();
+    secondClockOffsetMillis = MajorityClock.MAX_DISAGREEMENT_MILLIS + 1;
+    term.propose(new GroupCommand.Seal()).join();
+
+    assertThat(new RangeRecovery(term).decideRanges()).isCompletedExceptionally();
+
+    secondClockOffsetMillis = MajorityClock.MAX_DISAGREEMENT_MILLIS;
+
+    assertThat(new RangeRecovery(term).decideRanges()).isCompleted();
+  }
+
   private void advanceDateLimit(long startMillis, long endMillis) {
     for (long millis = startMillis; millis <= endMillis; millis += 1_000) {
       term.propose(new GroupCommand.Tick(0, millis)).join();
@@ -346,7 +380,7 @@ class RestartedLeaderTest {
                   case "propose" ->
                       completedFuture(machine.apply(++logIndex, raftTerm, (byte[]) arguments[0]));
                   case "awaitReadIndex" -> completedFuture(Empty.INSTANCE);
-                  case "getVoters" -> List.of(NODE);
+                  case "getVoters" -> voters;
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
   }
@@ -356,6 +390,9 @@ class RestartedLeaderTest {
     @SuppressWarnings("unchecked")
     public <Q, R> CompletableFuture<R> call(
         String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+      if (address.equals(DOWN_ADDRESS)) {
+        return CompletableFuture.failedFuture(new IllegalStateException("address=" + address + " is down"));
+      }
       Object response = Empty.INSTANCE;
       if (method.id() == RestartRpc.DESCRIBE_REPLICAS.id()) {
         EpochRecord record =
@@ -377,7 +414,7 @@ class RestartedLeaderTest {
                     new ReplicaState(
                         NODE, 2, true, record, otherMoves.outgoing(), log, otherMoves, 0)));
       } else if (method.id() == ReplicaRpc.READ_WALL_CLOCK.id()) {
-        response = new ReplicaRpc.ClockReading(RESTART_MILLIS);
+        response = new ReplicaRpc.ClockReading(RESTART_MILLIS + (address.equals(NODE.address()) ? 0 : secondClockOffsetMillis));
       } else if (request instanceof RestartRpc.SettingsRequest read) {
         response = SettingsRows.readPage(otherGroup.store, read.range());
       } else if (request instanceof FenceRequest fence) {

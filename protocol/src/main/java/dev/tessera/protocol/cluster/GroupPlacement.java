@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param restart the last restart from a minority of the replicas, if any
  * @param acceptanceNumber rises when the group has opened an epoch after an operator accepted the
  *     disk of a voter; 0 before wire version 3
+ * @param yieldedRanges the {@link GroupRestart#yieldedRanges} of a group without a restart, which
+ *     an accepted disk can need; its first restart takes them over
  */
 public record GroupPlacement(
     int id,
@@ -24,7 +26,8 @@ public record GroupPlacement(
     List<NodeRef> replicas,
     int preferredWitness,
     @Nullable GroupRestart restart,
-    long acceptanceNumber) {
+    long acceptanceNumber,
+    List<KeyRange> yieldedRanges) {
   public GroupPlacement(
       int id,
       List<NodeRef> initialVoters,
@@ -32,7 +35,7 @@ public record GroupPlacement(
       List<NodeRef> replicas,
       int preferredWitness,
       @Nullable GroupRestart restart) {
-    this(id, initialVoters, initialRanges, replicas, preferredWitness, restart, 0);
+    this(id, initialVoters, initialRanges, replicas, preferredWitness, restart, 0, List.of());
   }
 
   public GroupPlacement(
@@ -46,22 +49,29 @@ public record GroupPlacement(
 
   public GroupPlacement withReplicas(List<NodeRef> target) {
     return new GroupPlacement(
-        id, initialVoters, initialRanges, target, preferredWitness, restart, acceptanceNumber);
+        id, initialVoters, initialRanges, target, preferredWitness, restart, acceptanceNumber, yieldedRanges);
   }
 
   public GroupPlacement withPreferredWitness(int nodeId) {
     return new GroupPlacement(
-        id, initialVoters, initialRanges, replicas, nodeId, restart, acceptanceNumber);
+        id, initialVoters, initialRanges, replicas, nodeId, restart, acceptanceNumber, yieldedRanges);
   }
 
   public GroupPlacement withRestart(GroupRestart next) {
     return new GroupPlacement(
-        id, initialVoters, initialRanges, replicas, preferredWitness, next, acceptanceNumber);
+        id, initialVoters, initialRanges, replicas, preferredWitness, next, acceptanceNumber, List.of());
   }
 
   public GroupPlacement withAcceptanceNumber(long number) {
     return new GroupPlacement(
-        id, initialVoters, initialRanges, replicas, preferredWitness, restart, number);
+        id, initialVoters, initialRanges, replicas, preferredWitness, restart, number, yieldedRanges);
+  }
+
+  public GroupPlacement withYieldedRanges(List<KeyRange> ranges) {
+    return restart != null
+        ? withRestart(restart.withYieldedRanges(ranges))
+        : new GroupPlacement(
+            id, initialVoters, initialRanges, replicas, preferredWitness, null, acceptanceNumber, ranges);
   }
 
   /** Returns whether a group in {@code epoch} has yet to open the first epoch of its restart. */

@@ -30,10 +30,19 @@ public record GroupRestart(
     this(firstEpoch, lastTerm, survivors, lostNodes, List.of());
   }
 
-  /** Returns no range for a group without a restart. */
   public static List<KeyRange> listYieldedRanges(GroupPlacement group) {
+    return getChoiceBase(group).yieldedRanges;
+  }
+
+  /**
+   * Returns the value that an operator's choice amends: the restart of {@code group}, or one with
+   * {@code firstEpoch} 0, which no placement stores.
+   */
+  public static GroupRestart getChoiceBase(GroupPlacement group) {
     GroupRestart restart = group.restart();
-    return restart == null ? List.of() : restart.yieldedRanges;
+    return restart != null
+        ? restart
+        : new GroupRestart(0, 0, List.of(), List.of(), group.yieldedRanges());
   }
 
   public GroupRestart withYieldedRange(KeyRange range) {
