@@ -8,8 +8,21 @@ A new group got the last ID plus one. A node that returned with a replica of the
 
 After a resume, the coordinators now leave a random gap before the IDs of new groups. A storage node closes a replica whose group the resumed map lacks, and keeps its files. A gateway drops the routes to such a group.
 
-One exception remains. If the resumed groups leave a range without an owner, only a lost group has its objects, so the IDs continue without a gap, as before.
-The lost groups then serve again if they are placed on their former nodes. Nothing ensures that, because no node reports its unopened replicas.
+## A lost group that owns keys
+
+If the resumed groups leave a range without an owner, only a lost group has its objects. The IDs then continued without a gap, on any nodes. On other nodes than those with the replicas, that created a second Raft group
+with the same ID and no range, and the keys stayed unavailable. A range that two leaders' reports both lacked during its move had the same effect, and could reopen groups whose ranges had other owners.
+
+The rule: a lost ID is used only for its own replicas. A storage node reports the lost groups on its disk (`NodeReport.lostGroupIds`). While a range has no owner, the coordinators create no group.
+Once some key has had none in ten consecutive plans (`UnownedRanges`), and the live nodes have room for more groups, they add the reported ones. Only the reporting nodes are first voters, so any other replica starts empty.
+They skip the groups before a gap in the map's IDs, and add none if the reported IDs lie on both sides of a gap, because those can be from different resumes.
+
+Waiting until no group reports a move was rejected: a move to or from a lost group never ends without that group.
+
+### What remains
+
+A node does not know the ranges of a closed replica. If two resumes from one backup lose different groups, and only the nodes with those of the first one run, these are reopened although their ranges have other owners.
+`ResumedPlacementTest.reopensNoGroupThatAnEarlierResumeHasLost` is the expected failure. Comparing their ranges as in a restart was not attempted.
 
 ## Volumes
 
@@ -21,8 +34,11 @@ and counted as a complete replica. A volume that is created after a resume now s
 `ResumedPlacementTest`, `LostGroupTest` and `ReadinessTest.routesNoKeyToAGroupThatAResumeHasLost`.
 
 On real processes, a cluster grew from three to six storage nodes and moved ranges. It was resumed and restarted from earlier copies of the coordinators and of one storage node, 476 objects were overwritten, and the three added nodes returned.
-Before the fix, 17 of 67 GETs returned other content than that of the overwrite, and 33 failed. With it, all 476 were correct. That was one run each. The volumes and the exception were not run on real processes.
+Before the fix, 17 of 67 GETs returned other content than that of the overwrite, and 33 failed. With it, all 476 were correct. That was one run each. The volumes were not run on real processes.
+
+In another run, a resume lost three groups that owned keys, three new nodes were added, and then the lost ones returned. 21 of 40 keys stayed unavailable before the fix, and none with it; one run each.
 
 ## Cost
 
 A cluster that has ever resumed creates groups only while every group has a leader, and their IDs have up to eight digits. Its gateways use a new group only once their map has it, and a new volume counts as degraded until its replicas have compared it.
+A lost group that owns keys returns about 10 s later, and only after `upgrade finalize`.

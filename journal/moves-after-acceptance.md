@@ -21,5 +21,15 @@ On real processes, both gateways are ready and all 40 keys take writes; the two 
 and its objects of the last minute before the outage get the acceptance's time as their `Last-Modified`.
 
 **Limits.** It needs `upgrade finalize` before the acceptance. A range that moved into a group in its abandoned run has lost its older objects too, because the source has erased them: 4 of those 40 keys.
-If two accepted groups claim one range and both copies are from before `upgrade finalize`, they wait, and `group restart` offers no choice for them.
-A choice is stored in a group's restart, which an accepted group lacks. `RestartPlanTest.offersAChoiceBetweenTwoAcceptedGroupsWithUnorderedClaims` is the expected failure. It was not run on real processes, and no fix was attempted.
+While a voter is down and the other two clocks differ by over 5 s, the group stays sealed, because either could be wrong. It opens once they agree (`RestartedLeaderTest.waitsAfterAnAcceptedDiskUntilTheClocksOfTwoRunningVotersAgree`).
+
+## Two accepted groups waited for each other
+
+Found by a model that read this fix. If both claimed one range, and both logs were from before `upgrade finalize`, no record ordered the claims, and `group restart` offered no choice.
+A choice was stored in a group's restart, which an accepted group lacks. For the same reason, the command failed if it chose an accepted group over a restarting one.
+
+A group without a restart now stores its choices in `GroupPlacement.yieldedRanges`, and its first restart takes them over. The first epoch after an acceptance is decided again if a choice arrives meanwhile, as that of a restart is.
+An empty restart in the placement was rejected, because other code derives the end of the surviving log from it.
+
+The tests are `RestartPlanTest.offersAChoiceBetweenTwoAcceptedGroupsWithUnorderedClaims`, `DecommissionTest.storesAChoiceBetweenGroupsWithoutARestartAndKeepsItInALaterRestart`
+and `RestartedLeaderTest.opensNoEpochAfterAnAcceptedDiskWithADecisionFromBeforeAnOperatorsChoice`. On real processes, the command offered three choices in turn, and all 40 keys then took writes.

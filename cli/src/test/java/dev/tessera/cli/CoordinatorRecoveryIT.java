@@ -181,7 +181,8 @@ class CoordinatorRecoveryIT {
       cluster.runCommand("state", "restore", newBackup).requireSuccess();
       assertFails(cluster.runCommand("status"), "tessera state resume");
       assertFails(cluster.runCommand("state", "resume"), "repeat the command with --force");
-      cluster.runCommand("state", "resume", "--force").requireSuccess();
+      assertThat(cluster.runCommand("state", "resume", "--force").requireSuccess())
+          .contains("have resumed");
       startup.join();
       assertRecovered(cluster);
     }

@@ -144,9 +144,13 @@ final class AuditEvents {
     } else if (!group.yieldedRanges().isEmpty()
         && state.map().groups().stream()
             .noneMatch(previous ->
-                previous.id() == group.id() && previous.yieldedRanges().equals(group.yieldedRanges()))) {
+                previous.id() == group.id()
+                    && previous.yieldedRanges().equals(group.yieldedRanges()))) {
       addEvent(
-          Category.NODE, "RestartGroup", "group-" + group.id(), "yieldedRanges=" + group.yieldedRanges());
+          Category.NODE,
+          "RestartGroup",
+          "group-" + group.id(),
+          "yieldedRanges=" + group.yieldedRanges());
     }
   }
 

@@ -11,6 +11,7 @@ import dev.tessera.coordinator.placement.ObservedNode;
 import dev.tessera.coordinator.placement.PlacementPlanner;
 import dev.tessera.coordinator.placement.RestartPlanner;
 import dev.tessera.coordinator.placement.StatusBuilder;
+import dev.tessera.coordinator.placement.UnownedRanges;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.Command;
@@ -70,6 +71,7 @@ final class CoordinatorLeader {
   private final StateRecovery recovery;
   private final BucketChangeFence bucketFence = new BucketChangeFence();
   private final FormerIdExpiry formerIdExpiry = new FormerIdExpiry();
+  private final UnownedRanges unownedRanges = new UnownedRanges();
   private final NodeTracker tracker;
   private final CoordinatorMembership membership;
   private final SharedRound leadershipCheck = new SharedRound(this::confirmLeadership);
@@ -334,7 +336,11 @@ final class CoordinatorLeader {
     membership.convergeVoters(view);
     List<StateChange> changes =
         formed || canForm(view)
-            ? PlacementPlanner.planChanges(view, context.settings().groupCount(), context.random())
+            ? PlacementPlanner.planChanges(
+                view,
+                context.settings().groupCount(),
+                unownedRanges.recordView(view),
+                context.random())
             : PlacementPlanner.planNodes(view);
     if (!formed && changes.stream().anyMatch(StateChange.PutGroup.class::isInstance)) {
       changes.add(WireVersionCommands.selectInitialVersion(view));

@@ -113,9 +113,11 @@ class DecommissionTest {
         (keeping, yielding) ->
             new Command.RestartGroups(
                 List.of(
-                    new Command.RestartGroups.Request(keeping.id(), GroupRestart.getChoiceBase(keeping)),
                     new Command.RestartGroups.Request(
-                        yielding.id(), GroupRestart.getChoiceBase(yielding).withYieldedRange(KeyRange.ALL))));
+                        keeping.id(), GroupRestart.getChoiceBase(keeping)),
+                    new Command.RestartGroups.Request(
+                        yielding.id(),
+                        GroupRestart.getChoiceBase(yielding).withYieldedRange(KeyRange.ALL))));
 
     cluster.execute(createChoice.apply(groups.getFirst(), yielder));
 
@@ -128,9 +130,11 @@ class DecommissionTest {
         .extracting(GroupRestart::listYieldedRanges)
         .containsExactly(List.of(), List.of(KeyRange.ALL));
 
-    GroupRestart restart = new GroupRestart(1_000, 1, yielder.replicas(), List.of(), List.of(KeyRange.ALL));
+    GroupRestart restart =
+        new GroupRestart(1_000, 1, yielder.replicas(), List.of(), List.of(KeyRange.ALL));
     cluster.execute(
-        new Command.RestartGroups(List.of(new Command.RestartGroups.Request(yielder.id(), restart))));
+        new Command.RestartGroups(
+            List.of(new Command.RestartGroups.Request(yielder.id(), restart))));
 
     assertThat(GroupRestart.listYieldedRanges(cluster.getStatus().map().groups().get(1)))
         .containsExactly(KeyRange.ALL);

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class GroupHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupHost.class);
   static final String NAME_PREFIX = "metadata-";
+  private static final Pattern GROUP_NAME_PATTERN = Pattern.compile(NAME_PREFIX + "[0-9]{1,9}");
   private static final long CHECK_PERIOD_MILLIS = 1_000;
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 1_000;
 
@@ -49,6 +51,9 @@ public final class GroupHost {
 
   /** Since when each replica has had an unverified disk. Written on {@link #executor}. */
   private final Map<Integer, Long> waitStartMillisByGroupId = new ConcurrentHashMap<>();
+
+  /** Written on {@link #executor}. */
+  private volatile List<Integer> lostGroupIds = List.of();
 
   /** {@code executor} has one thread, which may block. */
   public GroupHost(MetadataService service, RaftHost raftHost, Executor executor) {
@@ -78,6 +83,7 @@ public final class GroupHost {
         }
       }
       List.copyOf(openReplicas.keySet()).forEach(this::closeIfLost);
+      lostGroupIds = listLostGroupIds(node.clusterMap().get());
       openReplicas.forEach((groupId, replica) -> {
         if (replica.isDiskVerified()) {
           waitStartMillisByGroupId.remove(groupId);
@@ -86,6 +92,23 @@ public final class GroupHost {
         }
       });
     });
+  }
+
+  /** Returns the lost groups with a replica on disk, or none before wire version 3. Thread-safe. */
+  public List<Integer> getLostGroupIds() {
+    return lostGroupIds;
+  }
+
+  private List<Integer> listLostGroupIds(ClusterMap map) {
+    if (!map.followsResume() || !map.allowsWireVersion(WireVersions.VERSION_3)) {
+      return List.of();
+    }
+    return groupsOnDisk.stream()
+        .filter(name -> GROUP_NAME_PATTERN.matcher(name).matches())
+        .map(name -> Integer.valueOf(name.substring(NAME_PREFIX.length())))
+        .filter(map::isLostGroup)
+        .sorted()
+        .toList();
   }
 
   /** Keeps the files, because the coordinators may place the group here again. */

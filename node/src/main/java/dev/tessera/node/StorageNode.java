@@ -202,6 +202,7 @@ public final class StorageNode extends NodeCommand {
         new GroupHost(metadata, disk.raftHost(), Node.startBlockingThread("group-host"));
     coordinator.addListener(Runnable::run, groups::updatePlacement);
     coordinator.reportGroups(metadata::describeGroups);
+    coordinator.reportLostGroups(groups::getLostGroupIds);
     node.getLifecycle().addShutdownStep(disk::handOverGroups);
     node.getLifecycle().addShutdownStep(() -> new PeerCatchUp(metadata).awaitPeers().join());
     return () -> hasCaughtUp(disk.self(), coordinator.getMap(), metadata.describeGroups());

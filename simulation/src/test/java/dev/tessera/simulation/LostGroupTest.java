@@ -35,6 +35,7 @@ class LostGroupTest {
 
     assertThat(listOpenGroupIds(node)).isEqualTo(groupIds.subList(1, groupIds.size()));
     assertThat(node.listGroups()).containsAll(storedNames);
+    assertThat(node.getGroupHost().getLostGroupIds()).containsExactly(lostId);
   }
 
   private static List<Integer> listOpenGroupIds(StorageNode node) {

@@ -37,6 +37,7 @@ final class StorageNode extends WitnessNode implements RaftHost {
   private final Set<String> unverifiedGroupNames = new TreeSet<>();
 
   private MetadataService service;
+  private GroupHost groupHost;
 
   StorageNode(Cluster cluster, String address) {
     super(cluster, address);
@@ -74,7 +75,12 @@ final class StorageNode extends WitnessNode implements RaftHost {
                 cluster.getMetrics()));
     service.start(process);
     process.register(BlobRpc.DELETE_BLOBS, _ -> completedFuture(Empty.INSTANCE));
-    new GroupHost(service, this, process.createThread()).updatePlacement(getMap());
+    groupHost = new GroupHost(service, this, process.createThread());
+    groupHost.updatePlacement(getMap());
+  }
+
+  GroupHost getGroupHost() {
+    return groupHost;
   }
 
   @Override

@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * One way to end the wait of two restarting or accepted groups that both claim {@code range}, in an unknown
- * order: {@code yielder} erases its objects in that range.
+ * One way to end the wait of two restarting or accepted groups that both claim {@code range}, in an
+ * unknown order: {@code yielder} erases its objects in that range.
  */
 record RangeChoice(KeyRange range, GroupPlacement keeper, GroupPlacement yielder) {
   /** Returns the alternatives for one such range, or none if no restart waits for an operator. */
@@ -32,7 +32,9 @@ record RangeChoice(KeyRange range, GroupPlacement keeper, GroupPlacement yielder
     if (conflict != null) {
       for (GroupPlacement keeper : conflict.groups()) {
         GroupPlacement yielder = conflict.getOtherGroup(keeper);
-        if (conflict.restartingGroupIds().contains(keeper.id()) && (yielder.restart() != null || conflict.restartingGroupIds().contains(yielder.id()))) {
+        if (conflict.restartingGroupIds().contains(keeper.id())
+            && (yielder.restart() != null
+                || conflict.restartingGroupIds().contains(yielder.id()))) {
           choices.add(new RangeChoice(conflict.range(), keeper, yielder));
         }
       }

@@ -7,6 +7,7 @@ import dev.tessera.command.CommandException;
 import dev.tessera.coordinator.RecordFile;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.StateDelta;
+import dev.tessera.rpc.RpcException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -14,6 +15,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -84,8 +86,17 @@ public final class StateCommand {
 
     @Override
     protected void runCommand(Connection connection, PrintWriter output) {
-      connection.admin().resumeWithoutQuorum(force).join();
-      output.println("The coordinators do not wait for a copy of the state. Run 'tessera status'.");
+      try {
+        connection.admin().resumeWithoutQuorum(/* force= */ false).join();
+        output.println(
+            "The coordinators do not wait for a copy of the state. Nothing was changed.");
+      } catch (CompletionException failure) {
+        if (!force || !RpcException.hasCode(failure, RpcException.Code.INVALID)) {
+          throw failure;
+        }
+        connection.admin().resumeWithoutQuorum(/* force= */ true).join();
+        output.println("The coordinators have resumed. Run 'tessera status'.");
+      }
     }
   }
 

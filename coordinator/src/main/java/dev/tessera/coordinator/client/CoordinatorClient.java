@@ -70,6 +70,7 @@ public final class CoordinatorClient {
   private final long startMillis;
   private Supplier<? extends @Nullable List<GroupStatus>> groupReports = () -> null;
   private Supplier<? extends @Nullable BlobReport> blobReports = () -> null;
+  private Supplier<List<Integer>> lostGroupIds = List::of;
   private BooleanSupplier isDiskSlow = () -> false;
   private BooleanSupplier hasDivergedReplica = () -> false;
   private volatile BooleanSupplier canServe = () -> true;
@@ -119,6 +120,11 @@ public final class CoordinatorClient {
   /** Offers this node for metadata groups. {@code reports} runs on the client's scheduler. */
   public void reportGroups(Supplier<List<GroupStatus>> reports) {
     groupReports = reports;
+  }
+
+  /** Sets the source of {@link NodeReport#lostGroupIds}, which runs on the client's scheduler. */
+  public void reportLostGroups(Supplier<List<Integer>> groupIds) {
+    lostGroupIds = groupIds;
   }
 
   /** Keeps empty coordinators from forming a new cluster on this node's replicas. */
@@ -265,7 +271,8 @@ public final class CoordinatorClient {
                 prober.listUnreachableNodeIds(getMap()),
                 isDiskSlow.getAsBoolean(),
                 requestMillis - lastServingMillis >= NodeReport.MIN_FAULT_MILLIS,
-                hasDivergedReplica.getAsBoolean()),
+                hasDivergedReplica.getAsBoolean(),
+                lostGroupIds.get()),
             wallClock.millis(),
             startedWithGroups);
     Futures.onComplete(

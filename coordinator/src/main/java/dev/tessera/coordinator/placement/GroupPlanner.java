@@ -6,7 +6,6 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.metadata.GroupStatus;
-import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,7 +13,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -34,6 +32,7 @@ final class GroupPlanner {
   private static final int MAX_RESUMED_ID_GAP = 1 << 16;
 
   private final ClusterView view;
+  private final boolean hasLostRange;
   private final RandomGenerator random;
   private final List<ObservedNode> hosts;
   private final NodePool pool;
@@ -41,7 +40,8 @@ final class GroupPlanner {
   private final Map<Integer, Integer> changeCounts = new HashMap<>();
   private final Map<Integer, Integer> leaderCounts = new HashMap<>();
 
-  GroupPlanner(ClusterView view, RandomGenerator random) {
+  GroupPlanner(ClusterView view, boolean hasLostRange, RandomGenerator random) {
+    this.hasLostRange = hasLostRange;
     this.view = view;
     this.random = random;
     this.hosts = view.getNodes(ObservedNode::acceptsGroups);
@@ -81,14 +81,17 @@ final class GroupPlanner {
     boolean initial = groups.isEmpty();
     int idGap = 0;
     if (groups.size() < targetCount && view.getMap().followsResume()) {
-      List<GroupStatus> reports =
-          groups.keySet().stream().map(view::findLeaderReport).filter(Objects::nonNull).toList();
-      if (reports.size() < groups.size()) {
+      List<KeyRange> unownedRanges = UnownedRanges.listRanges(view);
+      // A lost ID reopens the lost group's replicas, whose ranges may have another owner by now.
+      // Only they have the objects of a range without an owner.
+      if (unownedRanges == null || !unownedRanges.isEmpty()) {
+        if (hasLostRange) {
+          reopenLostGroups();
+        }
         return;
       }
-      // A lost ID reopens the lost group's replicas, whose ranges may have another owner by now.
-      // Only they have the objects of a range without an owner. Earlier resumes drew other gaps.
-      idGap = hasUnownedRange(reports) ? 0 : random.nextInt(MAX_GROUP_COUNT, MAX_RESUMED_ID_GAP);
+      // Earlier resumes drew other gaps.
+      idGap = random.nextInt(MAX_GROUP_COUNT, MAX_RESUMED_ID_GAP);
     }
     int id = groups.isEmpty() ? 0 : groups.lastKey() + idGap;
     while (groups.size() < targetCount) {
@@ -104,13 +107,31 @@ final class GroupPlanner {
     }
   }
 
-  private static boolean hasUnownedRange(List<GroupStatus> reports) {
-    List<KeyRange> ownedRanges =
-        reports.stream()
-            .flatMap(report -> report.record().ranges().stream())
-            .map(OwnedRange::range)
-            .toList();
-    return !KeyRange.subtractAll(List.of(KeyRange.ALL), ownedRanges).isEmpty();
+  /** Adds the lost groups of which live nodes have a replica, with those nodes as the voters. */
+  private void reopenLostGroups() {
+    TreeMap<Integer, List<ObservedNode>> holdersById = new TreeMap<>();
+    for (ObservedNode node : view.getNodes(ObservedNode::isLive)) {
+      for (int groupId : node.report().lostGroupIds()) {
+        // A gap in the IDs shows that every range had an owner without the lost groups before it.
+        if (!groups.containsKey(groupId) && groupId > groups.lastKey() - MAX_GROUP_COUNT) {
+          holdersById.computeIfAbsent(groupId, _ -> new ArrayList<>()).add(node);
+        }
+      }
+    }
+    // Groups on both sides of a gap may be from two resumes, and then own the same ranges.
+    if (holdersById.isEmpty()
+        || holdersById.lastKey() - holdersById.firstKey() >= MAX_GROUP_COUNT) {
+      return;
+    }
+    holdersById.forEach((groupId, holders) -> {
+      List<NodeRef> replicas = NodePool.toRefs(pool.completeReplicaSet(holders));
+      if (groups.size() < MAX_GROUP_COUNT && replicas.size() == ClusterView.REPLICA_COUNT) {
+        // Any other first voter would create a second Raft group with this ID.
+        groups.put(
+            groupId, new GroupPlacement(groupId, NodePool.toRefs(holders), List.of(), replicas, 0));
+        leaderCounts.merge(replicas.getFirst().id(), 1, Integer::sum);
+      }
+    });
   }
 
   private double countReplicas(List<NodeRef> cell) {

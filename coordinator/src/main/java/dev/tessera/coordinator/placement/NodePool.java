@@ -170,6 +170,30 @@ final class NodePool {
     return replicas;
   }
 
+  /**
+   * Returns up to three nodes in distinct zones: those of {@code preferred} that accept groups, and
+   * then the least loaded ones, whose load it raises.
+   */
+  List<ObservedNode> completeReplicaSet(List<ObservedNode> preferred) {
+    List<ObservedNode> replicas = new ArrayList<>();
+    for (ObservedNode node : preferred) {
+      if (replicas.size() < ClusterView.REPLICA_COUNT
+          && node.acceptsGroups()
+          && isInOtherZone(node, replicas)) {
+        replicas.add(node);
+      }
+    }
+    while (replicas.size() < ClusterView.REPLICA_COUNT) {
+      ObservedNode incoming = findLeastLoaded(node -> isInOtherZone(node, replicas));
+      if (incoming == null) {
+        break;
+      }
+      addLoad(incoming.getId(), 1);
+      replicas.add(incoming);
+    }
+    return replicas;
+  }
+
   private Entry getEntry(ObservedNode node) {
     return requireNonNull(entries.get(node.getId()));
   }

@@ -39,12 +39,23 @@ public final class PlacementPlanner {
     return changes;
   }
 
-  /** Returns the changes to nodes, groups and volumes; none if the cluster is in a steady state. */
+  /** Plans for a cluster in which no resume has lost the owner of a range. */
   public static List<StateChange> planChanges(
       ClusterView view, int groupsPerReplicaSet, RandomGenerator random) {
+    return planChanges(view, groupsPerReplicaSet, /* hasLostRange= */ false, random);
+  }
+
+  /**
+   * Returns the changes to nodes, groups and volumes; none if the cluster is in a steady state.
+   *
+   * @param hasLostRange the result of {@link UnownedRanges#recordView} for {@code view}
+   */
+  public static List<StateChange> planChanges(
+      ClusterView view, int groupsPerReplicaSet, boolean hasLostRange, RandomGenerator random) {
     List<StateChange> changes = planNodes(view);
     Set<GroupPlacement> currentGroups = Set.copyOf(view.getMap().groups());
-    List<GroupPlacement> groups = new GroupPlanner(view, random).planGroups(groupsPerReplicaSet);
+    List<GroupPlacement> groups =
+        new GroupPlanner(view, hasLostRange, random).planGroups(groupsPerReplicaSet);
     for (GroupPlacement planned : new WitnessPlanner(view, groups, random).planWitnesses()) {
       GroupPlacement group = recordAcceptance(view, planned);
       if (!currentGroups.contains(group)) {

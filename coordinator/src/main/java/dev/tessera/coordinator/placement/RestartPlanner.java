@@ -70,7 +70,9 @@ public final class RestartPlanner {
       throw createRejection("A choice between two groups needs 'tessera upgrade finalize' first");
     }
     if (group == null
-        || !restart.withYieldedRanges(GroupRestart.listYieldedRanges(group)).equals(GroupRestart.getChoiceBase(group))
+        || !restart
+            .withYieldedRanges(GroupRestart.listYieldedRanges(group))
+            .equals(GroupRestart.getChoiceBase(group))
         || Collections.indexOfSubList(
                 restart.yieldedRanges(), GroupRestart.listYieldedRanges(group))
             != 0) {
@@ -96,24 +98,13 @@ public final class RestartPlanner {
 
   private static List<NodeRef> selectReplicas(
       ClusterView view, NodePool pool, GroupPlacement group, GroupRestart restart) {
-    List<ObservedNode> replicas = new ArrayList<>();
-    for (ObservedNode node :
-        view.getNodes(
-            Stream.concat(restart.survivors().stream(), group.replicas().stream()).toList())) {
-      if (replicas.size() < ClusterView.REPLICA_COUNT
-          && node.acceptsGroups()
-          && NodePool.isInOtherZone(node, replicas)) {
-        replicas.add(node);
-      }
-    }
-    while (replicas.size() < ClusterView.REPLICA_COUNT) {
-      ObservedNode incoming = pool.findLeastLoaded(node -> NodePool.isInOtherZone(node, replicas));
-      if (incoming == null) {
-        throw createRejection(
-            "The live storage nodes span fewer than 3 zones. Start replacements for the lost nodes first");
-      }
-      pool.addLoad(incoming.getId(), 1);
-      replicas.add(incoming);
+    List<ObservedNode> replicas =
+        pool.completeReplicaSet(
+            view.getNodes(
+                Stream.concat(restart.survivors().stream(), group.replicas().stream()).toList()));
+    if (replicas.size() < ClusterView.REPLICA_COUNT) {
+      throw createRejection(
+          "The live storage nodes span fewer than 3 zones. Start replacements for the lost nodes first");
     }
     return NodePool.toRefs(replicas);
   }

@@ -34,6 +34,7 @@ final class PlannedCluster {
   final Random random;
   private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
   private final Map<Integer, NodeHealth> health = new HashMap<>();
+  private final UnownedRanges unownedRanges = new UnownedRanges();
   private ClusterState state = ClusterState.EMPTY;
   private int lastNodeId;
 
@@ -134,7 +135,9 @@ final class PlannedCluster {
 
   List<StateChange> runStep() {
     storage.followMap(getMap(), this::isLive);
-    List<StateChange> changes = PlacementPlanner.planChanges(buildView(), 3, random);
+    ClusterView view = buildView();
+    List<StateChange> changes =
+        PlacementPlanner.planChanges(view, 3, unownedRanges.recordView(view), random);
     for (StateChange change : changes) {
       switch (change) {
         case StateChange.RemoveNode(int nodeId) -> nodes.remove(nodeId);

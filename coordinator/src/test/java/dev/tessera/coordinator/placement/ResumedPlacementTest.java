@@ -7,6 +7,7 @@ import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.ExpectedFailure;
+import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,6 +25,9 @@ class ResumedPlacementTest extends PlannerFixture {
     cluster.addStorageNodes(3, 3);
     cluster.runUntilSteady();
     lostMap = cluster.getMap();
+    for (GroupPlacement group : listAddedGroups(lostMap)) {
+      group.replicas().forEach(replica -> addLostReplica(replica.id(), group.id()));
+    }
   }
 
   @Test
@@ -49,20 +53,95 @@ class ResumedPlacementTest extends PlannerFixture {
   @Test
   void reopensLostGroupsIfARangeHasNoOwner() {
     resumeWithUnownedRange();
-    cluster.runUntilSteady();
+    runUntilRangeCountsAsLost();
 
     assertThat(listAddedGroupIds(cluster.getMap())).isEqualTo(listAddedGroupIds(lostMap));
   }
 
   @Test
-  @ExpectedFailure("The planner does not know which nodes have the replicas of a lost group")
   void reopensLostGroupsOnlyOnTheirReplicas() {
     resumeWithUnownedRange();
     List.of(4, 5, 6).forEach(nodeId -> cluster.setHealth(nodeId, NodeHealth.DOWN));
     cluster.addStorageNodes(3, 3);
-    cluster.runStep();
+    runUntilRangeCountsAsLost();
 
     assertThat(listAddedGroupIds(cluster.getMap()))
+        .doesNotContainAnyElementsOf(listAddedGroupIds(lostMap));
+
+    List.of(4, 5).forEach(nodeId -> cluster.setHealth(nodeId, NodeHealth.LIVE));
+    cluster.runStep();
+
+    assertThat(listAddedGroupIds(cluster.getMap())).isEqualTo(listAddedGroupIds(lostMap));
+    assertThat(listAddedGroups(cluster.getMap()))
+        .allSatisfy(group -> {
+          assertThat(group.initialVoters()).extracting(NodeRef::id).containsExactly(4, 5);
+          assertThat(group.replicas()).hasSize(3).containsAll(group.initialVoters());
+        });
+  }
+
+  @Test
+  void reopensLostGroupsWhoseIdsFollowAGap() {
+    cluster.storage.lostGroupIdsByNodeId.clear();
+    List.of(4, 5, 6).forEach(nodeId -> addLostReplica(nodeId, 9_000));
+    resumeWithUnownedRange();
+    runUntilRangeCountsAsLost();
+
+    assertThat(listAddedGroupIds(cluster.getMap())).containsExactly(9_000);
+  }
+
+  @Test
+  void reopensNoGroupsThatMayBeFromDifferentResumes() {
+    List.of(4, 5, 6).forEach(nodeId -> addLostReplica(nodeId, 9_000));
+    resumeWithUnownedRange();
+    runUntilRangeCountsAsLost();
+
+    assertThat(listAddedGroupIds(cluster.getMap())).isEmpty();
+  }
+
+  /** The groups of the first resume owned every range, and the second one has lost some of them. */
+  @Test
+  @ExpectedFailure("A node does not report the ranges of a closed replica")
+  void reopensNoGroupThatAnEarlierResumeHasLost() {
+    List.of(4, 5, 6).forEach(nodeId -> cluster.setHealth(nodeId, NodeHealth.DOWN));
+    cluster.resumeWithMap(backup);
+    cluster.addStorageNodes(3, 3);
+    cluster.runStep();
+    List<GroupPlacement> laterGroups = listAddedGroups(cluster.getMap());
+    resumeWithUnownedRange();
+    laterGroups.stream()
+        .flatMap(group -> group.replicas().stream())
+        .forEach(replica -> cluster.setHealth(replica.id(), NodeHealth.DOWN));
+    List.of(4, 5, 6).forEach(nodeId -> cluster.setHealth(nodeId, NodeHealth.LIVE));
+    runUntilRangeCountsAsLost();
+
+    assertThat(listAddedGroupIds(cluster.getMap())).isEmpty();
+  }
+
+  @Test
+  void reopensNoGroupThatWasLostBeforeAGapInTheMap() {
+    cluster.resumeWithMap(backup);
+    cluster.runUntilSteady();
+    backup = cluster.getMap();
+    resumeWithUnownedRange();
+    cluster.addStorageNodes(3, 3);
+    runUntilRangeCountsAsLost();
+
+    assertThat(listAddedGroupIds(cluster.getMap())).isEmpty();
+  }
+
+  @Test
+  void reopensNoGroupForRangesThatTheReportsLackDuringTheirMoves() {
+    cluster.resumeWithMap(backup);
+    for (int step = 0; step < 3 * UnownedRanges.MIN_VIEW_COUNT; step++) {
+      cluster.storage.groupIdsWithoutRanges.clear();
+      cluster.storage.groupIdsWithoutRanges.add(1 + step / (UnownedRanges.MIN_VIEW_COUNT - 1) % 2);
+      cluster.runStep();
+    }
+    cluster.storage.groupIdsWithoutRanges.clear();
+    cluster.runUntilSteady();
+
+    assertThat(listAddedGroupIds(cluster.getMap()))
+        .hasSize(3)
         .doesNotContainAnyElementsOf(listAddedGroupIds(lostMap));
   }
 
@@ -87,7 +166,26 @@ class ResumedPlacementTest extends PlannerFixture {
     cluster.resumeWithMap(new ClusterMap(0, backup.nodes(), groups, backup.volumes()));
   }
 
+  private void runUntilRangeCountsAsLost() {
+    for (int step = 0; step < UnownedRanges.MIN_VIEW_COUNT; step++) {
+      cluster.runStep();
+    }
+    cluster.runUntilSteady();
+  }
+
   private List<Integer> listAddedGroupIds(ClusterMap map) {
-    return map.groups().stream().skip(backup.groups().size()).map(GroupPlacement::id).toList();
+    return listAddedGroups(map).stream().map(GroupPlacement::id).toList();
+  }
+
+  private List<GroupPlacement> listAddedGroups(ClusterMap map) {
+    return map.groups().stream().skip(backup.groups().size()).toList();
+  }
+
+  private void addLostReplica(int nodeId, int groupId) {
+    cluster
+        .storage
+        .lostGroupIdsByNodeId
+        .computeIfAbsent(nodeId, _ -> new ArrayList<>())
+        .add(groupId);
   }
 }

@@ -31,10 +31,12 @@ public final class StorageModel {
   public final Map<Integer, List<NodeRef>> fenceSets = new HashMap<>();
   public final Map<Integer, VolumeReport> handoverReports = new HashMap<>();
   public boolean keepsVoters;
+  final Set<Integer> groupIdsWithoutRanges = new HashSet<>();
   long term = 1;
   final Map<Integer, Long> volumeBytes = new HashMap<>();
   final Map<Integer, Set<Integer>> holders = new HashMap<>();
   final Map<Integer, List<NodeRef>> voters = new HashMap<>();
+  final Map<Integer, List<Integer>> lostGroupIdsByNodeId = new HashMap<>();
   final Map<Integer, Integer> witnessIds = new HashMap<>();
   final Map<Integer, Long> capacities = new HashMap<>();
   final Map<Integer, Long> freeBytes = new HashMap<>();
@@ -64,7 +66,12 @@ public final class StorageModel {
             usedBytes,
             0,
             0,
-            volumes));
+            volumes),
+        List.of(),
+        false,
+        false,
+        false,
+        lostGroupIdsByNodeId.getOrDefault(nodeId, List.of()));
   }
 
   private void followGroup(GroupPlacement group, Predicate<Integer> isLive) {
@@ -82,7 +89,10 @@ public final class StorageModel {
             sealedGroupIds.contains(group.id()),
             term,
             live.getFirst(),
-            group.initialRanges().stream().map(range -> new OwnedRange(range, 0)).toList(),
+            group.initialRanges().stream()
+                .filter(_ -> !groupIdsWithoutRanges.contains(group.id()))
+                .map(range -> new OwnedRange(range, 0))
+                .toList(),
             witness,
             fenceSets.getOrDefault(group.id(), List.copyOf(current)));
     for (NodeRef replica : live) {

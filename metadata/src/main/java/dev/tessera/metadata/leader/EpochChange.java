@@ -65,7 +65,9 @@ public final class EpochChange {
                           identity,
                           ReplicaReconciler.selectFenceSet(term),
                           rangeChange))
-              .thenCompose(open -> fenced.thenCompose(_ -> recovery != null ? recovery.proposeOpen(open) : term.propose(open)));
+              .thenCompose(open ->
+                  fenced.thenCompose(
+                      _ -> recovery != null ? recovery.proposeOpen(open) : term.propose(open)));
         })
         .thenApply(openResult -> openResult.state().record());
   }

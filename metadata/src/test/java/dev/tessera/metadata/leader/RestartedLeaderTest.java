@@ -257,7 +257,9 @@ class RestartedLeaderTest {
         new EpochChange(term, () -> completedFuture(new RangeChange.Keep())).openNextEpoch(witness);
 
     GroupPlacement yielder = map.groups().getLast().withYieldedRanges(List.of(OWN));
-    map = new ClusterMap(2, List.of(), List.of(map.groups().getFirst(), yielder), List.of(), map.wireVersion());
+    map =
+        new ClusterMap(
+            2, List.of(), List.of(map.groups().getFirst(), yielder), List.of(), map.wireVersion());
     witness.complete(WITNESS);
 
     assertThat(opened).isCompletedExceptionally();
@@ -391,7 +393,8 @@ class RestartedLeaderTest {
     public <Q, R> CompletableFuture<R> call(
         String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
       if (address.equals(DOWN_ADDRESS)) {
-        return CompletableFuture.failedFuture(new IllegalStateException("address=" + address + " is down"));
+        return CompletableFuture.failedFuture(
+            new IllegalStateException("address=" + address + " is down"));
       }
       Object response = Empty.INSTANCE;
       if (method.id() == RestartRpc.DESCRIBE_REPLICAS.id()) {
@@ -414,7 +417,9 @@ class RestartedLeaderTest {
                     new ReplicaState(
                         NODE, 2, true, record, otherMoves.outgoing(), log, otherMoves, 0)));
       } else if (method.id() == ReplicaRpc.READ_WALL_CLOCK.id()) {
-        response = new ReplicaRpc.ClockReading(RESTART_MILLIS + (address.equals(NODE.address()) ? 0 : secondClockOffsetMillis));
+        response =
+            new ReplicaRpc.ClockReading(
+                RESTART_MILLIS + (address.equals(NODE.address()) ? 0 : secondClockOffsetMillis));
       } else if (request instanceof RestartRpc.SettingsRequest read) {
         response = SettingsRows.readPage(otherGroup.store, read.range());
       } else if (request instanceof FenceRequest fence) {

@@ -49,29 +49,64 @@ public record GroupPlacement(
 
   public GroupPlacement withReplicas(List<NodeRef> target) {
     return new GroupPlacement(
-        id, initialVoters, initialRanges, target, preferredWitness, restart, acceptanceNumber, yieldedRanges);
+        id,
+        initialVoters,
+        initialRanges,
+        target,
+        preferredWitness,
+        restart,
+        acceptanceNumber,
+        yieldedRanges);
   }
 
   public GroupPlacement withPreferredWitness(int nodeId) {
     return new GroupPlacement(
-        id, initialVoters, initialRanges, replicas, nodeId, restart, acceptanceNumber, yieldedRanges);
+        id,
+        initialVoters,
+        initialRanges,
+        replicas,
+        nodeId,
+        restart,
+        acceptanceNumber,
+        yieldedRanges);
   }
 
   public GroupPlacement withRestart(GroupRestart next) {
     return new GroupPlacement(
-        id, initialVoters, initialRanges, replicas, preferredWitness, next, acceptanceNumber, List.of());
+        id,
+        initialVoters,
+        initialRanges,
+        replicas,
+        preferredWitness,
+        next,
+        acceptanceNumber,
+        List.of());
   }
 
   public GroupPlacement withAcceptanceNumber(long number) {
     return new GroupPlacement(
-        id, initialVoters, initialRanges, replicas, preferredWitness, restart, number, yieldedRanges);
+        id,
+        initialVoters,
+        initialRanges,
+        replicas,
+        preferredWitness,
+        restart,
+        number,
+        yieldedRanges);
   }
 
   public GroupPlacement withYieldedRanges(List<KeyRange> ranges) {
     return restart != null
         ? withRestart(restart.withYieldedRanges(ranges))
         : new GroupPlacement(
-            id, initialVoters, initialRanges, replicas, preferredWitness, null, acceptanceNumber, ranges);
+            id,
+            initialVoters,
+            initialRanges,
+            replicas,
+            preferredWitness,
+            null,
+            acceptanceNumber,
+            ranges);
   }
 
   /** Returns whether a group in {@code epoch} has yet to open the first epoch of its restart. */

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param slowDisk whether the node's disk is persistently slow
  * @param unready whether the node has been unable to serve for {@link #MIN_FAULT_MILLIS}
  * @param divergedReplica see {@link ClusterStatus.Impairment#DIVERGED_REPLICA}
+ * @param lostGroupIds the {@link ClusterMap#isLostGroup lost groups} that have a closed replica on
+ *     the node's disk; empty before wire version 3
  */
 public record NodeReport(
     @Nullable List<GroupStatus> groups,
@@ -21,7 +23,8 @@ public record NodeReport(
     List<Integer> unreachableNodeIds,
     boolean slowDisk,
     boolean unready,
-    boolean divergedReplica) {
+    boolean divergedReplica,
+    List<Integer> lostGroupIds) {
   /** How long a fault lasts before it changes the cluster's health. */
   public static final long MIN_FAULT_MILLIS = 5_000;
 
@@ -29,5 +32,15 @@ public record NodeReport(
 
   public NodeReport(@Nullable List<GroupStatus> groups, @Nullable BlobReport blobs) {
     this(groups, blobs, List.of(), false, false, false);
+  }
+
+  public NodeReport(
+      @Nullable List<GroupStatus> groups,
+      @Nullable BlobReport blobs,
+      List<Integer> unreachableNodeIds,
+      boolean slowDisk,
+      boolean unready,
+      boolean divergedReplica) {
+    this(groups, blobs, unreachableNodeIds, slowDisk, unready, divergedReplica, List.of());
   }
 }

@@ -287,7 +287,9 @@ public final class NodeIdentity implements AutoCloseable {
             .filterAwaited(Set.copyOf(ledger.findRaftPeersSeenSince(current.sequence() - 1))));
     // Two peers that rejoin empty could be the majority of a group.
     boolean retiresPeers = awaited.size() <= 1 || allowsEarlierReleases;
-    Position next = AcceptedGenerations.computeNextGeneration(current, retiresPeers, ledger.findHighestAcceptanceNumber(), Instant.now());
+    Position next =
+        AcceptedGenerations.computeNextGeneration(
+            current, retiresPeers, ledger.findHighestAcceptanceNumber(), Instant.now());
     storeIdentity(previous.nodeId(), next);
     state =
         new State(previous.nodeId(), new Progress(previous.progress().incarnation(), next, next));

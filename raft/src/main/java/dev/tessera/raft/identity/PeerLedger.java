@@ -141,8 +141,7 @@ public final class PeerLedger {
     Position generation = entry.observation().position();
     if (AcceptedGenerations.followsAcceptance(generation) && !entry.observation().equals(REVOKED)) {
       acceptances.add(
-          List.of(
-              (long) entry.node().id(), AcceptedGenerations.getAcceptanceNumber(generation)));
+          List.of((long) entry.node().id(), AcceptedGenerations.getAcceptanceNumber(generation)));
     }
   }
 
@@ -171,8 +170,8 @@ public final class PeerLedger {
 
   /**
    * Returns whether this node has shared a group with a run that {@code nodeId}, which is now at
-   * {@code generation}, has abandoned. Its log may then conflict with acknowledged writes.
-   * A later acceptance of this node's disk supersedes that of {@code nodeId}.
+   * {@code generation}, has abandoned. Its log may then conflict with acknowledged writes. A later
+   * acceptance of this node's disk supersedes that of {@code nodeId}.
    */
   boolean detectFork(int nodeId, Position generation) {
     long acceptanceNumber = AcceptedGenerations.getAcceptanceNumber(generation);
@@ -181,7 +180,8 @@ public final class PeerLedger {
         AcceptedGenerations.followsAcceptance(generation)
             && AcceptedGenerations.isAbandoned(getObservation(nodeId, NODE_SCOPE), generation)
             && !listReplicaEntries(nodeId).isEmpty()
-            && AcceptedGenerations.getAcceptanceNumber(new Position(ownGeneration.getAsLong(), 0)) <= acceptanceNumber;
+            && AcceptedGenerations.getAcceptanceNumber(new Position(ownGeneration.getAsLong(), 0))
+                <= acceptanceNumber;
     if (isForked) {
       forkedNodeIds.add(nodeId);
     }

@@ -7,6 +7,7 @@ import static dev.tessera.raft.identity.AcceptedGenerations.incrementGeneration;
 import static dev.tessera.raft.identity.AcceptedGenerations.isAbandoned;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import java.time.Instant;
 import java.util.List;
@@ -19,16 +20,34 @@ class AcceptedGenerationsTest {
   private static final Position COPY = new Position(100, 3);
 
   @ParameterizedTest(name = "firstCopyCount={0} firstRetiresPeers={1} secondRetiresPeers={2}")
-  @CsvSource({"100,true,true", "100,false,true", "100,true,false", "100,false,false", "900,true,true"})
+  @CsvSource({
+    "100,true,true",
+    "100,false,true",
+    "100,true,false",
+    "100,false,false",
+    "900,true,true"
+  })
   void ordersASecondAcceptanceAfterTheRunOfTheFirst(
       long firstCopyCount, boolean firstRetiresPeers, boolean secondRetiresPeers) {
-    Position first = computeNextGeneration(new Position(firstCopyCount, 0), firstRetiresPeers, 0, NOW);
+    Position first =
+        computeNextGeneration(new Position(firstCopyCount, 0), firstRetiresPeers, 0, NOW);
     Observation seen = new Observation(1, new Position(first.sequence() + 1_000, first.logIndex()));
 
     Position second = computeNextGeneration(COPY, secondRetiresPeers, 0, NOW.plusSeconds(1));
 
     assertThat(new Progress(2, second, second).isRolledBackFrom(seen)).isFalse();
     assertThat(isAbandoned(seen, second)).isEqualTo(secondRetiresPeers);
+  }
+
+  /** The generations equal those of a copy that was taken before a later acceptance. */
+  @Test
+  @ExpectedFailure("Only the clock orders two acceptances if no running node knows the first")
+  void ordersASecondAcceptanceWhoseClockIsBehindTheFirst() {
+    Observation seen = new Observation(1, computeNextGeneration(COPY, true, 0, NOW));
+
+    Position second = computeNextGeneration(COPY, true, 0, NOW.minusSeconds(1));
+
+    assertThat(new Progress(2, second, second).isRolledBackFrom(seen)).isFalse();
   }
 
   @Test
