@@ -35,6 +35,15 @@ With 20 million keys on an idle machine of 32 cores, the target of 5% is missed.
 The later runs did not reproduce the 11.0 to 13.7%. Trusting a renewal would meet the target and restore the bug, because only storage can confirm an entry below the new floor.
 `AgedCacheTest.keepsRenewedEntriesThatAreOlderThanTheNewTable` counts the storage reads, and is an expected failure.
 
+**Two attempts** made that test pass, and were dropped. Both ran only in unit tests.
+
+| Attempt | Result |
+|---|---|
+| Accept an entry that was renewed at or after the floor | A deleted object is served: `CacheRenewalTest.rejectsAnEntryWhoseLostDeletionIsOlderThanTheSuccessorsTable` fails. |
+| Refill an entry on a hit once it is older than half the change log | No stale read, but the refills now occur without a fault. With each key read four times during the log's span, storage got 800 of 2,400 reads instead of 25. |
+
+The second cannot be tuned to the target: keeping every entry above any future floor takes one storage read per entry during each span of the log, which is more than 5% for any key that is read fewer than 20 times in that span.
+
 **What cannot be fixed.** While a wrong table with matching checksums serves, it validates stale entries until an audit samples one. Take two histories: nobody writes a key, or a DELETE commits and the table loses it.
 A gateway that has cached the key gets the same response in both, and must serve the entry in the first. Only storage or a second witness can tell them apart, so every read would have to ask one of those,
 and the witness would no longer validate anything. `CacheAuditTest.servesNoStaleEntryForAWitnessThatHasLostAWrite` is the expected failure.

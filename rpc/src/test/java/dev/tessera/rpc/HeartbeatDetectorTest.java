@@ -220,6 +220,38 @@ class HeartbeatDetectorTest implements Scheduler, RpcClient {
     }
   }
 
+  /** {@code status} names the observers that a waiting disk cannot reach from this list. */
+  @Test
+  void listsLostObserversAsSuspected() {
+    List<String> observerAddresses = reportToLostObservers(10);
+    assertThat(detector.listSuspectedAddresses(5_000)).isEqualTo(observerAddresses);
+  }
+
+  @Test
+  @ExpectedFailure("A lost observer gets four heartbeats beside each report of a disk generation")
+  void sendsLostObserversNoMoreHeartbeatsThanReports() {
+    reportToLostObservers(5);
+    heartbeatCount = 0;
+    int reportCount = 10 * reportToLostObservers(10).size();
+    assertThat(heartbeatCount).isLessThanOrEqualTo(reportCount);
+  }
+
+  /**
+   * Calls three killed witnesses once a second, as each storage node does with its disk generation,
+   * and returns their addresses. No request waits for them.
+   */
+  private List<String> reportToLostObservers(int durationSeconds) {
+    List<String> addresses = List.of("witness:1", "witness:2", "witness:3");
+    killedAddresses.addAll(addresses);
+    for (int second = 0; second < durationSeconds; second++) {
+      for (String address : addresses) {
+        var _ = client.call(address, WORK, Empty.INSTANCE, 1_000);
+      }
+      advanceClock(1_000);
+    }
+    return addresses;
+  }
+
   /** Returns the addresses of new peers that have been suspected for 5 s. */
   private List<String> killZone(String zone, int peerCount) {
     List<String> addresses =

@@ -3,11 +3,15 @@ package dev.tessera.gateway.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
@@ -118,6 +122,61 @@ class AdmissionTest {
       nowMillis += 10;
       assertThat(admission.admitWrite(HOT)).isNotNull();
     }
+  }
+
+  @Test
+  void finishesEachWriteOfAClosedLoopBelowTheLimitInOrder() {
+    assertThat(runClosedLoop(200)).isLessThanOrEqualTo(200);
+  }
+
+  /** In the order of their first attempts, each write would take 1 s. */
+  @Test
+  @ExpectedFailure("A write that was shed has no priority, so it can be shed again and again")
+  void finishesEachWriteOfAShedClosedLoopWithinFiveSeconds() {
+    assertThat(runClosedLoop(1_000)).isLessThanOrEqualTo(5_000);
+  }
+
+  private record Attempt(ObjectKey key, long startMillis, int rejectionCount, long dueMillis) {}
+
+  private record AdmittedWrite(WritePermit permit, long startMillis) {}
+
+  /**
+   * Runs {@code clientCount} clients for 60 s against a store that finishes one write per
+   * millisecond. They retry with the backoff of the load generator. Returns the longest latency of
+   * a write in milliseconds, including its retries.
+   */
+  private long runClosedLoop(int clientCount) {
+    SplittableRandom random = new SplittableRandom(1);
+    Queue<Attempt> attempts = new PriorityQueue<>(Comparator.comparingLong(Attempt::dueMillis));
+    Queue<AdmittedWrite> admittedWrites = new ArrayDeque<>();
+    long maxLatencyMillis = 0;
+    for (int keyCount = 0; nowMillis < 60_000; nowMillis++) {
+      AdmittedWrite finished = admittedWrites.poll();
+      if (finished != null) {
+        finished.permit().release(true);
+        maxLatencyMillis = Math.max(maxLatencyMillis, nowMillis - finished.startMillis());
+      }
+      while (attempts.size() + admittedWrites.size() < clientCount) {
+        attempts.add(new Attempt(ObjectKey.of(1, "viral/" + keyCount++), nowMillis, 0, nowMillis));
+      }
+      while (!attempts.isEmpty() && attempts.element().dueMillis() <= nowMillis) {
+        Attempt attempt = attempts.remove();
+        WritePermit permit = admission.admitWrite(attempt.key());
+        if (permit == null) {
+          long maxBackoffMillis = Math.min(500, 20L << Math.min(attempt.rejectionCount(), 5));
+          attempts.add(
+              new Attempt(
+                  attempt.key(),
+                  attempt.startMillis(),
+                  attempt.rejectionCount() + 1,
+                  nowMillis + 1 + random.nextLong(maxBackoffMillis)));
+        } else {
+          permit.beginWait();
+          admittedWrites.add(new AdmittedWrite(permit, attempt.startMillis()));
+        }
+      }
+    }
+    return maxLatencyMillis;
   }
 
   /**
