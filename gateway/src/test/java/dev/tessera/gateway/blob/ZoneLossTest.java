@@ -10,6 +10,7 @@ import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.HeartbeatDetector;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
@@ -20,8 +21,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -58,6 +61,9 @@ class ZoneLossTest implements RpcClient {
   private boolean dropsPackets;
   private int failedCallCount;
   private int slowDiskNodeId;
+
+  /** The first call to a node after a partition opens a connection, with a TLS handshake. */
+  private final Set<Integer> calledNodeIds = new HashSet<>();
 
   /** The latency of a call to a node that is up. */
   private LongSupplier latencyMillis = () -> 2;
@@ -173,6 +179,44 @@ class ZoneLossTest implements RpcClient {
     }
   }
 
+  @Test
+  @ExpectedFailure("A gateway probes every node of a zone after one has failed a write")
+  void callsNoMoreNodesWhenALargerZoneIsCutOff() {
+    assertThat(simulatePartition(ZONE_SIZE).cutNodeCount())
+        .isLessThanOrEqualTo(2 * simulatePartition(ZONE_SIZE / 8).cutNodeCount());
+  }
+
+  @Test
+  @ExpectedFailure("A gateway connects to every suspected node as soon as their zone returns")
+  void callsNoMoreNodesWhenALargerZoneIsReconnected() {
+    assertThat(simulatePartition(ZONE_SIZE).reconnectionNodeCount())
+        .isLessThanOrEqualTo(2 * simulatePartition(ZONE_SIZE / 8).reconnectionNodeCount());
+  }
+
+  /** The nodes of zone 0 that got a call in the 5 s after its cut, and after its reconnection. */
+  private record PartitionCost(long cutNodeCount, long reconnectionNodeCount) {}
+
+  /** Cuts off zone 0 of a new cluster with {@code zoneSize} nodes in each zone for 15 s. */
+  private static PartitionCost simulatePartition(int zoneSize) {
+    ZoneLossTest cluster = new ZoneLossTest();
+    cluster.map = createMap(zoneSize);
+    cluster.dropsPackets = true;
+    cluster.startDetector();
+    cluster.writeBlobs(1);
+    cluster.isDown = id -> id <= zoneSize;
+    long cutNodeCount = cluster.countCalledNodes(zoneSize);
+    cluster.writeBlobs(10);
+    cluster.isDown = _ -> false;
+    return new PartitionCost(cutNodeCount, cluster.countCalledNodes(zoneSize));
+  }
+
+  /** Returns the number of nodes up to {@code maxNodeId} that get a call during 5 s of writes. */
+  private long countCalledNodes(int maxNodeId) {
+    calledNodeIds.clear();
+    writeBlobs(5);
+    return calledNodeIds.stream().filter(id -> id <= maxNodeId).count();
+  }
+
   private double countNewTwoCopyWrites() {
     double previousCount = getTwoCopyCount();
     writeBlobs(5);
@@ -204,6 +248,7 @@ class ZoneLossTest implements RpcClient {
   public <Q, R> CompletableFuture<R> call(
       String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
     CompletableFuture<R> result = new CompletableFuture<>();
+    calledNodeIds.add(Integer.parseInt(address));
     if (isDown.test(Integer.parseInt(address))) {
       failedCallCount++;
       RpcException failure =
