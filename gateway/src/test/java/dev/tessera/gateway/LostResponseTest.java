@@ -173,7 +173,6 @@ class LostResponseTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedFailure("The deletion of a version has a row that no check of its key reads")
   void doesNotRejectAnAppliedVersionDeletionWhoseBucketWasDeleted() throws IOException {
     s3.putBucketVersioning(request ->
         request
@@ -187,6 +186,86 @@ class LostResponseTest extends GatewayFixture {
     s3.deleteBucket(request -> request.bucket(BUCKET));
 
     assertThat(sendAttempt(2, "DELETE", target, "")).isIn("204", UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void doesNotRejectAnAppliedBatchOfVersionsWhoseBucketWasDeleted(int attemptNumber)
+      throws IOException {
+    getOutcome(sign("PUT", "/photos?versioning", VERSIONING.formatted("Enabled")));
+    put("key", "content");
+    String batch = createBatch(createVersionElement());
+    String first = signAttempt(1, "POST", "/photos?delete", batch);
+    assertThat(getOutcome(first)).isEqualTo("200");
+    s3.deleteBucket(request -> request.bucket(BUCKET));
+
+    assertThat(
+            attemptNumber == 1
+                ? getOutcome(first)
+                : sendAttempt(2, "POST", "/photos?delete", batch))
+        .isEqualTo(UNKNOWN);
+    invocationId = new UUID(0, 1).toString();
+    assertThat(sendAttempt(attemptNumber, "POST", "/photos?delete", batch))
+        .as("another call")
+        .isEqualTo("404 NoSuchBucket");
+  }
+
+  @Test
+  void doesNotRejectAnAppliedEntryThatItsRecreatedBucketLacks() throws IOException {
+    getOutcome(sign("PUT", "/photos?versioning", VERSIONING.formatted("Enabled")));
+    put("key", "content");
+    String batch = createBatch(createVersionElement() + createEtagElement());
+    assertThat(sendAttempt(1, "POST", "/photos?delete", batch)).isEqualTo("200");
+    recreateBucket();
+
+    assertThat(sendAttempt(2, "POST", "/photos?delete", batch)).isEqualTo(UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, NoSuchKey", "true, NoSuchVersion"})
+  void givesNoEntryTheResultOfAnotherWithTheSameKey(boolean hasVersionId, String expectedCode)
+      throws IOException {
+    if (hasVersionId) {
+      getOutcome(sign("PUT", "/photos?versioning", VERSIONING.formatted("Enabled")));
+    }
+    put("key", "content");
+    String version = hasVersionId ? createVersionElement() : "";
+    String batch = createBatch(version + createEtagElement(), version + "<ETag>other</ETag>");
+
+    for (int attemptNumber = 1; attemptNumber <= 2; attemptNumber++) {
+      assertThat(send(signAttempt(attemptNumber, "POST", "/photos?delete", batch)).body())
+          .containsOnlyOnce("<Deleted>")
+          .containsOnlyOnce("<Code>" + expectedCode + "</Code>");
+    }
+  }
+
+  @Test
+  void repeatsTheErrorOfAnEntryThatPrecedesADeletionOfItsKey() throws IOException {
+    put("key", "first");
+    String batch = createBatch("<ETag>other</ETag>", "");
+    for (int attemptNumber = 1; attemptNumber <= 2; attemptNumber++) {
+      assertThat(sendAttempt(attemptNumber, "POST", "/photos?delete", batch))
+          .isEqualTo("200 PreconditionFailed");
+      assertThat(metadata.objects).hasSize(attemptNumber - 1);
+      put("key", "later");
+    }
+  }
+
+  /** Returns a DeleteObjects document with one entry of "key" for each of {@code qualifiers}. */
+  private static String createBatch(String... qualifiers) {
+    return Stream.of(qualifiers)
+        .map("<Object><Key>key</Key>%s</Object>"::formatted)
+        .collect(Collectors.joining("", "<Delete>", "</Delete>"));
+  }
+
+  private String createVersionElement() {
+    return "<VersionId>%s</VersionId>"
+        .formatted(s3.headObject(request -> request.bucket(BUCKET).key("key")).versionId());
+  }
+
+  private String createEtagElement() {
+    return "<ETag>%s</ETag>"
+        .formatted(s3.headObject(request -> request.bucket(BUCKET).key("key")).eTag());
   }
 
   private void recreateBucket() {

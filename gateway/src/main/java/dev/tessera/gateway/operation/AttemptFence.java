@@ -55,19 +55,24 @@ record AttemptFence(
 
   /** Fails if a later attempt has a record at key {@code name} under a former ID of the bucket. */
   CompletableFuture<?> checkFormerIds(Request request, String name) {
-    return checkFormerIds(request, name, key -> buckets.checkAttempt(request, key));
+    return checkFormerIds(request, name, createCheck(request, CallTarget.ofKey(name)));
   }
 
   /**
    * The same before a commit to {@code bucketId}. DeleteObjects skips the IDs that it never used.
    */
-  CompletableFuture<?> checkFormerIds(Request request, long bucketId, String name) {
+  CompletableFuture<?> checkFormerIds(Request request, long bucketId, CallTarget target) {
+    String name = target.name();
     if (!usesMarkers(request, name)) {
-      return checkFormerIds(request, name);
+      return checkFormerIds(request, name, createCheck(request, target));
     }
     return selectFormerIds(request, bucketId)
-        .thenCompose(formerIds ->
-            checkIds(request, formerIds, name, key -> buckets.checkAttempt(request, key)));
+        .thenCompose(formerIds -> checkIds(request, formerIds, name, createCheck(request, target)));
+  }
+
+  private Function<ObjectKey, CompletableFuture<Boolean>> createCheck(
+      Request request, CallTarget target) {
+    return key -> buckets.checkAttempt(request, key, target.qualifier());
   }
 
   private CompletableFuture<List<FormerBucketId>> selectFormerIds(Request request, long bucketId) {
@@ -121,10 +126,10 @@ record AttemptFence(
 
   /**
    * Returns the {@code response} to DeleteObjects, but {@code NoSuchBucket} only if no earlier
-   * attempt has deleted one of {@code names} from a former bucket.
+   * attempt has deleted one of {@code targets} from a former bucket.
    */
   <T> CompletableFuture<T> checkMissingBucket(
-      Request request, List<String> names, CompletableFuture<T> response) {
+      Request request, List<CallTarget> targets, CompletableFuture<T> response) {
     return response.exceptionallyCompose(failure -> {
       List<FormerBucketId> deletedIds =
           registry.getFormerIds(request.head.bucket()).stream()
@@ -136,17 +141,17 @@ record AttemptFence(
           || !(isRetry || buckets.mayBeRepeated(request))) {
         return response;
       }
-      List<String> validNames =
-          names.stream()
-              .filter(name -> name.getBytes(UTF_8).length <= Names.MAX_KEY_BYTES)
+      List<CallTarget> validTargets =
+          targets.stream()
+              .filter(target -> target.name().getBytes(UTF_8).length <= Names.MAX_KEY_BYTES)
               .toList();
       if (isRetry) {
-        validNames.forEach(name -> reserveRecord(request, name));
+        validTargets.forEach(target -> reserveRecord(request, target.name()));
       }
       return Futures.collectAll(
-              validNames.stream()
-                  .map(name ->
-                      checkIds(request, deletedIds, name, key -> buckets.checkAttempt(request, key))
+              validTargets.stream()
+                  .map(target ->
+                      checkIds(request, deletedIds, target.name(), createCheck(request, target))
                           .thenApply(_ -> true))
                   .toList())
           .thenCompose(_ -> response);
@@ -158,7 +163,8 @@ record AttemptFence(
         request.head.bucket(),
         bucket ->
             checkFormerIds(request, "")
-                .thenCompose(_ -> buckets.checkAttempt(request, ObjectKey.of(bucket.id(), ""))));
+                .thenCompose(
+                    _ -> buckets.checkAttempt(request, ObjectKey.of(bucket.id(), ""), "")));
   }
 
   /**
@@ -167,7 +173,8 @@ record AttemptFence(
    */
   CompletableFuture<S3Response> recordOutcome(
       Request request, CompletableFuture<S3Response> response) {
-    CompletableFuture<S3Response> recorded = recordRejection(request, request.head.key(), response);
+    CompletableFuture<S3Response> recorded =
+        recordRejection(request, CallTarget.ofKey(request.head.key()), response);
     return recorded
         .thenCompose(success ->
             BUCKET_CHANGES.contains(request.operation)
@@ -226,10 +233,11 @@ record AttemptFence(
    * Returns {@code response}, but a final error of a retry, or of a request that may be a
    * repetition, only after it is recorded.
    *
-   * @param name the object's key, which a bucket change ignores
+   * @param target ignored for a bucket change
    */
   <T> CompletableFuture<T> recordRejection(
-      Request request, String name, CompletableFuture<T> response) {
+      Request request, CallTarget target, CompletableFuture<T> response) {
+    String name = target.name();
     return response.exceptionallyCompose(failure -> {
       boolean isRetry = Invocations.isRetry(request);
       if (!isRetry && !buckets.mayBeRepeated(request)) {
@@ -256,7 +264,7 @@ record AttemptFence(
       }
       CompletableFuture<?> recorded;
       if (request.operation == Operation.DELETE_OBJECTS && !name.isEmpty()) {
-        recorded = checkBatchEntry(request, name, status);
+        recorded = checkBatchEntry(request, target, status);
       } else if (isRetry || !isStoredByGroup(request, status)) {
         recorded = writeRecord(request, name, isRetry || !requiresPermission(status));
       } else {
@@ -283,21 +291,21 @@ record AttemptFence(
     return status == 404 || status == 412 || status == 507;
   }
 
-  /** A first attempt stores nothing by this, because that would abort other entries of the key. */
-  private CompletableFuture<?> checkBatchEntry(Request request, String name, int status) {
+  /** A first attempt stores nothing by this, because {@link #recordBatchErrors} covers it. */
+  private CompletableFuture<?> checkBatchEntry(Request request, CallTarget target, int status) {
     if (Invocations.isRetry(request)) {
-      reserveRecord(request, name);
+      reserveRecord(request, target.name());
     } else if (status != 404) {
       return completedFuture(true);
     }
-    return checkAllIds(request, name, key -> buckets.checkAttempt(request, key));
+    return checkAllIds(request, target.name(), createCheck(request, target));
   }
 
   private CompletableFuture<?> writeRecord(Request request, String name, boolean usesBudget) {
     if (usesBudget) {
       reserveRecord(request, name);
     }
-    return checkAllIds(request, name, key -> buckets.rejectAttempt(request, key));
+    return checkAllIds(request, name, key -> buckets.rejectAttempt(request, key, ""));
   }
 
   private void reserveRecord(Request request, String name) {

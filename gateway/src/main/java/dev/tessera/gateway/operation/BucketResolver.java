@@ -114,7 +114,7 @@ final class BucketResolver {
                   request,
                   Mutation.CheckAttempt.ORDER_CHECK,
                   request,
-                  Invocations.findCheckedInvocation(request, metadata))
+                  Invocations.findCheckedInvocation(request, "", metadata))
               .thenCompose(_ -> request.recheckAuthorization())
               .thenApply(_ -> deadlineMillis);
         });
@@ -123,7 +123,7 @@ final class BucketResolver {
   /** Returns the registry for the change that {@code request} makes, at most once per SDK call. */
   BucketRegistry getRegistry(Request request) {
     BucketRegistry attributed = registry.withActor(request.describeActor());
-    Invocation invocation = Invocations.findCheckedInvocation(request, metadata);
+    Invocation invocation = Invocations.findCheckedInvocation(request, "", metadata);
     return invocation != null && metadata.allowsWireVersion(WireVersions.VERSION_3)
         ? attributed.withCall(
             new BucketCall(
@@ -172,27 +172,31 @@ final class BucketResolver {
 
   /** Fails if a later attempt of the request's bucket change has passed this check. */
   CompletableFuture<Boolean> checkAttempt(Request request) {
-    return checkAttempt(request, Mutation.CheckAttempt.ORDER_CHECK.key());
+    return checkAttempt(request, Mutation.CheckAttempt.ORDER_CHECK.key(), "");
   }
 
-  /** Records the request's attempt at {@code key}, or fails if a later one has a record there. */
-  CompletableFuture<Boolean> checkAttempt(Request request, ObjectKey key) {
-    Invocation invocation = Invocations.findCheckedInvocation(request, metadata);
+  /**
+   * Records the request's attempt at {@code key}, or fails if a later one has a record there.
+   *
+   * @param qualifier see {@link CallTarget#qualifier}
+   */
+  CompletableFuture<Boolean> checkAttempt(Request request, ObjectKey key, String qualifier) {
+    Invocation invocation = Invocations.findCheckedInvocation(request, qualifier, metadata);
     return invocation == null
         ? completedFuture(true)
         : writeCheck(request, new Mutation.CheckAttempt(key), null, invocation);
   }
 
   /** Like {@link #checkAttempt}, but also aborts the repetitions of the request's own attempt. */
-  CompletableFuture<Boolean> rejectAttempt(Request request, ObjectKey key) {
-    Invocation invocation = Invocations.findCheckedInvocation(request, metadata);
+  CompletableFuture<Boolean> rejectAttempt(Request request, ObjectKey key, String qualifier) {
+    Invocation invocation = Invocations.findCheckedInvocation(request, qualifier, metadata);
     return invocation != null && mayBeRepeated(request)
         ? writeCheck(
             request,
             new Mutation.CheckAttempt(key),
             null,
             invocation.withKind(Invocation.Kind.REJECTION))
-        : checkAttempt(request, key);
+        : checkAttempt(request, key, qualifier);
   }
 
   CompletableFuture<Boolean> writeCheck(

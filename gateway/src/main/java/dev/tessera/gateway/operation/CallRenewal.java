@@ -24,7 +24,7 @@ record CallRenewal(Store store, long periodMillis) {
     if (!Invocations.hasCallRow(request, store.metadata())) {
       return;
     }
-    // These have their rows at other keys, or under the hash of their mutation.
+    // These have their rows at other keys, or no body to wait for.
     boolean isRenewable =
         !request.head.key().isEmpty() && !request.head.method().equals(HttpMethod.DELETE);
     Future<?> timer =

@@ -28,9 +28,10 @@ final class Invocations {
   private Invocations() {}
 
   /** Returns the invocation for a {@link Mutation.CheckAttempt}, or null if it is not checked. */
-  static @Nullable Invocation findCheckedInvocation(Request request, MetadataClient metadata) {
+  static @Nullable Invocation findCheckedInvocation(
+      Request request, String qualifier, MetadataClient metadata) {
     return canIdentifyRetries(request, metadata)
-        ? findInvocation(request, Mutation.CheckAttempt.ORDER_CHECK, metadata)
+        ? findInvocation(request, Mutation.CheckAttempt.ORDER_CHECK, qualifier, metadata)
         : null;
   }
 
@@ -50,9 +51,13 @@ final class Invocations {
     return hasUniqueId(headers, metadata) || hashSignature(headers, metadata) != 0;
   }
 
-  /** The hash covers the content, so a client that reuses an ID for other data loses nothing. */
+  /**
+   * The hash covers the content, so a client that reuses an ID for other data loses nothing.
+   *
+   * @param qualifier see {@link CallTarget#qualifier}
+   */
   static @Nullable Invocation findInvocation(
-      Request request, Mutation mutation, MetadataClient metadata) {
+      Request request, Mutation mutation, String qualifier, MetadataClient metadata) {
     HttpHeaders headers = request.head.headers();
     if (!headers.contains(INVOCATION_ID)) {
       return null;
@@ -74,6 +79,10 @@ final class Invocations {
           default -> "";
         };
     long callHash = computeCallHash(request);
+    // Before wire version 3, the hashes must equal those of the previous release's gateways.
+    if (hasCallRows && !qualifier.isEmpty()) {
+      callHash ^= computeHash(qualifier.getBytes(UTF_8));
+    }
     byte[] change = (mutation.getClass().getSimpleName() + "\n" + content + "\n").getBytes(UTF_8);
     byte[] key = mutation.key().getName();
     boolean hasUniqueId = hasUniqueId(headers, metadata);

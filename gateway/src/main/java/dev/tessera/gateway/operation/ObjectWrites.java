@@ -147,24 +147,24 @@ record ObjectWrites(Store store) {
                           : store.attempts().recordBatchErrors(request).thenApply(_ -> response);
                     });
               };
-          List<String> allowedNames =
+          List<CallTarget> allowedTargets =
               objects.stream()
                   .filter(object ->
                       Authorizer.allowsDeletion(
                           request, object.getText("Key"), object.findText("VersionId")))
-                  .map(object -> object.getText("Key"))
+                  .map(CallTarget::ofEntry)
                   .toList();
           // One admission covers the batch, because SDKs do not retry the errors of single keys. A
           // denied key must not count against its prefix.
-          if (allowedNames.isEmpty()) {
+          if (allowedTargets.isEmpty()) {
             return deleteAll.get();
           }
           CompletableFuture<S3Response> result =
               store.admitWrite(
                   request,
-                  allowedNames.getFirst(),
+                  allowedTargets.getFirst().name(),
                   () -> store.attempts().checkBatch(request).thenCompose(_ -> deleteAll.get()));
-          return store.attempts().checkMissingBucket(request, allowedNames, result);
+          return store.attempts().checkMissingBucket(request, allowedTargets, result);
         });
   }
 
@@ -206,12 +206,13 @@ record ObjectWrites(Store store) {
             throw S3Error.NOT_IMPLEMENTED.withMessage("The only supported condition is ETag.");
           }
           Condition condition = WriteConditions.createCondition(object.findText("ETag"), false);
+          CallTarget target = CallTarget.ofEntry(object);
           CompletableFuture<MutationResult> commit =
               Futures.startOperation(() -> {
                 Authorizer.authorizeDeletion(request, name, object.findText("VersionId"));
                 return store.commitMutation(
                     request,
-                    name,
+                    target,
                     key -> {
                       // This runs after the access key has been read again.
                       Authorizer.authorizeDeletion(request, name, object.findText("VersionId"));
@@ -222,14 +223,7 @@ record ObjectWrites(Store store) {
           return commit.exceptionallyCompose(failure ->
               Failures.hasError(failure, S3Error.NO_SUCH_BUCKET)
                   ? commit
-                  : store
-                      .attempts()
-                      .recordRejection(request, name, commit)
-                      // What has applied may be the deletion of another version of this key.
-                      .exceptionallyCompose(error ->
-                          id != null && Futures.unwrap(error) instanceof CallAppliedException
-                              ? commit
-                              : CompletableFuture.failedFuture(error)));
+                  : store.attempts().recordRejection(request, target, commit));
         })
         .handle((result, failure) ->
             failure == null

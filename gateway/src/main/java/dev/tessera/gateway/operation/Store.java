@@ -90,14 +90,20 @@ record Store(
 
   /** Commits {@code mutation}, after its audit record if it needs one. */
   CompletableFuture<MutationResult> writeMutation(Request request, Mutation mutation) {
+    return writeMutation(request, mutation, "");
+  }
+
+  private CompletableFuture<MutationResult> writeMutation(
+      Request request, Mutation mutation, String qualifier) {
     List<AuditEvent> events = ChangeAuditor.listEvents(request, mutation);
     return events.isEmpty()
-        ? sendMutation(request, mutation)
-        : auditor.recordAndWrite(request, events, () -> sendMutation(request, mutation));
+        ? sendMutation(request, mutation, qualifier)
+        : auditor.recordAndWrite(request, events, () -> sendMutation(request, mutation, qualifier));
   }
 
   /** Commits under the request's deadline, unless its client has already given up. */
-  private CompletableFuture<MutationResult> sendMutation(Request request, Mutation mutation) {
+  private CompletableFuture<MutationResult> sendMutation(
+      Request request, Mutation mutation, String qualifier) {
     if (!request.isWaiting()) {
       throw S3Error.REQUEST_TIMEOUT.withMessage("The connection closed before the commit.");
     }
@@ -106,18 +112,26 @@ record Store(
     return metadata.writeMutation(
         mutation,
         request.createWriteSource(
-            request.mutationConnection, Invocations.findInvocation(request, mutation, metadata)));
+            request.mutationConnection,
+            Invocations.findInvocation(request, mutation, qualifier, metadata)));
   }
 
   /** Commits a mutation of the request's key, and fails unless the result is {@code OK}. */
   CompletableFuture<MutationResult> commitMutation(
       Request request, String name, Function<ObjectKey, Mutation> mutation) {
+    return commitMutation(request, CallTarget.ofKey(name), mutation);
+  }
+
+  /** The same for {@code target}, which may be an entry of DeleteObjects. */
+  CompletableFuture<MutationResult> commitMutation(
+      Request request, CallTarget target, Function<ObjectKey, Mutation> mutation) {
+    String name = target.name();
     return buckets
         .withBucket(
             request.head.bucket(),
             bucket ->
                 attempts
-                    .checkFormerIds(request, bucket.id(), name)
+                    .checkFormerIds(request, bucket.id(), target)
                     .thenCompose(_ -> request.recheckAuthorization())
                     .thenCompose(_ ->
                         OverwriteGuard.writeMutation(
@@ -128,7 +142,7 @@ record Store(
                                 .getRecreationDates()
                                 .markDateConflict(
                                     bucket, mutation.apply(ObjectKey.of(bucket.id(), name))),
-                            guarded -> writeMutation(request, guarded))))
+                            guarded -> writeMutation(request, guarded, target.qualifier()))))
         .thenApply(result -> {
           Failures.checkStatus(result.status());
           request.earlierResponse = result.earlierResponse();

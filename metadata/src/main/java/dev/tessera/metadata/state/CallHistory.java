@@ -46,8 +46,8 @@ public final class CallHistory {
    *
    * @param expiryMillis on the group's clock; relative to that clock in a range move
    * @param finalAttemptNumber the last attempt that has got a final result
-   * @param mutations the last content, or both deletions if DeleteObjects names a key and its null
-   *     version; and the last rejections. Under a reused ID, those of several calls.
+   * @param mutations the last content, and the last rejections. Under a reused ID, those of several
+   *     calls.
    * @param deletedDates the dates of the key's last deleted object, or null
    */
   record Call(
@@ -120,7 +120,7 @@ public final class CallHistory {
   /** Returns the result that another attempt has decided, or null if {@code mutation} may apply. */
   @Nullable MutationResult findResult(
       Mutation mutation, Invocation invocation, Supplier<MutationEffect> effect) {
-    byte[] row = selectRow(mutation, invocation);
+    byte[] row = RowKeys.getCallRow(mutation.key(), invocation.callHash());
     Call call = readCall(row);
     if (invocation.kind() == Invocation.Kind.RENEWAL) {
       if (!call.equals(NO_CALL)) {
@@ -128,11 +128,8 @@ public final class CallHistory {
       }
       return MutationResult.OK;
     }
-    byte[] keyRow = RowKeys.getCallRow(mutation.key(), invocation.callHash());
-    Call keyCall = Arrays.equals(row, keyRow) ? call : readCall(keyRow);
     int number = invocation.attemptNumber();
-    boolean isOvertaken =
-        number != 0 && number < Math.max(call.finalAttemptNumber(), keyCall.finalAttemptNumber());
+    boolean isOvertaken = number != 0 && number < call.finalAttemptNumber();
     List<AppliedMutation> mutations =
         invocation.mayReuseId()
             ? call.mutations().stream()
@@ -157,7 +154,7 @@ public final class CallHistory {
       putCall(row, number, mutations);
     }
     return result == null
-            && keyCall.mutations().stream().anyMatch(stored -> stored.abortsRepetition(invocation))
+            && call.mutations().stream().anyMatch(stored -> stored.abortsRepetition(invocation))
         ? MutationResult.of(MutationStatus.ATTEMPT_ABORTED)
         : result;
   }
@@ -245,7 +242,7 @@ public final class CallHistory {
   void addResult(Mutation mutation, Invocation invocation, MutationResult result) {
     boolean isApplied = isApplied(mutation, invocation, result.status());
     boolean storesRejection = !isApplied && storesRejection(mutation, invocation);
-    byte[] row = selectRow(mutation, invocation);
+    byte[] row = RowKeys.getCallRow(mutation.key(), invocation.callHash());
     Call call = readCall(row);
     List<AppliedMutation> mutations = new ArrayList<>(call.mutations());
     if (invocation.mayReuseId() && (isApplied || storesRejection)) {
@@ -261,10 +258,8 @@ public final class CallHistory {
         mutations.removeFirst();
       }
     } else if (isApplied) {
-      boolean isDeletion =
-          mutation instanceof Mutation.DeleteObject || mutation instanceof Mutation.DeleteVersion;
       // Other content has replaced the earlier one, so a further request for that must apply.
-      mutations.removeIf(applied -> !isDeletion || applied.hash() == invocation.hash());
+      mutations.clear();
       mutations.add(AppliedMutation.of(invocation, result));
     } else if (storesRejection) {
       mutations.removeIf(applied ->
@@ -292,14 +287,6 @@ public final class CallHistory {
 
   void saveTo(WriteSet changes) {
     changedCalls.forEach((row, call) -> changes.put(row, CODEC.encode(call)));
-  }
-
-  /** One DeleteObjects call may name 1,000 versions of a key, so each of those has its own row. */
-  private static byte[] selectRow(Mutation mutation, Invocation invocation) {
-    boolean namesVersion =
-        mutation instanceof Mutation.DeleteVersion delete && !delete.versionId().isNull();
-    return RowKeys.getCallRow(
-        mutation.key(), namesVersion ? invocation.hash() : invocation.callHash());
   }
 
   private Call readCall(byte[] row) {

@@ -41,7 +41,9 @@ public record WriteRequest(
    *
    * @param hash equal for the same mutation in all attempts of the call
    * @param attemptNumber from 1, or 0 if the SDK does not number its attempts
-   * @param callHash equal for all mutations of the call, whatever their content
+   * @param callHash equal for all mutations of the call, whatever their content. With a {@code
+   *     kind}, it differs for the entries of DeleteObjects that have other version IDs or
+   *     conditions.
    * @param kind null before wire version 3, which records only retries, and only for a minute
    * @param hasUniqueId whether the SDK is known to use the ID for one call only, although {@code
    *     attemptNumber} is 0; needs a {@code kind}
