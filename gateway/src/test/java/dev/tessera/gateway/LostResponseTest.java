@@ -3,6 +3,9 @@ package dev.tessera.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.cluster.AccessKey.Grant;
+import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.WireVersions;
@@ -249,6 +252,61 @@ class LostResponseTest extends GatewayFixture {
       assertThat(metadata.objects).hasSize(attemptNumber - 1);
       put("key", "later");
     }
+  }
+
+  @Test
+  void doesNotDenyAnAppliedDeletionAfterItsGrantWasRevoked() throws IOException {
+    getOutcome(sign("PUT", "/photos?versioning", VERSIONING.formatted("Enabled")));
+    put("key", "content");
+    String target =
+        "/photos/key?versionId="
+            + s3.headObject(request -> request.bucket(BUCKET).key("key")).versionId();
+    put("key", "other");
+    String batch = createBatch(createVersionElement());
+    assertThat(sendAttempt(1, "DELETE", target, "")).isEqualTo("204");
+    assertThat(sendAttempt(1, "POST", "/photos?delete", batch)).isEqualTo("200");
+
+    restrictGrant(Permission.WRITE);
+    assertThat(sendAttempt(2, "DELETE", target, "")).isEqualTo(UNKNOWN);
+    assertThat(sendAttempt(2, "POST", "/photos?delete", batch)).as("one entry").isEqualTo(UNKNOWN);
+    restrictGrant(Permission.READ);
+    assertThat(sendAttempt(3, "POST", "/photos?delete", batch)).as("all").isEqualTo(UNKNOWN);
+    invocationId = new UUID(0, 1).toString();
+    assertThat(sendAttempt(1, "POST", "/photos?delete", batch))
+        .as("another call")
+        .isEqualTo("403 AccessDenied");
+  }
+
+  @Test
+  void doesNotDenyAnAppliedWriteAfterItsAccessKeyWasDeleted() throws IOException {
+    assertThat(sendAttempt(1, "PUT", "/photos/key", "first")).isEqualTo("200");
+    accessKeys.clear();
+
+    assertThat(sendAttempt(2, "PUT", "/photos/key", "first")).isEqualTo(UNKNOWN);
+    assertThat(sendAttempt(1, "PUT", "/photos/other", "first")).isEqualTo("403 InvalidAccessKeyId");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @ExpectedFailure("The gateway reads no row for a request that equals a denied first attempt")
+  void doesNotDenyAnAppliedBatchThatIsSentAgain(boolean deletesAccessKey) throws IOException {
+    put("key", "content");
+    String request = signFirstAttempt(0, "POST", "/photos?delete", createBatch(""));
+    getOutcome(request);
+    if (deletesAccessKey) {
+      accessKeys.clear();
+    } else {
+      restrictGrant(Permission.READ);
+    }
+
+    assertThat(getOutcome(request)).isIn("200", UNKNOWN);
+  }
+
+  private void restrictGrant(Permission permission) {
+    accessKeys.put(
+        "ADMIN",
+        new AccessKey(
+            "ADMIN", ADMIN.secretAccessKey(), "", List.of(new Grant(BUCKET, "own/", permission))));
   }
 
   /** Returns a DeleteObjects document with one entry of "key" for each of {@code qualifiers}. */

@@ -53,6 +53,15 @@ record AttemptFence(
           Operation.PUT_BUCKET_CORS,
           Operation.DELETE_BUCKET_CORS);
 
+  /** An SDK without attempt numbers may retry these 4xx errors. */
+  private static final Set<S3Error> RETRIED_ERRORS = EnumSet.of(S3Error.REQUEST_TIMEOUT, S3Error.EXPIRED_TOKEN);
+
+  /**
+   * The errors of a whole DeleteObjects that also hold for its earlier attempts: they had the same
+   * document, or {@link #checkMissingBucket} has looked for them.
+   */
+  private static final Set<S3Error> FINAL_BATCH_ERRORS = EnumSet.of(S3Error.MALFORMED_XML, S3Error.NO_SUCH_BUCKET);
+
   /** Fails if a later attempt has a record at key {@code name} under a former ID of the bucket. */
   CompletableFuture<?> checkFormerIds(Request request, String name) {
     return checkFormerIds(request, name, createCheck(request, CallTarget.ofKey(name)));
@@ -246,6 +255,10 @@ record AttemptFence(
       S3Exception error = Failures.toS3Exception(failure, request.exchange.getRequestId());
       String bucketName = request.head.bucket();
       int status = error.getError().getStatus();
+      if (isRetry && request.accessKey == null && error.getError() == S3Error.INVALID_ACCESS_KEY_ID) {
+        // The key may have been deleted since an earlier attempt, whose row needs authentication.
+        throw Failures.createUnavailable(error.getDetail() + " An earlier attempt may have applied.");
+      }
       if (request.operation == null
           || request.accessKey == null
           || bucketName.isEmpty()
@@ -258,17 +271,26 @@ record AttemptFence(
       if (status == 307 || !request.isWaiting()) {
         return failedFuture(error);
       }
-      if (error.getError() == S3Error.REQUEST_TIMEOUT && buckets.hasUniqueId(request)) {
+      if (RETRIED_ERRORS.contains(error.getError()) && !request.hasExpiredSession && buckets.hasUniqueId(request)) {
         // The SDK retries this error, and its retries equal repetitions.
         throw Failures.createUnavailable(error.getDetail());
       }
       CompletableFuture<?> recorded;
-      if (request.operation == Operation.DELETE_OBJECTS && !name.isEmpty()) {
+      boolean isBatch = request.operation == Operation.DELETE_OBJECTS;
+      if (request.hasExpiredSession) {
+        // A repetition has the same expired token, and a retry with a new one must apply.
+        reserveRecord(request, name);
+        recorded = checkAllIds(request, name, createCheck(request, target));
+      } else if (isBatch && !name.isEmpty()) {
         recorded = checkBatchEntry(request, target, status);
       } else if (isRetry || !isStoredByGroup(request, status)) {
         recorded = writeRecord(request, name, isRetry || !requiresPermission(status));
       } else {
         return failedFuture(error);
+      }
+      if (isBatch && name.isEmpty() && isRetry && !FINAL_BATCH_ERRORS.contains(error.getError())) {
+        // The rows of an earlier attempt are at the keys in the body, which were not checked.
+        return recorded.thenCompose(_ -> failedFuture(Failures.createUnavailable(error.getDetail() + " An earlier attempt may have deleted keys.")));
       }
       return recorded.thenCompose(_ -> failedFuture(error));
     });

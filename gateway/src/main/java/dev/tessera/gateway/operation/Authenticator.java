@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.session.SessionTokens;
 import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.QueryParameter;
@@ -110,8 +111,14 @@ final class Authenticator {
       Request request, AccessKey key, @Nullable String token, PayloadSigning signing) {
     if (token != null) {
       request.session = SessionTokens.decodeSession(token);
-      request.session.checkTerms(System.currentTimeMillis() / 1000);
-      request.checkSessionExpiration();
+      long nowSeconds = System.currentTimeMillis() / 1000;
+      request.session.checkTerms(nowSeconds);
+      long expiredSeconds = nowSeconds - request.session.expirationSeconds();
+      if (expiredSeconds >= 0 && expiredSeconds <= Invocation.RETENTION_MILLIS / 1000) {
+        request.hasExpiredSession = true;
+        request.accessKey = key;
+      }
+      request.session.checkExpiration(nowSeconds);
     }
     request.accessKey = key;
     request.signing = signing;

@@ -139,8 +139,15 @@ public final class Dispatcher implements RequestHandler {
   private CompletableFuture<S3Response> startRequest(Request request) {
     CompletableFuture<S3Response> response = Futures.startOperation(() -> processRequest(request));
     return mayWrite(request.head.method())
-        ? store.attempts().recordOutcome(request, response)
+        ? store.attempts().recordOutcome(request, response.whenComplete((_, _) -> routeExpiredRequest(request)))
         : response;
+  }
+
+  /** The operation determines the key at which an earlier attempt has its call row. */
+  private static void routeExpiredRequest(Request request) {
+    if (request.hasExpiredSession) {
+      request.operation = Router.selectOperation(request.head);
+    }
   }
 
   private static boolean mayWrite(HttpMethod method) {

@@ -33,6 +33,12 @@ final class Request implements Requester, ClientConnection {
   /** Set if temporary credentials signed the request. {@link #accessKey} is then their parent. */
   @Nullable Session session;
 
+  /**
+   * Set if authentication failed because {@link #session} had expired, but so recently that an
+   * earlier attempt may have a call row. {@link #accessKey} then serves only to find that row.
+   */
+  boolean hasExpiredSession;
+
   PayloadSigning signing = PayloadSigning.UNSIGNED;
 
   /** Set when the last byte of a request that may write has been read. */
@@ -127,7 +133,7 @@ final class Request implements Requester, ClientConnection {
         });
   }
 
-  void checkSessionExpiration() {
+  private void checkSessionExpiration() {
     if (session != null) {
       session.checkExpiration(System.currentTimeMillis() / 1000);
     }
