@@ -3,6 +3,7 @@ package dev.tessera.gateway.metadata;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.hedge.HedgePolicy;
+import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
@@ -46,6 +47,12 @@ final class GroupWriter {
    */
   private static final List<Long> PROBE_INTERVALS_MILLIS = List.of(0L, 100L, 400L, 1_200L, 4_000L);
 
+  /**
+   * After this many probes, the first one in each epoch follows a reservation of the key, which
+   * keeps its stamp from becoming stale.
+   */
+  private static final int MAX_UNRESERVED_PROBE_COUNT = 2;
+
   private static final long NO_STAMP = -1;
 
   /** Receives the committed writes whose object no later mutation of the batch has replaced. */
@@ -65,16 +72,27 @@ final class GroupWriter {
       long localDeadlineMillis,
       WriteSource source,
       StampState stamps,
+      ProbeState probes,
       CompletableFuture<MutationResult> result) {}
 
-  /** The stamps that a write has tried, and the probes that it has requested. */
+  /** The probes that a write has requested, in all groups that have owned its key. */
+  static final class ProbeState {
+    private int probeCount;
+    private long nextProbeMillis = Long.MIN_VALUE;
+  }
+
+  /** The stamps that a write has tried in this group. */
   private static final class StampState {
     /** The first batch that rejected the write, or 0. */
     long firstVersion;
 
     long lastSentStamp = NO_STAMP;
-    int probeCount;
-    long nextProbeMillis = Long.MIN_VALUE;
+
+    /** The last epoch whose leader has reserved the key, by rejecting a first version. */
+    int reservedEpoch;
+
+    /** The value of {@code reservedEpoch} at the last probe. */
+    int probedEpoch;
   }
 
   private final int groupId;
@@ -102,7 +120,8 @@ final class GroupWriter {
             this::sendBatch);
   }
 
-  CompletableFuture<MutationResult> writeMutation(Mutation mutation, WriteSource source) {
+  CompletableFuture<MutationResult> writeMutation(
+      Mutation mutation, WriteSource source, ProbeState probes) {
     WriteDeadline deadline = source.deadline();
     PendingWrite write =
         new PendingWrite(
@@ -111,6 +130,7 @@ final class GroupWriter {
             deadline.getLocalDeadlineMillis(),
             source,
             new StampState(),
+            probes,
             new CompletableFuture<>());
     queue.add(write);
     return write.result();
@@ -137,9 +157,10 @@ final class GroupWriter {
           connection == null
               ? WriteRequest.Origin.UNORDERED_STAMP
               : calls.getDirectory().getCommittedVersionBefore(groupId, proofNanos);
-      if (connection != null
-          && proofNanos != Long.MAX_VALUE
-          && needsProbe(write.stamps(), stamp, nowMillis)) {
+      boolean needsProof = proofNanos != Long.MAX_VALUE;
+      if (needsProof && hasMovedAway(write.mutation(), stamp)) {
+        write.result().complete(MutationResult.of(MutationStatus.WRONG_RANGE));
+      } else if (connection != null && needsProof && needsProbe(write, stamp, nowMillis)) {
         probeAndRequeue(write, connection, nowMillis);
       } else {
         write.stamps().lastSentStamp = stamp;
@@ -167,18 +188,44 @@ final class GroupWriter {
     return finished;
   }
 
-  private boolean needsProbe(StampState stamps, long stamp, long nowMillis) {
-    long openVersion = Versions.getOpenVersion(calls.getRecord(groupId).epoch());
+  /**
+   * The leader would report the stale stamp instead of the move, which would cost a probe. A queued
+   * write has no request without a committed result, so it cannot apply in this group any more.
+   */
+  private boolean hasMovedAway(Mutation mutation, long stamp) {
+    EpochRecord record = calls.getRecord(groupId);
+    return stamp < Versions.getOpenVersion(record.epoch())
+        && !record.ownsRange(KeyRange.ofKey(mutation.key()));
+  }
+
+  private boolean needsProbe(PendingWrite write, long stamp, long nowMillis) {
+    StampState stamps = write.stamps();
+    int epoch = calls.getRecord(groupId).epoch();
+    long openVersion = Versions.getOpenVersion(epoch);
+    if (stamp >= openVersion && stamp > stamps.lastSentStamp) {
+      return false;
+    }
+    if (write.probes().probeCount >= MAX_UNRESERVED_PROBE_COUNT) {
+      if (stamps.reservedEpoch < epoch) {
+        return false; // The rejection of the old stamp reserves the key.
+      } else if (stamps.reservedEpoch > epoch) {
+        calls.getDirectory().requestRefresh(groupId);
+        return false; // The group may not own the key in that epoch.
+      } else if (stamps.probedEpoch < stamps.reservedEpoch) {
+        return true;
+      }
+    }
     if (stamp < openVersion) {
       // The leader would reject it. That also tells a gateway which has seen none of its versions.
       return calls.getDirectory().getCommittedVersion(groupId) >= openVersion;
     }
-    return stamp <= stamps.lastSentStamp && nowMillis >= stamps.nextProbeMillis;
+    return nowMillis >= write.probes().nextProbeMillis;
   }
 
   private void probeAndRequeue(PendingWrite write, ClientConnection connection, long nowMillis) {
-    int intervalIndex = Math.min(write.stamps().probeCount++, PROBE_INTERVALS_MILLIS.size() - 1);
-    write.stamps().nextProbeMillis = nowMillis + PROBE_INTERVALS_MILLIS.get(intervalIndex);
+    int intervalIndex = Math.min(write.probes().probeCount++, PROBE_INTERVALS_MILLIS.size() - 1);
+    write.probes().nextProbeMillis = nowMillis + PROBE_INTERVALS_MILLIS.get(intervalIndex);
+    write.stamps().probedEpoch = write.stamps().reservedEpoch;
     probedWrites.increment();
     Futures.onCompleteAsync(
         connection.probeClient(),
@@ -243,6 +290,8 @@ final class GroupWriter {
       if (status == MutationStatus.STALE_STAMP || status == MutationStatus.BATCH_FULL) {
         if (status != MutationStatus.STALE_STAMP) {
           write.stamps().lastSentStamp = NO_STAMP; // It has passed the fence, so needs no probe.
+        } else if (write.stamps().firstVersion != 0 && result.version() != 0) {
+          write.stamps().reservedEpoch = Versions.getEpoch(result.version());
         }
         if (write.stamps().firstVersion == 0) {
           write.stamps().firstVersion = result.version();

@@ -24,7 +24,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * The write path of one event loop. A write goes to the owner of its key. It goes to another group
- * only after the first has committed the result that it no longer owns the key.
+ * only after the first has committed that it no longer owns the key, and a result for each request
+ * with that write.
  */
 final class RoutedWrites {
   private static final int MAX_PENDING_WRITE_COUNT = 32_768;
@@ -60,6 +61,7 @@ final class RoutedWrites {
         mutation.key(),
         _ -> mutation,
         source,
+        new GroupWriter.ProbeState(),
         (_, committed) -> {
           pendingCount--;
           if (committed.status() == MutationStatus.BUCKET_CLOSED) {
@@ -88,6 +90,7 @@ final class RoutedWrites {
         range.start(),
         route -> createMutation.apply(range.intersect(route.owned().range())),
         WriteSource.withoutClient(calls.getDirectory().getClocks()),
+        new GroupWriter.ProbeState(),
         (route, result) ->
             rest.complete(
                 result.status() == MutationStatus.OK
@@ -101,13 +104,15 @@ final class RoutedWrites {
       ObjectKey key,
       Function<Route, Mutation> createMutation,
       WriteSource source,
+      GroupWriter.ProbeState probes,
       BiConsumer<Route, MutationResult> onResult,
       Consumer<Throwable> onFailure) {
     IntConsumer retry =
         groupId -> {
           if (calls.getScheduler().getMillis() < source.deadline().getLocalDeadlineMillis()) {
             calls.retryLater(
-                groupId, () -> routeWrite(key, createMutation, source, onResult, onFailure));
+                groupId,
+                () -> routeWrite(key, createMutation, source, probes, onResult, onFailure));
           } else {
             onFailure.accept(GroupCalls.createTimeoutException(key));
           }
@@ -122,7 +127,7 @@ final class RoutedWrites {
             route.groupId(),
             groupId -> new GroupWriter(groupId, calls, random.nextLong(), listener, probedWrites));
     Futures.onComplete(
-        writer.writeMutation(createMutation.apply(route), source),
+        writer.writeMutation(createMutation.apply(route), source, probes),
         result -> {
           if (result.status() == MutationStatus.WRONG_RANGE) {
             retry.accept(route.groupId());

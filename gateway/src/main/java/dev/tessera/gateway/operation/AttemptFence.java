@@ -54,13 +54,15 @@ record AttemptFence(
           Operation.DELETE_BUCKET_CORS);
 
   /** An SDK without attempt numbers may retry these 4xx errors. */
-  private static final Set<S3Error> RETRIED_ERRORS = EnumSet.of(S3Error.REQUEST_TIMEOUT, S3Error.EXPIRED_TOKEN);
+  private static final Set<S3Error> RETRIED_ERRORS =
+      EnumSet.of(S3Error.REQUEST_TIMEOUT, S3Error.EXPIRED_TOKEN);
 
   /**
    * The errors of a whole DeleteObjects that also hold for its earlier attempts: they had the same
    * document, or {@link #checkMissingBucket} has looked for them.
    */
-  private static final Set<S3Error> FINAL_BATCH_ERRORS = EnumSet.of(S3Error.MALFORMED_XML, S3Error.NO_SUCH_BUCKET);
+  private static final Set<S3Error> FINAL_BATCH_ERRORS =
+      EnumSet.of(S3Error.MALFORMED_XML, S3Error.NO_SUCH_BUCKET);
 
   /** Fails if a later attempt has a record at key {@code name} under a former ID of the bucket. */
   CompletableFuture<?> checkFormerIds(Request request, String name) {
@@ -255,9 +257,12 @@ record AttemptFence(
       S3Exception error = Failures.toS3Exception(failure, request.exchange.getRequestId());
       String bucketName = request.head.bucket();
       int status = error.getError().getStatus();
-      if (isRetry && request.accessKey == null && error.getError() == S3Error.INVALID_ACCESS_KEY_ID) {
+      if (isRetry
+          && request.accessKey == null
+          && error.getError() == S3Error.INVALID_ACCESS_KEY_ID) {
         // The key may have been deleted since an earlier attempt, whose row needs authentication.
-        throw Failures.createUnavailable(error.getDetail() + " An earlier attempt may have applied.");
+        throw Failures.createUnavailable(
+            error.getDetail() + " An earlier attempt may have applied.");
       }
       if (request.operation == null
           || request.accessKey == null
@@ -271,7 +276,9 @@ record AttemptFence(
       if (status == 307 || !request.isWaiting()) {
         return failedFuture(error);
       }
-      if (RETRIED_ERRORS.contains(error.getError()) && !request.hasExpiredSession && buckets.hasUniqueId(request)) {
+      if (RETRIED_ERRORS.contains(error.getError())
+          && !request.hasExpiredSession
+          && buckets.hasUniqueId(request)) {
         // The SDK retries this error, and its retries equal repetitions.
         throw Failures.createUnavailable(error.getDetail());
       }
@@ -290,7 +297,10 @@ record AttemptFence(
       }
       if (isBatch && name.isEmpty() && isRetry && !FINAL_BATCH_ERRORS.contains(error.getError())) {
         // The rows of an earlier attempt are at the keys in the body, which were not checked.
-        return recorded.thenCompose(_ -> failedFuture(Failures.createUnavailable(error.getDetail() + " An earlier attempt may have deleted keys.")));
+        return recorded.thenCompose(_ ->
+            failedFuture(
+                Failures.createUnavailable(
+                    error.getDetail() + " An earlier attempt may have deleted keys.")));
       }
       return recorded.thenCompose(_ -> failedFuture(error));
     });

@@ -139,7 +139,9 @@ public final class Dispatcher implements RequestHandler {
   private CompletableFuture<S3Response> startRequest(Request request) {
     CompletableFuture<S3Response> response = Futures.startOperation(() -> processRequest(request));
     return mayWrite(request.head.method())
-        ? store.attempts().recordOutcome(request, response.whenComplete((_, _) -> routeExpiredRequest(request)))
+        ? store
+            .attempts()
+            .recordOutcome(request, response.whenComplete((_, _) -> routeExpiredRequest(request)))
         : response;
   }
 

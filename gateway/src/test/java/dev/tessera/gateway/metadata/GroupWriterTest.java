@@ -11,7 +11,6 @@ import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
-import dev.tessera.rpc.ExpectedFailure;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
@@ -196,7 +195,6 @@ class GroupWriterTest extends MockGroup implements ClientConnection {
 
   /** The mock group is both the source and the destination of the move. */
   @Test
-  @ExpectedFailure("The probes of a write are paced for each group, but limited for its request")
   void needsAtMostFiveProbesForAContendedWriteWhoseRangeMoves() {
     commitAroundProof();
     maxProbeCount = 5;
@@ -253,7 +251,8 @@ class GroupWriterTest extends MockGroup implements ClientConnection {
     CompletableFuture<MutationResult> status =
         writer.writeMutation(
             new Mutation.DeleteObject(ObjectKey.of(1, "key"), Condition.NONE),
-            new WriteSource(directory.getClocks(), this, null));
+            new WriteSource(directory.getClocks(), this, null),
+            new GroupWriter.ProbeState());
     scheduler.advanceClock(10_000);
     return status;
   }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an abandoned write from undoing a later one, in one epoch.
@@ -36,8 +37,25 @@ final class WriteFence {
    * starves nor runs out of probes on a key that others overwrite continuously.
    *
    * @param maxFirstVersion writes with a higher first version wait
+   * @param writeCount a lower bound of the holder's writes that have not passed
    */
-  private record Reservation(long maxFirstVersion, long endMillis) {}
+  private record Reservation(long maxFirstVersion, long endMillis, int writeCount) {
+    /** Keeps the lower version for several writes, because any of them may have that stamp. */
+    Reservation renew(Reservation renewal) {
+      int count = Math.max(writeCount, renewal.writeCount);
+      return count == 1
+          ? renewal
+          : new Reservation(
+              Math.min(maxFirstVersion, renewal.maxFirstVersion), renewal.endMillis, count);
+    }
+
+    @Nullable Reservation removeWrite() {
+      return writeCount == 1 ? null : new Reservation(maxFirstVersion, endMillis, writeCount - 1);
+    }
+  }
+
+  /** The writes of one request that share a reservation. */
+  private record ReservationKey(int hash, long firstVersion) {}
 
   /** A write that has passed, and the position of its result. */
   private record PassedWrite(
@@ -80,6 +98,7 @@ final class WriteFence {
     pendingBatchesByVersion.put(version, batch);
     for (int requestIndex = 0; requestIndex < requests.size(); requestIndex++) {
       WriteRequest request = requests.get(requestIndex);
+      Map<ReservationKey, Integer> rejectionCounts = new HashMap<>();
       for (int index = 0; index < request.mutations().size(); index++, batchIndex++) {
         WriteRequest.Origin origin = request.findOrigin(index);
         if (origin == null || origin.stamp() == WriteRequest.Origin.UNORDERED_STAMP) {
@@ -88,7 +107,7 @@ final class WriteFence {
         Mutation mutation = request.mutations().get(index);
         long firstVersion = origin.firstVersion() == 0 ? version : origin.firstVersion();
         Holder holder = new Holder(request.id().clientId(), firstVersion);
-        if (tryPass(mutation, origin.stamp(), holder, version, nowMillis)) {
+        if (tryPass(mutation, origin.stamp(), holder, version, nowMillis, rejectionCounts)) {
           batch.addWrite(
               new PassedWrite(requestIndex, index, listRaisedHashes(mutation), firstVersion));
         } else {
@@ -112,7 +131,12 @@ final class WriteFence {
   }
 
   private boolean tryPass(
-      Mutation mutation, long stamp, Holder holder, long version, long nowMillis) {
+      Mutation mutation,
+      long stamp,
+      Holder holder,
+      long version,
+      long nowMillis,
+      Map<ReservationKey, Integer> rejectionCounts) {
     int[] checkedHashes = listCheckedHashes(mutation);
     int[] raisedHashes = listRaisedHashes(mutation);
     boolean isStale = false;
@@ -121,12 +145,16 @@ final class WriteFence {
     }
     if (isStale || isHeldBack(raisedHashes, holder.firstVersion())) {
       if (holder.firstVersion() != version) {
-        Reservation reservation =
-            new Reservation(
-                isStale ? version : Math.max(stamp, holder.firstVersion()),
-                nowMillis + RESERVATION_MILLIS);
         for (int hash : checkedHashes) {
-          reservationsByHash.computeIfAbsent(hash, _ -> new HashMap<>()).put(holder, reservation);
+          Reservation reservation =
+              new Reservation(
+                  isStale ? version : Math.max(stamp, holder.firstVersion()),
+                  nowMillis + RESERVATION_MILLIS,
+                  rejectionCounts.merge(
+                      new ReservationKey(hash, holder.firstVersion()), 1, Integer::sum));
+          reservationsByHash
+              .computeIfAbsent(hash, _ -> new HashMap<>())
+              .merge(holder, reservation, Reservation::renew);
         }
       }
       return false;
@@ -134,7 +162,7 @@ final class WriteFence {
     for (int hash : checkedHashes) {
       Map<Holder, Reservation> reservations = reservationsByHash.get(hash);
       if (reservations != null) {
-        reservations.remove(holder);
+        reservations.computeIfPresent(holder, (_, reservation) -> reservation.removeWrite());
       }
     }
     return true;

@@ -128,6 +128,23 @@ class WriteFenceTest {
   }
 
   @Test
+  void keepsASharedReservationUntilEachOfItsWritesHasPassed() {
+    assertThat(passes("key", 104, 0, 105)).isTrue();
+    WriteRequest.Origin origin = new WriteRequest.Origin(101, null, 101);
+    WriteRequest request =
+        new WriteRequest(
+            1, new WriteRequest.Id(1, 106), 0, List.of(DELETE, DELETE), List.of(origin, origin));
+    // A repetition of the request has no further writes.
+    assertThat(fence.findStaleMutations(List.of(request, request), 106, 106)).hasSize(4);
+    finishBatch(106, MutationStatus.STALE_STAMP);
+    assertThat(passes("key", 106, 101, 107)).isTrue();
+
+    assertThat(passes("key", 107, 0, 108)).as("a newer write").isFalse();
+    assertThat(passes("key", 106, 101, 109)).isTrue();
+    assertThat(passes("key", 109, 0, 110)).isTrue();
+  }
+
+  @Test
   void doesNotOrderAnAttemptCheckWithTheWritesOfItsKey() {
     Mutation check = new Mutation.CheckAttempt(ObjectKey.of(1, "key"));
     assertThat(passes(check, WriteRequest.Origin.UNORDERED_STAMP, 0, 101)).isTrue();
