@@ -8,9 +8,9 @@
 
 **Fix.** Before that 404, a request that may be a retry or a repetition looks for its call at each of its keys, under the IDs of the name's deleted buckets. It gets 503 if one has applied.
 
-**Open.** A model that tested the fix showed that the retry of a deletion by `VersionId` still gets that 404, also as a single request. Its result has a row of its own, which a check of the key does not read.
-No fix was attempted, and `doesNotRejectAnAppliedVersionDeletionWhoseBucketWasDeleted` is the expected failure.
+**Deletions by `VersionId`.** A model that tested the fix showed that their retries still got that 404, also as single requests. The group stored such a result under the mutation's hash, where no check looked.
+Now every row is under its call's hash, and [each entry of DeleteObjects has its own](entries-with-one-key.md), for its mutation and its checks alike. On real processes, 6 of 6 retries got 404 before, and each gets 503 now.
 
-**Test.** `LostResponseTest.doesNotRejectAnAppliedBatchWhoseBucketWasDeleted` fails without the fix.
+**Tests.** `doesNotRejectAnAppliedBatchWhoseBucketWasDeleted`, `doesNotRejectAnAppliedVersionDeletionWhoseBucketWasDeleted` and `doesNotRejectAnAppliedBatchOfVersionsWhoseBucketWasDeleted` in `LostResponseTest` fail without these fixes.
 
 **Cost.** For 35 minutes after a bucket's deletion, an SDK's DeleteObjects for it takes one check per key and deleted ID. After hundreds of recreations, a large one can get 503 instead of the 404.

@@ -9,6 +9,6 @@ The first scan of uploads was due after 60 s of a term, and that of calls after 
 
 **Fix.** Both first run after 30 s. Their periods are unchanged, and the other tasks of a leader already start within 5 s.
 
-**Test.** `DirectedFaultTest.expiresAnUploadAlthoughHandoversKeepEndingTheTerm`. No test covers the first scan of calls.
+**Test.** `DirectedFaultTest.expiresAnUploadAlthoughHandoversKeepEndingTheTerm`, and `CallRowExpiryTest` for the calls. Both fail without the fix.
 
 **Cost.** A term of 30 to 120 s runs scans that it did not run before.

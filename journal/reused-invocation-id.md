@@ -50,9 +50,25 @@ That a connection went on to its next request proves no delivery behind a proxy.
 
 **What remains.**
 
-- With versioning, the same bytes add an equal version, because a refusal would fail workers that write one marker together. A retry gets 503.
-- Once a retry has had a result, first attempts with its ID get 503, and remove the earlier call's number so that their own retry can apply. A retry of that earlier call could then apply too. That takes two faults and three writers, and is an expected failure in `ReusedIdTest`.
+- With versioning, the same bytes on a new connection add an equal version. They are libcurl's repetition, which must add none, or the call of a second worker that writes the same marker, which must get a version of its own.
+  A refusal would fail that worker, because its retries equal those of the first history. A retry gets 503.
+- Once a retry has had a result, first attempts with its ID get 503, and remove the earlier call's number so that their own retry can apply. A retry of that earlier call can then apply too, [as below](#two-faults-under-one-id).
 - A constant lower-case UUID still counts as random. Under these rules for all IDs, every SDK's retry would get 503 after an overwrite, with a condition or with versioning.
+
+### Two faults under one ID
+
+Process A's call applies. Process B's equal call succeeds as `attempt=2`, and another client overwrites the key. Then an `attempt=1` and an `attempt=2` with that ID and content arrive:
+
+1. They are B's delayed first attempt, and A's retry after a lost response. Neither may apply.
+2. A and B have exited, and they are the call of a third process, which has met no fault. One must apply.
+
+The gateway serves the second history. In a variant, the `attempt=1` is the third process's and the `attempt=2` is A's. Both are expected failures in `ReusedIdTest`. Three changes were considered, and none was built:
+
+| Change | Why not |
+|---|---|
+| Keep the earlier call's number | Every later job with that ID and content fails, and each renews the row. |
+| Let a retry overtake only first attempts with its own content | It solves the variant if B wrote other bytes. Deletions and directory markers all have equal content. |
+| Store the dates of signatures, and take a first attempt for a new call if it was signed after the retry | The histories are still equal within one second. And a delayed first attempt would apply after its retry whenever the client's clock was set back between them, as an SDK does to correct a skew. Today no clock affects that. |
 
 **Tests.** `LostResponseTest`, `ReusedIdTest`, `CallHistoryTest`, `BucketRegistryTest`, and the mutants `UNIQUE_ID_PROVES_RETRY` and `REUSED_ID_CHANGES_NOTHING`. On real processes: constant ID 0 of 15 dropped, the CRT 0 of 12 repeated.
 

@@ -168,6 +168,19 @@ class ReusedIdTest extends GatewayFixture {
   }
 
   @Test
+  @ExpectedFailure("The delayed attempt and the retry equal the two attempts of a new call")
+  void doesNotApplyARetryAfterTheDelayedAttemptOfAnEqualCall() throws IOException {
+    sendPut(1, "first"); // The response is lost.
+    sendPut(2, "first"); // A second process, whose first attempt is delayed.
+    put("key", "later");
+    sendPut(1, "first"); // That first attempt.
+
+    sendPut(2, "first");
+
+    assertThat(getText("key")).isEqualTo("later");
+  }
+
+  @Test
   void neitherGrantsNorDeniesAConditionTwice() throws IOException {
     assertThat(sendPut(1, "first", "If-None-Match", "*")).isEqualTo("200");
     reusesConnection = false;
