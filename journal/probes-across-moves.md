@@ -4,7 +4,7 @@
 
 **Symptom.** A DELETE of a key that others kept overwriting failed after 0.3 s, without an effect. A client would get 503.
 
-**Cause.** A request has five [probes](contended-writes.md), and the contention takes up to three. A move could take any number more:
+**Cause.** A request has five [probes](contended-writes.md), and the contention takes up to three. A move took more:
 
 | Cause | Fix |
 |---|---|
