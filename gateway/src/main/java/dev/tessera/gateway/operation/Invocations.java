@@ -1,5 +1,7 @@
 package dev.tessera.gateway.operation;
 
+import static dev.tessera.s3.SdkHeaders.findInvocationId;
+import static dev.tessera.s3.SdkHeaders.parseAttemptNumber;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessera.gateway.metadata.MetadataClient;
@@ -13,17 +15,16 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.ByteBuffer;
 import java.util.UUID;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the headers by which the AWS SDKs relate the attempts of one call. */
 final class Invocations {
-  private static final String INVOCATION_ID = "amz-sdk-invocation-id";
-  private static final Pattern ATTEMPT = Pattern.compile("attempt=([0-9]{1,6})");
-
   private static final Pattern UUID_FORM =
       Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+
+  /** The SDK for PHP hashes its host name, the time in microseconds and a random number. */
+  private static final Pattern MD5_FORM = Pattern.compile("[0-9a-f]{32}");
 
   private Invocations() {}
 
@@ -59,7 +60,7 @@ final class Invocations {
   static @Nullable Invocation findInvocation(
       Request request, Mutation mutation, String qualifier, MetadataClient metadata) {
     HttpHeaders headers = request.head.headers();
-    if (!headers.contains(INVOCATION_ID)) {
+    if (findInvocationId(headers) == null) {
       return null;
     }
     boolean hasCallRows = metadata.allowsWireVersion(WireVersions.VERSION_3);
@@ -111,7 +112,7 @@ final class Invocations {
   }
 
   static boolean hasCallRow(Request request, MetadataClient metadata) {
-    return request.head.headers().contains(INVOCATION_ID)
+    return findInvocationId(request.head.headers()) != null
         && metadata.allowsWireVersion(WireVersions.VERSION_3);
   }
 
@@ -121,7 +122,7 @@ final class Invocations {
         String.join(
                 "\n",
                 request.getAccessKey().id(),
-                request.head.headers().get(INVOCATION_ID),
+                findInvocationId(request.head.headers()),
                 request.exchange.getRequest().method().name(),
                 request.head.bucket(),
                 request.exchange.getRequest().uri())
@@ -169,7 +170,12 @@ final class Invocations {
    * equal its repeated attempts, and must not be dropped.
    */
   private static boolean hasRandomId(HttpHeaders headers) {
-    return UUID_FORM.matcher(headers.get(INVOCATION_ID, "")).matches() && !isSdkForCpp(headers);
+    String id = findInvocationId(headers);
+    return id != null
+        && !isSdkForCpp(headers)
+        && (UUID_FORM.matcher(id).matches()
+            || (MD5_FORM.matcher(id).matches()
+                && headers.get(HttpHeaderNames.USER_AGENT, "").contains("aws-sdk-php")));
   }
 
   private static boolean isSdkForCpp(HttpHeaders headers) {
@@ -197,14 +203,6 @@ final class Invocations {
             || request.operation == Operation.UPLOAD_PART_COPY
         ? Invocation.Kind.COPY
         : Invocation.Kind.WRITE;
-  }
-
-  /** Returns 0 without an invocation ID or an attempt number. */
-  private static int parseAttemptNumber(HttpHeaders headers) {
-    Matcher attempt = ATTEMPT.matcher(headers.get("amz-sdk-request", ""));
-    return headers.contains(INVOCATION_ID) && attempt.find()
-        ? Integer.parseInt(attempt.group(1))
-        : 0;
   }
 
   private static long computeHash(byte[] bytes) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
+import dev.tessera.s3.SdkHeaders;
 import dev.tessera.s3.payload.ByteSource;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -444,7 +445,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return framingError;
     }
     // SlowDown promises that a write did not apply, but another attempt of an SDK call may have.
-    boolean isSdkWrite = mayWrite(request) && request.headers().contains("amz-sdk-invocation-id");
+    boolean isSdkWrite =
+        mayWrite(request) && SdkHeaders.findInvocationId(request.headers()) != null;
     return (isSdkWrite ? S3Error.SERVICE_UNAVAILABLE : S3Error.SLOW_DOWN)
         .withMessage("The server has reached its connection limit.");
   }
