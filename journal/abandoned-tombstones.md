@@ -1,25 +1,51 @@
-# A returning peer's tombstones deleted revived objects
+# Deletions of an abandoned history destroyed revived objects
 
-Found by reading the [fix for returning peers](peer-returns-after-acceptance.md). A model that tested old disks showed it on real processes, on dae56cb6.
+Found by reading the [fix for returning peers](peer-returns-after-acceptance.md). Three models that tested old disks each showed another path on real processes. The last paths were found by listing all deletions.
 
-**Symptom.** An object that was deleted in the abandoned run was readable after `accept-disk`, because the accepted disk and a lagging replica had its bytes. When the third node returned with its ID, both deleted them. That also destroyed a revived multipart upload that was completed after the acceptance.
+## How it showed
 
-**Cause.** A comparison adopted every tombstone of a peer, whichever history had written it.
+`accept-disk` and `group restart` abandon the end of a group's history, so objects and parts that were deleted there return. They were readable while some replica had their bytes.
+When a peer returned with its tombstones, the others deleted those bytes, also of uploads that were completed after the recovery. Where they did not, `status` and `bucket lost-objects` called readable objects lost.
 
-**Fix.** Each page of a comparison names the restarts and acceptances under which its sender has [scanned the metadata](revived-references.md) and found no referenced tombstone.
-Unless that matches the receiver's map, those tombstones delete no blob that the receiver stores. The returning peer's own scan reports the blobs as lost, although the other replicas serve them.
+## Cause
 
-That was not enough: a new replica adopted such a tombstone before it had copied the blob. A model that tested the fix added three nodes, and lost 12 to 19 of 40 completed uploads.
-A node now adopts an unverified tombstone only in its last pending comparison of that volume. Adopting none at all failed `DanglingReferenceTest`, because the report of a lost blob then did not reach a new replica.
+Nodes took a tombstone, a queued deletion or the result of a scan as final, whichever history had produced it.
 
-The repair of a corrupt record also adopted the first tombstone that a peer named, which lost 16 and 21 of 36 objects in that model's runs. It now asks every live replica first.
+## Failed attempts
 
-**Tests.** `RevivedBlobTest`. On real processes, the revived object and the completed upload stay readable.
+Each page of a comparison named the recoveries under which its sender had checked its tombstones. That failed for a new replica (12 to 19 of 40 uploads lost), then for the repair of a corrupt record (16 and 21 of 36),
+and after both were patched, for a peer that returns before the cluster map shows the acceptance. The field is removed.
 
-**Cost.** `BatchPage.verifiedRestartHash`, in wire version 3. A replica that catches up during such a scan, or while its peers report revived blobs, keeps the blobs whose deletion it has missed until a later comparison or an orphan round.
+## Fix
 
-## What remains
+The rule: a node gives up a stored blob only if the metadata's current history has no reference to it, or all three replicas have a copy. A peer's tombstone is only a reason to look, and no map decides that.
 
-- A peer that returns before the cluster map shows the acceptance still spreads its tombstones. That is an expected failure in `RevivedBlobTest`. With running coordinators, the map shows it a few seconds after the group serves, and the scan that it starts reports those objects.
-  Closing this needs the acceptance in the blob layer before the first comparison, which was not attempted.
-- `status` and `bucket lost-objects` name such objects although they are readable, with two copies. That is an expected failure too; no fix was attempted.
+| Where a node deleted or refused a blob | Now |
+|---|---|
+| A comparison meets a peer's tombstone of a stored blob | `DisputedBlobs` deletes it only if a scan of leaders and other replicas, started later, finds no reference. |
+| The repair of a corrupt record gets `DELETED` | The same. The record counts as lost only if that scan finds a reference. |
+| A removed node takes a tombstone as a confirmation | The same. It hands a referenced blob over, and the receiver drops its tombstone. |
+| A node's own or adopted tombstone keeps it from copying a blob, and is reported as lost | The [scan for revived references](revived-references.md) asks the other replicas. `BlobRestorer` turns the tombstone into a missing record if one has the blob, and the repair copies it. A move waits for that scan of its new replica. |
+| A leader that was paused, or declared lost, drains its garbage queue | It needs a ReadIndex of the last 5 s. Receivers reject an epoch that a restart has replaced. |
+| A collector that was paused sweeps by an old scan | Just before the sweep it asks the groups again, and stops if an epoch has been skipped. So do the other two scans that delete. |
+
+Two leads ended with the old design. A new replica got no unchecked tombstones while an outgoing peer was down; it now adopts those of all absent blobs.
+Volumes counted as verified beyond the limit on suspects; that no longer permits a deletion, and restoration has no such limit. Neither was reproduced.
+
+## Tests
+
+`RevivedBlobTest` and `GarbageDrainTest`. On real processes, the three models' scripts lose nothing, and the returning peer has all blobs again.
+A peer that returned while the coordinators were paused destroyed 40 of 40 completed uploads before the fix, and none after it.
+The paused leader and the paused collector were shown only in those tests: two real runs with a paused peer lost no bytes before the fix. The simulation has no blob stores and no rolled-back disks, so it has no mutant.
+
+## Cost
+
+- A node that has missed deletions, or leaves a volume while its objects are deleted, scans all metadata twice, in at most a third of the time. The space, and the end of a drain, wait for that, and so for every metadata group.
+- A node tracks one such batch for each 4 KiB of its heap, and leaves others to orphan rounds.
+- Each deletion request of a leader needs a ReadIndex. An orphan round ends without a sweep if a group has lost its majority since the scan.
+- Wire version 3 gains `DeleteBlobs.groupId` and `epoch`, `BlobOffer.referencedBlobs` and `OfferResult.deletedBlobs`.
+
+## Limits
+
+- Bytes that every replica deleted before the recovery stay lost, and are reported. A node of an earlier release still adopts tombstones.
+- A process that is paused between its last check and its request, for a whole acceptance, still sends that request. After a sweep's check, only receivers that have not restarted obey it.

@@ -25,13 +25,12 @@ The scan must not be stale, so it now needs a majority of each group's replicas,
 
 The lost blobs are in memory, and each scan replaces them, so the report ends with the reference. A property of the index makes the next process scan again.
 
-Such a blob keeps its tombstone, so the garbage queue, comparisons and handovers treat it as any deleted blob: a second deletion changes nothing, and no move waits for it.
+A blob that a replica still has is [restored](abandoned-tombstones.md). Any other keeps its tombstone, so the garbage queue, comparisons and handovers treat it as any deleted blob: a second deletion changes nothing, and no move waits for it.
 Once the tombstone is purged, it is an ordinary [lost blob](lost-blobs.md).
 
 ## Rejected
 
-- Replacing the tombstone with a corrupt record: the next comparison brings the tombstone back from a peer.
-- Restoring the bytes from a replica that missed the tombstone. That replica adopts it when it starts, which is before the operator can restart the group.
+- Replacing every such tombstone with a corrupt record: a blob without any copy would then block the moves of its volume.
 
 ## Tests
 

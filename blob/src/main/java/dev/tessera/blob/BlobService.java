@@ -6,6 +6,7 @@ import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.node.Workers;
 import dev.tessera.blob.orphan.DanglingReferenceChecker;
+import dev.tessera.blob.orphan.DisputedBlobChecker;
 import dev.tessera.blob.orphan.FenceReader;
 import dev.tessera.blob.orphan.LocalSweeper;
 import dev.tessera.blob.orphan.OrphanCollector;
@@ -29,6 +30,7 @@ import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.FailFastClient;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.Counter;
@@ -162,6 +164,7 @@ public final class BlobService implements AutoCloseable {
         BlobRpc.DELETE_BLOBS,
         indexPool,
         request -> {
+          checkEpoch(request);
           index.deleteBlobs(request.blobs(), leases::isRetained);
           index.syncUpdates();
           deleteCounter.increment(request.blobs().size());
@@ -185,9 +188,27 @@ public final class BlobService implements AutoCloseable {
         REFERENCE_POLL_MILLIS,
         new DanglingReferenceChecker(peers, repair, store.getCorruptRecords())::checkReferences);
     workers.startPeriodic(
+        "disputed",
+        0,
+        REFERENCE_POLL_MILLIS,
+        new DisputedBlobChecker(peers, repair.getDisputedBlobs())::checkBlobs);
+    workers.startPeriodic(
         "fences", 0, GOSSIP_INTERVAL_MILLIS, new FenceReader(peers, generation)::readFences);
     workers.startPeriodic(
         "gossip", 0, GOSSIP_INTERVAL_MILLIS, () -> generation.gossipGeneration(peers));
+  }
+
+  /** Nodes that a restart has declared lost may still run, and elect a leader among themselves. */
+  private void checkEpoch(BlobRpc.DeleteBlobs request) {
+    if (request.epoch() != 0
+        && peers.getMap().groups().stream()
+            .anyMatch(
+                group -> group.id() == request.groupId() && group.isRestarting(request.epoch()))) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE,
+          "A restart has replaced epoch=%d of groupId=%d"
+              .formatted(request.epoch(), request.groupId()));
+    }
   }
 
   private void startMaintenance() {

@@ -5,7 +5,6 @@ import dev.tessera.blob.repair.VolumeSweeper;
 import dev.tessera.blob.store.BatchKey;
 import dev.tessera.blob.store.BatchSummary;
 import dev.tessera.blob.store.BlobIndex;
-import dev.tessera.protocol.blob.BlobRef;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -23,9 +22,11 @@ public record LocalSweeper(Peers peers, BlobIndex index) implements VolumeSweepe
     MarkSet marks =
         new MarkSet(volumeIds.stream().mapToLong(id -> index.getVolume(id).blobCount()).sum());
     ReferenceScanner scanner = new ReferenceScanner(peers, /* minGeneration= */ 0);
-    markReferences(scanner, volumeIds, marks, seed);
-    scanner.startSecondPass();
-    markReferences(scanner, volumeIds, marks, seed);
+    scanner.visitAllReferences(blob -> {
+      if (volumeIds.contains(blob.volumeId())) {
+        marks.addHash(blob.computeHash(seed));
+      }
+    });
     for (int volumeId : volumeIds) {
       List<BatchSummary> batches =
           index.listBatches(new BatchKey(volumeId, 0, 0), BATCHES_PER_PAGE);
@@ -39,16 +40,6 @@ public record LocalSweeper(Peers peers, BlobIndex index) implements VolumeSweepe
             _ -> false);
         batches = index.listBatches(batches.getLast().key().getSuccessor(), BATCHES_PER_PAGE);
       }
-    }
-  }
-
-  private static void markReferences(
-      ReferenceScanner scanner, Set<Integer> volumeIds, MarkSet marks, long seed)
-      throws InterruptedException {
-    for (List<BlobRef> page = scanner.readNextPage(); page != null; page = scanner.readNextPage()) {
-      page.stream()
-          .filter(blob -> volumeIds.contains(blob.volumeId()))
-          .forEach(blob -> marks.addHash(blob.computeHash(seed)));
     }
   }
 }

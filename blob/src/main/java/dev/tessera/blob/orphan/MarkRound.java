@@ -68,7 +68,8 @@ final class MarkRound {
     }
   }
 
-  private void sendMarks() throws InterruptedException {
+  /** Sends the buffered marks. A node that restarts after this sweeps nothing. */
+  void sendMarks() throws InterruptedException {
     Set<NodeRef> acknowledged =
         peers
             .callEachNode(
@@ -89,9 +90,8 @@ final class MarkRound {
     sequence++;
   }
 
-  /** Starts the sweep. All references must have been marked. */
+  /** Starts the sweep. All references must have been marked and sent. */
   void sweepNodes() throws InterruptedException {
-    sendMarks();
     Map<NodeRef, List<SweptVolume>> volumesByNode = new HashMap<>();
     for (Volume volume : volumes.values()) {
       SweptVolume swept =

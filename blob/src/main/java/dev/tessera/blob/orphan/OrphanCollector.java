@@ -76,6 +76,8 @@ public final class OrphanCollector {
     nextRoundMillis = peers.getMillis() + PAUSE_PER_SCAN_TIME * scanMillis;
     // Downloads of objects that were deleted just before the scan take a lease in this time.
     Thread.sleep(graceMillis);
+    round.sendMarks();
+    scanner.checkHistory();
     round.sweepNodes();
     roundCounter.increment();
     LOG.info(

@@ -21,12 +21,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One scan of the blob references in all metadata groups. Blocks. */
 final class ReferenceScanner {
   private static final int MAX_ATTEMPTS_PER_PAGE = 5;
   private static final long RETRY_DELAY_MILLIS = 500;
+
+  /** A restart and an acceptance skip far more epochs than this, and no scan lasts for as many. */
+  private static final int MAX_EPOCH_ADVANCE = 1 << 15;
 
   private record Replica(int groupId, int nodeId) {}
 
@@ -36,6 +40,7 @@ final class ReferenceScanner {
   private final Map<Integer, EpochRecord> records = new HashMap<>();
   private final Set<Replica> currentReplicas = new HashSet<>();
   private final Set<Replica> firstPassReplicas = new HashSet<>();
+  private final Map<Integer, Integer> firstEpochsByGroupId = new HashMap<>();
   private boolean isSecondPass;
   private ObjectKey position = ObjectKey.MIN;
   private long sequenceLimit;
@@ -88,6 +93,41 @@ final class ReferenceScanner {
     lastPartRow = null;
   }
 
+  /**
+   * Runs both passes and {@link #checkHistory}. The blobs that it did not visit are unreferenced.
+   */
+  void visitAllReferences(Consumer<BlobRef> visitor) throws InterruptedException {
+    visitRemainingPages(visitor);
+    startSecondPass();
+    visitRemainingPages(visitor);
+    checkHistory();
+  }
+
+  private void visitRemainingPages(Consumer<BlobRef> visitor) throws InterruptedException {
+    for (List<BlobRef> page = readNextPage(); page != null; page = readNextPage()) {
+      page.forEach(visitor);
+    }
+  }
+
+  /**
+   * Throws {@link RpcException} unless each scanned group still continues the history that was
+   * read. Call it just before deleting blobs, because this process may have been paused during a
+   * recovery.
+   */
+  void checkHistory() throws InterruptedException {
+    describeGroups();
+    firstEpochsByGroupId.forEach((groupId, firstEpoch) -> {
+      checkEpoch(groupId);
+      int epoch = requireNonNull(records.get(groupId)).epoch();
+      if (epoch - firstEpoch > MAX_EPOCH_ADVANCE) {
+        throw new RpcException(
+            RpcException.Code.UNAVAILABLE,
+            "groupId=%d was scanned in epoch=%d, and has been recovered in epoch=%d"
+                .formatted(groupId, firstEpoch, epoch));
+      }
+    });
+  }
+
   /** Returns the generation below which the groups of all pages so far reject new references. */
   int getFencedGeneration() {
     return fencedGeneration;
@@ -137,6 +177,7 @@ final class ReferenceScanner {
   private ScanPage scanGroup(int groupId, NodeRef leader, NodeRef replica, KeyRange range)
       throws InterruptedException {
     checkEpoch(groupId);
+    firstEpochsByGroupId.putIfAbsent(groupId, requireNonNull(records.get(groupId)).epoch());
     if (minGeneration > 0 && fencedGroupIds.add(groupId)) {
       peers.callNode(
           leader, MetadataRpc.RAISE_GENERATION, new RaiseGenerationRequest(groupId, minGeneration));

@@ -2,7 +2,6 @@ package dev.tessera.blob.repair;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.store.BatchKey;
 import dev.tessera.blob.store.BlobLocation;
@@ -35,7 +34,7 @@ final class CorruptionRepairer {
   private final Peers peers;
   private final BlobStore store;
   private final CorruptRecords records;
-  private final Leases leases;
+  private final DisputedBlobs disputedBlobs;
   private final SyncSchedule schedule;
   private final BlobCopier copier;
   private final DanglingReferences danglingReferences;
@@ -44,13 +43,13 @@ final class CorruptionRepairer {
   CorruptionRepairer(
       Peers peers,
       BlobStore store,
-      Leases leases,
+      DisputedBlobs disputedBlobs,
       SyncSchedule schedule,
       BlobCopier copier,
       DanglingReferences danglingReferences) {
     this.peers = peers;
     this.store = store;
-    this.leases = leases;
+    this.disputedBlobs = disputedBlobs;
     this.schedule = schedule;
     this.copier = copier;
     this.danglingReferences = danglingReferences;
@@ -99,7 +98,6 @@ final class CorruptionRepairer {
     sources.sort(
         Comparator.comparing((NodeRef node) -> !liveNodes.contains(node))
             .thenComparing(node -> !volume.listTarget().contains(node)));
-    // A tombstone may be from a lost history, so it counts only if no source has the blob.
     Set<BlobRef> deletedBlobs = new HashSet<>();
     for (NodeRef source : sources) {
       if (locations.isEmpty() || unavailableNodes.contains(source)) {
@@ -125,9 +123,11 @@ final class CorruptionRepairer {
         unavailableNodes.add(source);
       }
     }
+    deletedBlobs.retainAll(locations.keySet());
+    disputedBlobs.addBlobs(deletedBlobs);
     if (sources.stream().filter(liveNodes::contains).noneMatch(unavailableNodes::contains)) {
-      deletedBlobs.retainAll(locations.keySet());
-      store.getIndex().deleteBlobs(List.copyOf(deletedBlobs), leases::isRetained);
+      // A blob with a peer's tombstone is lost only once a scan has found it referenced.
+      deletedBlobs.removeIf(disputedBlobs::isReferenced);
       locations.keySet().removeAll(deletedBlobs);
       records.markLost(
           locations.entrySet().stream()

@@ -22,9 +22,10 @@ import java.util.stream.Collectors;
 
 /**
  * The blobs that have a tombstone here and are referenced nevertheless, because a metadata group
- * has lost their deletion. A scan can read a reference just before an ordinary deletion, so a blob
- * is only a suspect until a scan that started after its tombstone was seen finds the reference
- * again. It then counts as lost. It keeps its tombstone, and delays no move. Thread-safe.
+ * has lost their deletion, and that {@link BlobRestorer} finds at no replica. A scan can read a
+ * reference just before an ordinary deletion, so a blob is only a suspect until a scan that started
+ * after its tombstone was seen finds the reference again. It then counts as lost. It keeps its
+ * tombstone, and delays no move. Thread-safe.
  */
 public final class DanglingReferences {
   /** Differs from every result of {@link #computeRestartHash}. */
@@ -102,18 +103,28 @@ public final class DanglingReferences {
   /**
    * Records a complete scan.
    *
-   * @param deletedBlobs the referenced blobs that have a tombstone
+   * @param deletedBlobs the referenced blobs that keep a tombstone
    * @param syncedVolumeIds the volumes that had merged their peers' indexes throughout the scan
+   * @param undecidedVolumeIds the volumes that need another scan before they count as checked, or
+   *     report their first lost blob
    */
-  public void finishScan(Set<BlobRef> deletedBlobs, Set<Integer> syncedVolumeIds) {
+  public void finishScan(
+      Set<BlobRef> deletedBlobs, Set<Integer> syncedVolumeIds, Set<Integer> undecidedVolumeIds) {
     Set<BlobRef> previousSuspects;
+    Set<Integer> deferredVolumeIds = new HashSet<>(undecidedVolumeIds);
     synchronized (this) {
       previousSuspects = suspects;
+      deferredVolumeIds.removeAll(lostCountsByVolumeId.keySet());
     }
     Map<Boolean, List<BlobRef>> blobsByConfirmation =
-        deletedBlobs.stream().collect(Collectors.partitioningBy(previousSuspects::contains));
+        deletedBlobs.stream()
+            .collect(
+                Collectors.partitioningBy(blob ->
+                    previousSuspects.contains(blob)
+                        && !deferredVolumeIds.contains(blob.volumeId())));
     List<BlobRef> lostBlobs = blobsByConfirmation.getOrDefault(true, List.of());
     Set<Integer> volumeIds = new HashSet<>(syncedVolumeIds);
+    volumeIds.removeAll(deferredVolumeIds);
     blobsByConfirmation
         .getOrDefault(false, List.of())
         .forEach(blob -> volumeIds.remove(blob.volumeId()));
@@ -148,31 +159,22 @@ public final class DanglingReferences {
   }
 
   /**
-   * Returns the restart hash under which no tombstone of {@code volumeId} is referenced, or {@link
-   * #NO_RESTART_HASH}. Any lost blob counts, because a scan lists only a bounded number of them.
+   * A replica that has joined a volume may have adopted tombstones of an abandoned history, so the
+   * check of its earlier volumes does not count for that one.
    */
-  synchronized int getVerifiedRestartHash(int volumeId) {
-    int currentHash = computeRestartHash(peers.getMap());
-    return isChecked(volumeId, currentHash) && lostBlobsByBatch.isEmpty()
-        ? currentHash
-        : NO_RESTART_HASH;
-  }
-
-  /**
-   * Returns whether a peer's {@link #getVerifiedRestartHash} covers every known loss of history.
-   */
-  boolean isCurrentRestartHash(int verifiedRestartHash) {
-    return verifiedRestartHash == computeRestartHash(peers.getMap());
-  }
-
-  private boolean isChecked(int volumeId, int currentHash) {
-    return index.getProperty(Property.CHECKED_RESTART_HASH) == currentHash
-        || (restartHash == currentHash && checkedVolumeIds.contains(volumeId));
+  private boolean isChecked(VolumeReport report, int currentHash) {
+    boolean areEarlierVolumesChecked =
+        index.getProperty(Property.CHECKED_RESTART_HASH) == currentHash;
+    if (restartHash != currentHash) {
+      return areEarlierVolumesChecked;
+    }
+    return checkedVolumeIds.contains(report.volumeId())
+        || (areEarlierVolumesChecked && (currentHash == 0 || report.membershipVersion() == 1));
   }
 
   /** Adds the lost blobs to {@code report}, and one corrupt blob until its volume is checked. */
   synchronized VolumeReport extendReport(VolumeReport report) {
-    boolean checked = isChecked(report.volumeId(), computeRestartHash(peers.getMap()));
+    boolean checked = isChecked(report, computeRestartHash(peers.getMap()));
     return new VolumeReport(
         report.volumeId(),
         report.membershipVersion(),

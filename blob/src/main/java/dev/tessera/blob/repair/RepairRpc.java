@@ -26,12 +26,26 @@ public final class RepairRpc {
 
   private RepairRpc() {}
 
-  /** The intact {@code blobs} of {@code sender}, which {@code membershipVersion} excludes. */
+  /**
+   * The intact {@code blobs} of {@code sender}, which {@code membershipVersion} excludes.
+   *
+   * @param referencedBlobs those of them whose tombstones a scan of the metadata has refuted
+   */
   public record BlobOffer(
-      int nodeId, NodeRef sender, int volumeId, int membershipVersion, List<BlobRef> blobs) {}
+      int nodeId,
+      NodeRef sender,
+      int volumeId,
+      int membershipVersion,
+      List<BlobRef> blobs,
+      List<BlobRef> referencedBlobs) {}
 
-  /** The number of offered blobs that still have neither an intact record nor a tombstone. */
-  public record OfferResult(int missingCount) {}
+  /**
+   * The offered blobs without an intact record.
+   *
+   * @param missingCount the number of those that have no tombstone either
+   * @param deletedBlobs the others
+   */
+  public record OfferResult(int missingCount, List<BlobRef> deletedBlobs) {}
 
   /** Asks the node with {@code nodeId} for the batches of a volume from {@code start} on. */
   public record ListBatches(int nodeId, int membershipVersion, BatchKey start) {}
@@ -40,11 +54,8 @@ public final class RepairRpc {
    * Batches in key order. Empty at the end of the volume.
    *
    * @param retainedBlobs their deleted blobs that downloads still need; empty before wire version 3
-   * @param verifiedRestartHash see {@link DanglingReferences#getVerifiedRestartHash}; 0 before wire
-   *     version 3
    */
-  public record BatchPage(
-      List<BatchSummary> batches, List<BlobRef> retainedBlobs, int verifiedRestartHash) {}
+  public record BatchPage(List<BatchSummary> batches, List<BlobRef> retainedBlobs) {}
 
   /** The volumes in which {@code nodeId} should compare itself with {@code senderId}. */
   public record SyncRequest(int nodeId, int senderId, List<VolumeSuffix> volumes) {}

@@ -33,6 +33,8 @@ public final class RepairService {
   private final BlobCopier copier;
   private final VolumeSynchronizer synchronizer;
   private final DanglingReferences danglingReferences;
+  private final DisputedBlobs disputedBlobs;
+  private final BlobRestorer restorer;
   private final CorruptionRepairer repairer;
   private final SegmentChecker checker;
   private final VolumeHandover handover;
@@ -52,11 +54,13 @@ public final class RepairService {
     schedule = new SyncSchedule(peers);
     copier = new BlobCopier(peers, store, bytesPerSecond, metrics);
     danglingReferences = new DanglingReferences(peers, store.getIndex());
-    synchronizer =
-        new VolumeSynchronizer(peers, store.getIndex(), leases, copier, danglingReferences);
-    repairer = new CorruptionRepairer(peers, store, leases, schedule, copier, danglingReferences);
+    disputedBlobs = new DisputedBlobs(store.getIndex(), leases);
+    restorer = new BlobRestorer(peers, store, schedule);
+    synchronizer = new VolumeSynchronizer(peers, store.getIndex(), leases, copier, disputedBlobs);
+    repairer =
+        new CorruptionRepairer(peers, store, disputedBlobs, schedule, copier, danglingReferences);
     checker = new SegmentChecker(store);
-    handover = new VolumeHandover(peers, store, checker, copier, sweeper);
+    handover = new VolumeHandover(peers, store, checker, copier, sweeper, disputedBlobs);
     follower = new MembershipFollower(peers, store.getIndex(), leases, schedule, missedWrites);
     metrics.gauge("tessera.blob.pending.syncs", schedule, SyncSchedule::getPassCount);
     metrics.gauge("tessera.blob.corrupt.blobs", this, RepairService::countCorruptBlobs);
@@ -105,7 +109,7 @@ public final class RepairService {
 
   private void runDuePasses() throws InterruptedException {
     for (SyncSchedule.Pass pass = schedule.startPass(); pass != null; pass = schedule.startPass()) {
-      schedule.finishPass(pass, synchronizer.runPass(pass, schedule.isLastPass(pass)));
+      schedule.finishPass(pass, synchronizer.runPass(pass));
     }
   }
 
@@ -149,6 +153,14 @@ public final class RepairService {
 
   public DanglingReferences getDanglingReferences() {
     return danglingReferences;
+  }
+
+  public DisputedBlobs getDisputedBlobs() {
+    return disputedBlobs;
+  }
+
+  public BlobRestorer getRestorer() {
+    return restorer;
   }
 
   /** Returns a new set with the volumes that have merged the indexes of their peers. */

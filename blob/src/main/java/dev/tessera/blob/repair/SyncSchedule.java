@@ -165,13 +165,6 @@ final class SyncSchedule {
     return null;
   }
 
-  /** Returns whether no other peer of the volume of {@code pass} awaits a comparison. */
-  synchronized boolean isLastPass(Pass pass) {
-    return pass.volume().replicas().stream()
-        .filter(node -> node.id() != pass.peer().id())
-        .noneMatch(node -> pending.containsKey(new PeerKey(pass.volume().id(), node.id())));
-  }
-
   private long countRunning(int nodeId) {
     return runningByVolume.values().stream().filter(pass -> pass.peer().id() == nodeId).count();
   }

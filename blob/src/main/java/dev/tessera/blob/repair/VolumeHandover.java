@@ -2,7 +2,6 @@ package dev.tessera.blob.repair;
 
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.repair.RepairRpc.BlobOffer;
-import dev.tessera.blob.repair.RepairRpc.ListBatches;
 import dev.tessera.blob.repair.RepairRpc.OfferResult;
 import dev.tessera.blob.store.BatchKey;
 import dev.tessera.blob.store.BatchSummary;
@@ -31,8 +30,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Discards the volumes from which the map has removed this node, but no blob before each current
- * replica has confirmed a copy or a tombstone of it, or the metadata has shown that it is garbage.
- * A replica copies the others, so a wrong removal loses nothing.
+ * replica has confirmed a copy of it, or the metadata has shown that it is garbage. A replica
+ * copies the others, so a wrong removal loses nothing. Its tombstone is left to {@link
+ * DisputedBlobs}.
  */
 final class VolumeHandover {
   private static final int BATCHES_PER_PAGE = 256;
@@ -51,6 +51,7 @@ final class VolumeHandover {
   private final SegmentChecker checker;
   private final BlobCopier copier;
   private final VolumeSweeper sweeper;
+  private final DisputedBlobs disputedBlobs;
   private final Map<Integer, Long> retryMillisByVolumeId = new HashMap<>();
 
   /** The volumes with blobs that a replica lacks, which may be deleted ones without a tombstone. */
@@ -58,12 +59,17 @@ final class VolumeHandover {
 
   private final Set<Integer> sweptVolumeIds = new HashSet<>();
 
+  /** The volumes whose handover has started. Deletions can leave them with only tombstones. */
+  private final Set<Integer> unfinishedVolumeIds = new HashSet<>();
+
   VolumeHandover(
       Peers peers,
       BlobStore store,
       SegmentChecker checker,
       BlobCopier copier,
-      VolumeSweeper sweeper) {
+      VolumeSweeper sweeper,
+      DisputedBlobs disputedBlobs) {
+    this.disputedBlobs = disputedBlobs;
     this.sweeper = sweeper;
     this.peers = peers;
     this.store = store;
@@ -83,18 +89,21 @@ final class VolumeHandover {
   void handOverVolumes() throws InterruptedException {
     ClusterMap map = peers.getMap();
     sweptVolumeIds.removeIf(id -> !store.getIndex().getVolume(id).removed());
+    unfinishedVolumeIds.removeIf(id -> !store.getIndex().getVolume(id).removed());
     retryMillisByVolumeId.values().removeIf(retryMillis -> retryMillis <= peers.getMillis());
     for (Volume volume : map.volumes()) {
       VolumeState state = store.getIndex().getVolume(volume.id());
       if (state.removed()
-          && (state.blobCount() != 0 || sweptVolumeIds.contains(volume.id()))
+          && (state.blobCount() != 0 || unfinishedVolumeIds.contains(volume.id()))
           && state.membershipVersion() == volume.membershipVersion()
           && !retryMillisByVolumeId.containsKey(volume.id())) {
         long startMillis = peers.getMillis();
         if (handOverVolume(volume, state)) {
           LOG.info("Discarded volume={}, whose blobs its current replicas have confirmed", state);
           sweptVolumeIds.remove(volume.id());
+          unfinishedVolumeIds.remove(volume.id());
         } else {
+          unfinishedVolumeIds.add(volume.id());
           long delayMillis = RETRY_DELAY_FACTOR * (peers.getMillis() - startMillis);
           retryMillisByVolumeId.put(
               volume.id(), peers.getMillis() + Math.min(delayMillis, MAX_RETRY_DELAY_MILLIS));
@@ -124,34 +133,41 @@ final class VolumeHandover {
       List<BlobRef> blobs = new ArrayList<>();
       batches.forEach(batch -> blobs.addAll(batch.listLiveBlobs()));
       blobs.removeAll(store.getCorruptRecords().findMissing(blobs).keySet());
+      Set<BlobRef> deletedBlobs = new HashSet<>();
       for (NodeRef receiver : List.copyOf(receivers)) {
-        if (!blobs.isEmpty() && !confirmBlobs(receiver, volume, blobs)) {
+        if (!blobs.isEmpty() && !confirmBlobs(receiver, volume, blobs, deletedBlobs)) {
           receivers.remove(receiver);
           confirmed = false;
         }
       }
+      disputedBlobs.addBlobs(deletedBlobs);
       if (confirmed) {
-        store.getIndex().discardBatches(state, batches.stream().map(BatchSummary::key).toList());
+        List<BatchKey> keys = batches.stream().map(BatchSummary::key).toList();
+        store.getIndex().discardBatches(state, keys, deletedBlobs);
       }
       start = batches.getLast().key().getSuccessor();
     }
     return false;
   }
 
-  /** Returns whether {@code receiver} lacks none of {@code blobs}, which are in key order. */
-  private boolean confirmBlobs(NodeRef receiver, Volume volume, List<BlobRef> blobs)
+  /**
+   * Returns whether {@code receiver} has a copy or a tombstone of each of {@code blobs}, which are
+   * in key order. Adds those with a tombstone to {@code deletedBlobs}.
+   */
+  private boolean confirmBlobs(
+      NodeRef receiver, Volume volume, List<BlobRef> blobs, Set<BlobRef> deletedBlobs)
       throws InterruptedException {
     if (peers.client().getFailureDetector().isSuspected(receiver.address())) {
       return false;
     }
     try {
-      boolean indexed = hasIndexed(receiver, volume, blobs);
+      boolean indexed = hasIndexed(receiver, volume, blobs, deletedBlobs);
       if (!indexed && !sweptVolumeIds.contains(volume.id())) {
         unsweptVolumeIds.add(volume.id());
         return false;
       }
       return peers.getMap().allowsWireVersion(WireVersions.VERSION_3)
-          ? offerBlobs(receiver, volume, blobs)
+          ? offerBlobs(receiver, volume, blobs, deletedBlobs)
           : indexed && !hasLostBlob(receiver, volume);
     } catch (RpcException failure) {
       LOG.debug(
@@ -160,26 +176,23 @@ final class VolumeHandover {
     }
   }
 
-  /** Returns whether {@code receiver} has a record, intact or not, or a tombstone of each blob. */
-  private boolean hasIndexed(NodeRef receiver, Volume volume, List<BlobRef> blobs)
+  /**
+   * Returns whether {@code receiver} has a record, intact or not, or a tombstone of each blob. Adds
+   * those with a tombstone to {@code deletedBlobs}.
+   */
+  private boolean hasIndexed(
+      NodeRef receiver, Volume volume, List<BlobRef> blobs, Set<BlobRef> deletedBlobs)
       throws InterruptedException {
-    Map<BatchKey, BatchSummary> page = new HashMap<>();
+    PeerIndex peerIndex = new PeerIndex(peers, receiver, volume);
+    boolean indexed = true;
     for (BlobRef blob : blobs) {
-      BatchKey key = BatchKey.of(blob);
-      if (!page.containsKey(key)) {
-        page.clear();
-        ListBatches request = new ListBatches(receiver.id(), volume.membershipVersion(), key);
-        peers
-            .callNode(receiver, RepairRpc.LIST_BATCHES, request)
-            .batches()
-            .forEach(batch -> page.put(batch.key(), batch));
-      }
-      BatchSummary batch = page.get(key);
-      if (batch == null || batch.isAbsent(blob.getSlot())) {
-        return false;
+      BatchSummary batch = peerIndex.readSummary(blob);
+      indexed &= !batch.isAbsent(blob.getSlot());
+      if (batch.isDeleted(blob.getSlot())) {
+        deletedBlobs.add(blob);
       }
     }
-    return true;
+    return indexed;
   }
 
   private boolean hasLostBlob(NodeRef receiver, Volume volume) throws InterruptedException {
@@ -196,17 +209,27 @@ final class VolumeHandover {
   }
 
   /**
-   * Repeats an offer while {@code receiver} makes progress, and returns whether it lacks nothing.
+   * Repeats an offer while {@code receiver} makes progress, and returns whether it lacks nothing
+   * but blobs with a tombstone. Adds those to {@code deletedBlobs}.
    */
-  private boolean offerBlobs(NodeRef receiver, Volume volume, List<BlobRef> blobs)
+  private boolean offerBlobs(
+      NodeRef receiver, Volume volume, List<BlobRef> blobs, Set<BlobRef> deletedBlobs)
       throws InterruptedException {
     BlobOffer offer =
-        new BlobOffer(receiver.id(), peers.self(), volume.id(), volume.membershipVersion(), blobs);
+        new BlobOffer(
+            receiver.id(),
+            peers.self(),
+            volume.id(),
+            volume.membershipVersion(),
+            blobs,
+            deletedBlobs.stream().filter(disputedBlobs::isReferenced).toList());
     int missingCount = Integer.MAX_VALUE;
     int previousCount;
     do {
       previousCount = missingCount;
-      missingCount = peers.callNode(receiver, RepairRpc.OFFER_BLOBS, offer).missingCount();
+      OfferResult result = peers.callNode(receiver, RepairRpc.OFFER_BLOBS, offer);
+      missingCount = result.missingCount();
+      deletedBlobs.addAll(result.deletedBlobs());
     } while (missingCount > 0 && missingCount < previousCount);
     return missingCount == 0;
   }
@@ -215,6 +238,7 @@ final class VolumeHandover {
   OfferResult acceptOffer(BlobOffer offer) {
     peers.checkReceiver(offer.nodeId());
     checkMembership(offer);
+    store.getCorruptRecords().restoreDeleted(offer.referencedBlobs());
     List<BlobRef> copiedBlobs = new ArrayList<>();
     Map<BlobRef, BlobLocation> replacedLocations = new HashMap<>();
     long byteCount = 0;
@@ -242,10 +266,16 @@ final class VolumeHandover {
             RpcException.Code.UNAVAILABLE, "The copy of an offer was interrupted");
       }
     }
-    int missingCount = store.getCorruptRecords().findMissing(offer.blobs()).size();
+    List<BlobRef> unconfirmedBlobs =
+        List.copyOf(
+            store
+                .getCorruptRecords()
+                .findMissing(offer.blobs(), /* includesDeleted= */ true)
+                .keySet());
+    List<BlobRef> deletedBlobs = store.getCorruptRecords().findDeleted(unconfirmedBlobs);
     // If this node is removed after this check, its own handover lists the confirmed blobs.
     checkMembership(offer);
-    return new OfferResult(missingCount);
+    return new OfferResult(unconfirmedBlobs.size() - deletedBlobs.size(), deletedBlobs);
   }
 
   private void checkMembership(BlobOffer offer) {

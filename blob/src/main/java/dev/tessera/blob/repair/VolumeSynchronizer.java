@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Merges a peer's index of a volume into this node's: copies the blobs that are absent here, and
  * adopts the peer's tombstones, so that a replica which missed a deletion does not spread garbage.
- * A deleted blob is copied only while both nodes retain it for a download. A tombstone that may be
- * from a lost history is adopted only for a blob that neither this node nor another peer has.
+ * A deleted blob is copied only while both nodes retain it for a download. The tombstone of a blob
+ * that this node stores is left to {@link DisputedBlobs}.
  */
 final class VolumeSynchronizer {
   private static final int BATCHES_PER_PAGE = 1024;
@@ -34,19 +34,15 @@ final class VolumeSynchronizer {
   private final BlobIndex index;
   private final Leases leases;
   private final BlobCopier copier;
-  private final DanglingReferences danglingReferences;
+  private final DisputedBlobs disputedBlobs;
 
   VolumeSynchronizer(
-      Peers peers,
-      BlobIndex index,
-      Leases leases,
-      BlobCopier copier,
-      DanglingReferences danglingReferences) {
+      Peers peers, BlobIndex index, Leases leases, BlobCopier copier, DisputedBlobs disputedBlobs) {
     this.peers = peers;
     this.index = index;
     this.leases = leases;
     this.copier = copier;
-    this.danglingReferences = danglingReferences;
+    this.disputedBlobs = disputedBlobs;
   }
 
   /** Serves a peer's pass. After this, no write under an older membership is acknowledged here. */
@@ -65,18 +61,15 @@ final class VolumeSynchronizer {
               .formatted(volumeId, knownVersion, request.membershipVersion()));
     }
     List<BlobRef> retainedBlobs = new ArrayList<>();
-    int verifiedRestartHash = 0;
     if (peers.getMap().allowsWireVersion(WireVersions.VERSION_3)) {
-      verifiedRestartHash = danglingReferences.getVerifiedRestartHash(volumeId);
       batches.stream()
           .filter(batch -> batch.deletedSlots() != 0 && leases.isRetained(batch.key()))
           .forEach(batch -> retainedBlobs.addAll(index.listDeferredBlobs(batch.key())));
     }
-    return new BatchPage(batches, retainedBlobs, verifiedRestartHash);
+    return new BatchPage(batches, retainedBlobs);
   }
 
-  /** {@code isLastPass} says that this node has copied the blobs of all other peers. */
-  Outcome runPass(Pass pass, boolean isLastPass) throws InterruptedException {
+  Outcome runPass(Pass pass) throws InterruptedException {
     boolean complete = true;
     BatchKey start = new BatchKey(pass.volume().id(), pass.fromGeneration(), 0);
     try {
@@ -88,7 +81,7 @@ final class VolumeSynchronizer {
         if (batches.isEmpty()) {
           return complete ? Outcome.COMPLETE : Outcome.INCOMPLETE;
         }
-        complete &= mergeBatches(pass.peer(), page, isLastPass);
+        complete &= mergeBatches(pass.peer(), batches);
         copyRetainedBlobs(pass.peer(), page.retainedBlobs());
         start = batches.getLast().key().getSuccessor();
       }
@@ -109,29 +102,20 @@ final class VolumeSynchronizer {
         Map.of());
   }
 
-  private boolean mergeBatches(NodeRef peer, BatchPage page, boolean isLastPass)
+  private boolean mergeBatches(NodeRef peer, List<BatchSummary> batches)
       throws InterruptedException {
-    boolean areTombstonesVerified =
-        !peers.getMap().allowsWireVersion(WireVersions.VERSION_3)
-            || danglingReferences.isCurrentRestartHash(page.verifiedRestartHash());
     Map<BatchKey, Long> newTombstones = new HashMap<>();
     List<BlobRef> absentBlobs = new ArrayList<>();
-    for (BatchSummary remote : page.batches()) {
+    for (BatchSummary remote : batches) {
       BatchSummary local = index.readSummary(remote.key());
-      long deletedSlots = areTombstonesVerified || isLastPass ? remote.deletedSlots() : 0;
-      if (!areTombstonesVerified) {
-        for (BlobRef blob : local.listLiveBlobs()) {
-          deletedSlots &= ~(1L << blob.getSlot());
-        }
-      }
-      if ((deletedSlots & ~local.deletedSlots()) != 0) {
-        newTombstones.put(remote.key(), deletedSlots);
+      if ((remote.deletedSlots() & ~local.deletedSlots()) != 0) {
+        newTombstones.put(remote.key(), remote.deletedSlots());
       }
       remote.listLiveBlobs().stream()
           .filter(blob -> local.isAbsent(blob.getSlot()))
           .forEach(absentBlobs::add);
     }
-    index.deleteSlots(newTombstones, leases::isRetained);
+    index.deleteAbsentSlots(newTombstones).forEach(disputedBlobs::addSlots);
     return copier.copyBlobs(peer, absentBlobs, Map.of()).isComplete();
   }
 }

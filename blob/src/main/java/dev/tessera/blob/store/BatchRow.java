@@ -5,8 +5,9 @@ import dev.tessera.rpc.Codec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The index row of a batch. A slot only moves from absent to stored to deleted, so replicas merge
- * rows without ordering them. A deleted slot keeps its location while a download retains it.
+ * The index row of a batch. A slot moves from absent to stored to deleted, and back only if a
+ * metadata group has lost its deletion. A deleted slot keeps its location while a download retains
+ * it.
  */
 final class BatchRow {
   private static final Codec<Stored> CODEC = Codec.of(Stored.class);

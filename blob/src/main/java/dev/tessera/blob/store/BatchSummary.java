@@ -13,7 +13,11 @@ import java.util.List;
 public record BatchSummary(BatchKey key, long deletedSlots, int[] lengths) {
   /** Returns whether the slot has neither a blob nor a tombstone. */
   public boolean isAbsent(int slot) {
-    return (deletedSlots >>> slot & 1) == 0 && (slot >= lengths.length || lengths[slot] == 0);
+    return !isDeleted(slot) && (slot >= lengths.length || lengths[slot] == 0);
+  }
+
+  public boolean isDeleted(int slot) {
+    return (deletedSlots >>> slot & 1) != 0;
   }
 
   /** Returns the blobs that are stored and not deleted. */

@@ -313,12 +313,35 @@ public final class BlobIndex implements AutoCloseable {
         });
   }
 
+  /**
+   * Sets those of the given tombstones whose slots have no record, so it deletes no bytes. Returns
+   * the other slots that have no tombstone.
+   */
+  public Map<BatchKey, Long> deleteAbsentSlots(Map<BatchKey, Long> slotsByBatch) {
+    Map<BatchKey, Long> liveSlotsByBatch = new HashMap<>();
+    updateRows(
+        slotsByBatch.keySet(),
+        (update, key) -> {
+          BatchRow row = update.editRow(key);
+          long slots = slotsByBatch.getOrDefault(key, 0L) & ~row.getDeletedSlots();
+          row.setDeletedSlots(row.getDeletedSlots() | (slots & ~row.getStoredSlots()));
+          if ((slots & row.getStoredSlots()) != 0) {
+            liveSlotsByBatch.put(key, slots & row.getStoredSlots());
+          }
+        });
+    return liveSlotsByBatch;
+  }
+
   /** Like {@link #deleteSlots}, for single blobs. */
   public void deleteBlobs(List<BlobRef> blobs, Predicate<BatchKey> isRetained) {
+    deleteSlots(collectSlots(blobs), isRetained);
+  }
+
+  private static Map<BatchKey, Long> collectSlots(Collection<BlobRef> blobs) {
     Map<BatchKey, Long> slotsByBatch = new HashMap<>();
     blobs.forEach(blob ->
         slotsByBatch.merge(BatchKey.of(blob), 1L << blob.getSlot(), (slots, slot) -> slots | slot));
-    deleteSlots(slotsByBatch, isRetained);
+    return slotsByBatch;
   }
 
   /** Turns the deleted blobs that are no longer retained into garbage. */
@@ -348,15 +371,19 @@ public final class BlobIndex implements AutoCloseable {
 
   /**
    * Removes rows of {@code volume} without leaving tombstones, because other replicas keep their
-   * blobs. Does nothing once the volume has another membership than the one that removed this node.
+   * blobs. Only the records of {@code keptBlobs} stay. Does nothing once the volume has another
+   * membership than the one that removed this node.
    */
-  public void discardBatches(VolumeState volume, Collection<BatchKey> keys) {
+  public void discardBatches(
+      VolumeState volume, Collection<BatchKey> keys, Collection<BlobRef> keptBlobs) {
+    Map<BatchKey, Long> keptSlotsByBatch = collectSlots(keptBlobs);
     updateRows(
         keys,
         (update, key) -> {
           if (getVolume(key.volumeId()).membershipVersion() == volume.membershipVersion()) {
             BatchRow row = update.editRow(key);
-            update.clearLocations(key, row, row.getStoredSlots());
+            long keptSlots = keptSlotsByBatch.getOrDefault(key, 0L) & ~row.getDeletedSlots();
+            update.clearLocations(key, row, row.getStoredSlots() & ~keptSlots);
             row.setDeletedSlots(0);
           }
         });

@@ -52,14 +52,21 @@ public final class CorruptRecords {
    * intact, in their order, each with the location of its corrupt record or null.
    */
   public Map<BlobRef, @Nullable BlobLocation> findMissing(List<BlobRef> blobs) {
+    return findMissing(blobs, /* includesDeleted= */ false);
+  }
+
+  /** With {@code includesDeleted}, a blob that has a tombstone counts as missing too. */
+  public Map<BlobRef, @Nullable BlobLocation> findMissing(
+      List<BlobRef> blobs, boolean includesDeleted) {
     index.indexQueuedCommits();
     Map<BatchKey, BatchRow> rows = new HashMap<>();
     Map<BlobRef, @Nullable BlobLocation> missing = new LinkedHashMap<>();
     for (BlobRef blob : blobs) {
       BatchRow row = rows.computeIfAbsent(BatchKey.of(blob), index::readStoredRow);
       int slot = blob.getSlot();
-      if (isAbsent(row, blob)
-          || (!row.isDeleted(slot) && (row.getCorruptSlots() >>> slot & 1) != 0)) {
+      if (row.isDeleted(slot)
+          ? includesDeleted
+          : isAbsent(row, blob) || (row.getCorruptSlots() >>> slot & 1) != 0) {
         missing.put(blob, row.getLocation(slot));
       }
     }
@@ -121,15 +128,44 @@ public final class CorruptRecords {
           (update, key) -> {
             BatchRow row = update.editRow(key);
             if (isAbsent(row, blob)) {
-              BlobLocation location = new BlobLocation(BlobLocation.NO_SEGMENT, 0, blob.length());
-              update.setLocation(key, row, blob.getSlot(), location);
-              update.setCorruptSlots(
-                  key, row, row.getCorruptSlots() | 1L << blob.getSlot(), row.getLostSlots());
-              marked.add(new LocatedBlob(blob, location));
+              marked.add(addMissingRecord(update, row, blob));
             }
           });
     }
     countCorruptions(marked);
+  }
+
+  /**
+   * Removes the tombstones of the referenced {@code blobs}, and marks those as corrupt whose
+   * records have been reclaimed.
+   */
+  public void restoreDeleted(List<BlobRef> blobs) {
+    Map<BatchKey, List<BlobRef>> blobsByBatch =
+        blobs.stream().collect(Collectors.groupingBy(BatchKey::of));
+    List<LocatedBlob> marked = new ArrayList<>();
+    index.updateRows(
+        blobsByBatch.keySet(),
+        (update, key) -> {
+          BatchRow row = update.editRow(key);
+          for (BlobRef blob : blobsByBatch.getOrDefault(key, List.of())) {
+            if (row.isDeleted(blob.getSlot())) {
+              row.setDeletedSlots(row.getDeletedSlots() & ~(1L << blob.getSlot()));
+              if (isAbsent(row, blob)) {
+                marked.add(addMissingRecord(update, row, blob));
+              }
+            }
+          }
+        });
+    countCorruptions(marked);
+  }
+
+  private static LocatedBlob addMissingRecord(IndexUpdate update, BatchRow row, BlobRef blob) {
+    BatchKey key = BatchKey.of(blob);
+    BlobLocation location = new BlobLocation(BlobLocation.NO_SEGMENT, 0, blob.length());
+    update.setLocation(key, row, blob.getSlot(), location);
+    update.setCorruptSlots(
+        key, row, row.getCorruptSlots() | 1L << blob.getSlot(), row.getLostSlots());
+    return new LocatedBlob(blob, location);
   }
 
   /**

@@ -26,6 +26,7 @@ class BlobRepairTest extends BlobClusterFixture {
   @Test
   void returningReplicaGetsMissedWritesAndSpreadsNoGarbage() throws IOException {
     startCluster(3);
+    new FakeGroup(cluster, client);
     var deleted = client.writeMix(100);
     cluster.getNode(3).stop();
     client.deleteBlobs(deleted.keySet(), 1, 2);
@@ -220,6 +221,8 @@ class BlobRepairTest extends BlobClusterFixture {
     startCluster(3);
     var small = client.writeBlobs(10_000, 10_000);
     var large = client.writeBlobs(700_000);
+    FakeGroup group = new FakeGroup(cluster, client);
+    group.references.addAll(small.keySet());
     waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.isSynced(1)));
     cluster.nodes.forEach(FaultyNode::stop);
     FaultyNode first = cluster.getNode(1);

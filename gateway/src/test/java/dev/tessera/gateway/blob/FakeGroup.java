@@ -33,7 +33,7 @@ import java.util.function.Supplier;
 final class FakeGroup {
   private static final ObjectKey BOUNDARY = ObjectKey.of(1, "m");
 
-  private static final int RESTART_EPOCH = 1 + GroupRestart.SKIPPED_EPOCH_COUNT;
+  static final int RESTART_EPOCH = 1 + GroupRestart.SKIPPED_EPOCH_COUNT;
 
   private final BlobCluster cluster;
   private final BlobCluster.Client client;
@@ -134,6 +134,11 @@ final class FakeGroup {
   void publishRestart() {
     GroupRestart restart = new GroupRestart(RESTART_EPOCH, 1, nodes, List.of());
     cluster.setGroups(List.of(cluster.getMap().groups().getFirst().withRestart(restart)));
+  }
+
+  /** Opens the first epoch of an accepted disk, which the map does not show yet. */
+  void openAcceptanceEpoch() {
+    epoch = 1 + (1 << 16);
   }
 
   void openRestartEpoch() {

@@ -2,18 +2,33 @@ package dev.tessera.gateway.blob;
 
 import static dev.tessera.gateway.blob.BlobCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.blob.BlobRpc.DeleteBlobs;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
-import dev.tessera.rpc.ExpectedFailure;
+import dev.tessera.rpc.WireVersions;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A peer that returns with the tombstones of a lost history deletes no blob of another node. */
 class RevivedBlobTest extends BlobClusterFixture {
+  private FakeGroup group;
+
   @Test
   void returningPeerDeletesNoRevivedBlob() throws IOException {
     startCluster(3);
@@ -23,8 +38,7 @@ class RevivedBlobTest extends BlobClusterFixture {
     startPeerWithAbandonedTombstones();
 
     assertReadableAfterComparisons(revived);
-    // The peer has finished its scan by now.
-    waitUntil(() -> cluster.getNode(3).countLostBlobs() == revived.size());
+    awaitRestoration(revived, 3);
     assertReadableAfterComparisons(revived);
   }
 
@@ -46,7 +60,6 @@ class RevivedBlobTest extends BlobClusterFixture {
   }
 
   @Test
-  @ExpectedFailure("The blob layer learns of an acceptance only from the cluster map")
   void peerThatReturnsBeforeTheMapShowsTheAcceptanceDeletesNoRevivedBlob() throws IOException {
     startCluster(3);
     Map<BlobRef, byte[]> revived = stopPeerWithAbandonedTombstones();
@@ -58,7 +71,6 @@ class RevivedBlobTest extends BlobClusterFixture {
   }
 
   @Test
-  @ExpectedFailure("A node reports its referenced tombstones without asking the other replicas")
   void returningPeerReportsNoBlobAsLostThatOtherReplicasServe() throws IOException {
     startCluster(3);
     stopPeerWithAbandonedTombstones();
@@ -108,7 +120,7 @@ class RevivedBlobTest extends BlobClusterFixture {
   @Test
   void adoptsTombstonesOfAPeerThatHasCheckedThemAfterAnAcceptance() throws IOException {
     startCluster(3);
-    FakeGroup group = new FakeGroup(cluster, client);
+    group = new FakeGroup(cluster, client);
     Set<BlobRef> deleted = group.uploadMix(20).keySet();
     awaitComparisons();
     publishAcceptance();
@@ -126,9 +138,190 @@ class RevivedBlobTest extends BlobClusterFixture {
     waitUntil(() -> stale.getLiveBytes() == 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {WireVersions.VERSION_3 - 1, WireVersions.VERSION_3})
+  void keepsOnlyReferencedBlobsOfAPeersTombstonesWhateverTheMapShows(int wireVersion)
+      throws IOException {
+    startCluster(3);
+    cluster.setWireVersion(wireVersion);
+    Map<BlobRef, byte[]> revived = stopPeerWithAbandonedTombstones();
+    Set<BlobRef> deleted = Set.copyOf(List.copyOf(revived.keySet()).subList(0, 5));
+    group.references.removeAll(deleted);
+    revived.keySet().removeAll(deleted);
+
+    startPeerWithAbandonedTombstones();
+
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      client.awaitStatus(cluster.getNode(nodeId), deleted, ReadStatus.DELETED);
+      cluster.assertStoredOn(cluster.getNode(nodeId), revived);
+    }
+  }
+
+  /** The lagging replica of a group starts before the operator can restart the group from it. */
+  @Test
+  void keepsBlobsWhileTheirGroupIsUnavailableAndRestoresThemAfterItsRestart() throws IOException {
+    startCluster(3);
+    Map<BlobRef, byte[]> revived = stopPeerWithAbandonedTombstones();
+    group.caughtUp = false;
+    startPeerWithAbandonedTombstones();
+    assertReadableAfterComparisons(revived);
+
+    group.publishRestart();
+    group.openRestartEpoch();
+    group.caughtUp = true;
+
+    awaitRestoration(revived, 1, 2, 3);
+  }
+
+  @Test
+  void replicasWithTombstonesCopyTheLastCopiesOfAReturningPeer() throws IOException {
+    startCluster(3);
+    Map<BlobRef, byte[]> revived = stopPeerWithAbandonedTombstones();
+    // The other nodes look for no copy at a node that the map shows as down.
+    cluster.setLive(1, false);
+    client.deleteBlobs(revived.keySet(), 2);
+    cluster.getNode(3).start();
+    client.awaitStatus(cluster.getNode(2), revived.keySet(), ReadStatus.DELETED);
+    client.awaitStatus(cluster.getNode(3), revived.keySet(), ReadStatus.DELETED);
+    publishAcceptance();
+    waitUntil(() -> cluster.getNode(2).countLostBlobs() == revived.size());
+
+    cluster.setLive(1, true);
+
+    awaitRestoration(revived, 1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {WireVersions.VERSION_3 - 1, WireVersions.VERSION_3})
+  void removedReplicaHandsOverReferencedBlobsDespiteTombstones(int wireVersion) throws IOException {
+    startCluster(4);
+    cluster.setWireVersion(wireVersion);
+    group = new FakeGroup(cluster, client);
+    Map<BlobRef, byte[]> revived = group.uploadMix(20);
+    FaultyNode removed = cluster.getNode(1);
+    client.awaitStatus(removed, revived.keySet(), ReadStatus.FOUND);
+    removed.stop();
+    cluster.setVolume(1, 2, 3, 4);
+    client.deleteBlobs(revived.keySet(), 2, 3, 4);
+    for (FaultyNode node : cluster.nodes.subList(1, 4)) {
+      waitUntil(() -> node.isSynced(2));
+      awaitReclamation(node, revived);
+    }
+
+    removed.start();
+    if (wireVersion < WireVersions.VERSION_3) {
+      await()
+          .during(Duration.ofSeconds(3))
+          .atMost(Duration.ofSeconds(60))
+          .until(() -> removed.getLiveBytes() >= BlobCluster.sumLengths(revived.keySet()));
+      cluster.setWireVersion(WireVersions.VERSION_3);
+    }
+
+    waitUntil(() -> removed.getLiveBytes() == 0);
+    for (FaultyNode node : cluster.nodes.subList(1, 4)) {
+      cluster.assertStoredOn(node, revived);
+    }
+  }
+
+  @Test
+  void corruptLastCopyIsReportedAndKeptDespiteTombstones() throws IOException {
+    startCluster(3, BlobCluster.createSettings(200, BlobCluster.NEVER_MILLIS));
+    Map<BlobRef, byte[]> revived = stopPeerWithAbandonedTombstones();
+    FaultyNode holder = cluster.getNode(1);
+    Map<Path, byte[]> segments = new HashMap<>();
+    holder.stop();
+    for (Path segment : holder.listSegments()) {
+      segments.put(segment, Files.readAllBytes(segment));
+    }
+    BlobRepairTest.corruptSegments(holder);
+    client.deleteBlobs(revived.keySet(), 2);
+    cluster.getNode(3).start();
+    client.awaitStatus(cluster.getNode(2), revived.keySet(), ReadStatus.DELETED);
+    client.awaitStatus(cluster.getNode(3), revived.keySet(), ReadStatus.DELETED);
+
+    holder.start();
+    waitUntil(() ->
+        holder.getLiveBytes() == 0 || client.listLostBlobs(holder).containsAll(revived.keySet()));
+
+    assertThat(client.listLostBlobs(holder)).containsAll(revived.keySet());
+    for (var entry : segments.entrySet()) {
+      if (Files.exists(entry.getKey())) {
+        Files.write(entry.getKey(), entry.getValue(), StandardOpenOption.WRITE);
+      }
+    }
+    client.awaitStatus(holder, revived.keySet(), ReadStatus.FOUND);
+  }
+
+  @Test
+  void orphanRoundThatSpansAnAcceptanceSweepsNothing() throws IOException {
+    startCluster(3, BlobCluster.createSettings(BlobCluster.NEVER_MILLIS, 100));
+    group = new FakeGroup(cluster, client);
+    Map<BlobRef, byte[]> revived = group.uploadMix(20);
+    int generation = revived.keySet().stream().mapToInt(BlobRef::generation).max().orElseThrow();
+    waitUntil(() -> group.minGeneration.get() > generation);
+    // Both passes of one round miss the references, and the acceptance follows the second.
+    AtomicInteger pageCount = new AtomicInteger();
+    int previousFence = group.minGeneration.get();
+    group.staleReferenceSupplier =
+        () -> {
+          if (group.minGeneration.get() <= previousFence + 1 || pageCount.incrementAndGet() > 2) {
+            return revived.keySet();
+          }
+          if (pageCount.get() == 2) {
+            group.openAcceptanceEpoch();
+          }
+          return Set.of();
+        };
+    waitUntil(() -> group.minGeneration.get() > previousFence);
+    group.references.clear();
+
+    waitUntil(() -> pageCount.get() > 6);
+
+    for (FaultyNode node : cluster.nodes) {
+      assertThat(client.listStatuses(node, revived.keySet())).containsExactly(ReadStatus.FOUND);
+    }
+  }
+
+  @Test
+  void rejectsDeletionsOfAnEpochThatARestartHasReplaced() throws IOException {
+    startCluster(3);
+    group = new FakeGroup(cluster, client);
+    Map<BlobRef, byte[]> revived = group.uploadMix(20);
+    List<BlobRef> blobs = List.copyOf(revived.keySet());
+    FaultyNode node = cluster.getNode(1);
+    client.awaitStatus(node, revived.keySet(), ReadStatus.FOUND);
+    group.publishRestart();
+
+    assertThatThrownBy(
+            () -> client.callNode(node, BlobRpc.DELETE_BLOBS, new DeleteBlobs(blobs, 1, 1)))
+        .hasMessageContaining("A restart has replaced epoch=1");
+    cluster.assertStoredOn(node, revived);
+
+    client.callNode(node, BlobRpc.DELETE_BLOBS, new DeleteBlobs(blobs, 1, FakeGroup.RESTART_EPOCH));
+    awaitReclamation(node, revived);
+  }
+
+  /** Reads the large blobs, because a node that has not restarted may have cached the others. */
+  private void awaitReclamation(FaultyNode node, Map<BlobRef, byte[]> contents) {
+    Set<BlobRef> largeBlobs = new HashSet<>(contents.keySet());
+    largeBlobs.removeIf(BlobRef::isSmall);
+    client.awaitStatus(node, largeBlobs, ReadStatus.DELETED);
+  }
+
+  private void awaitRestoration(Map<BlobRef, byte[]> contents, int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      FaultyNode node = cluster.getNode(nodeId);
+      waitUntil(() -> node.getReport().volumes().getFirst().corruptCount() == 0);
+      client.awaitStatus(node, contents.keySet(), ReadStatus.FOUND);
+      cluster.assertStoredOn(node, contents);
+      waitUntil(() -> node.countLostBlobs() == 0);
+    }
+  }
+
   /** Returns the referenced blobs for which only node 3 has a tombstone. */
   private Map<BlobRef, byte[]> stopPeerWithAbandonedTombstones() throws IOException {
-    Map<BlobRef, byte[]> contents = new FakeGroup(cluster, client).uploadMix(20);
+    group = new FakeGroup(cluster, client);
+    Map<BlobRef, byte[]> contents = group.uploadMix(20);
     for (FaultyNode node : cluster.nodes.subList(0, 3)) {
       client.awaitStatus(node, contents.keySet(), ReadStatus.FOUND);
     }

@@ -11,6 +11,7 @@ import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +27,10 @@ final class GarbageDrain {
   private static final long GRACE_MILLIS = 10_000;
 
   private static final long DELETE_TIMEOUT_MILLIS = 3_000;
+
+  /** An older confirmation of leadership may predate a pause that spanned a recovery. */
+  private static final long MAX_CONFIRMATION_AGE_MILLIS = 5_000;
+
   private static final long PERIOD_MILLIS = 500;
 
   private final LeaderTerm term;
@@ -61,10 +66,35 @@ final class GarbageDrain {
   /** One row of the queue can have more blobs than a frame holds. */
   private CompletableFuture<Void> deleteSlices(List<BlobRef> blobs) {
     int count = Math.min(blobs.size(), GarbageQueue.MAX_PAGE_BLOB_COUNT);
-    CompletableFuture<Void> deleted = deleteBlobs(blobs.subList(0, count));
+    CompletableFuture<Void> deleted =
+        confirmLeadership().thenCompose(_ -> deleteBlobs(blobs.subList(0, count)));
     return count == blobs.size()
         ? deleted
         : deleted.thenCompose(_ -> deleteSlices(blobs.subList(count, blobs.size())));
+  }
+
+  /**
+   * A leader that was paused during a restart or an acceptance has the queue of an abandoned
+   * history, whose blobs may be referenced again.
+   */
+  private CompletableFuture<Void> confirmLeadership() {
+    long startMillis = term.getMillis();
+    return term.completeOnScheduler(term.getLog().awaitReadIndex())
+        .thenRun(() -> {
+          long ageMillis = term.getMillis() - startMillis;
+          if (term.isRestarting() || ageMillis > MAX_CONFIRMATION_AGE_MILLIS) {
+            throw new RpcException(
+                RpcException.Code.UNAVAILABLE,
+                "The garbage queue may be outdated: restarting=%b, confirmation ageMillis=%d"
+                    .formatted(term.isRestarting(), ageMillis));
+          }
+        });
+  }
+
+  private BlobRpc.DeleteBlobs createRequest(List<BlobRef> blobs) {
+    return term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3)
+        ? new BlobRpc.DeleteBlobs(blobs, term.getGroupId(), term.getState().record().epoch())
+        : new BlobRpc.DeleteBlobs(blobs);
   }
 
   /**
@@ -90,7 +120,7 @@ final class GarbageDrain {
             term.call(
                     node.address(),
                     BlobRpc.DELETE_BLOBS,
-                    new BlobRpc.DeleteBlobs(blobs),
+                    createRequest(blobs),
                     DELETE_TIMEOUT_MILLIS)
                 .thenRun(
                     () -> blobs.forEach(blob -> unacknowledgedVolumes.remove(blob.volumeId())))));

@@ -2,28 +2,35 @@ package dev.tessera.metadata.leader;
 
 import static dev.tessera.metadata.state.TestGroup.createKey;
 import static dev.tessera.metadata.state.TestGroup.createObject;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.ObjectRowCache;
 import dev.tessera.metadata.state.ReadLimits;
 import dev.tessera.metadata.state.TestGroup;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.raft.ReplicatedLog;
+import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.VirtualScheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.foreign.Arena;
+import java.lang.reflect.Proxy;
 import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,18 +43,55 @@ class GarbageDrainTest implements RpcClient {
   private final TestGroup group = new TestGroup();
   private long clockMillis;
   private long deletionMillis;
+  private CompletableFuture<Empty> readIndex = completedFuture(Empty.INSTANCE);
+  private GroupRestart restart;
 
   @ParameterizedTest
   @ValueSource(ints = {3, 256})
   void deletesABlobTenSecondsAfterItsObject(int groupCount) {
     new GarbageDrain(createTerm(groupCount)).start();
-    advanceClocks(1_000);
-    group.write(new Mutation.PutObject(createKey("key"), createObject("etag", 1), Condition.NONE));
-    group.write(new Mutation.DeleteObject(createKey("key"), Condition.NONE));
+    deleteObject();
 
     advanceClocks(30_000);
 
     assertThat(deletionMillis - 1_000).isBetween(10_000L, 10_500L);
+  }
+
+  @Test
+  void deletesNothingWithoutARecentConfirmationOfLeadership() {
+    readIndex = new CompletableFuture<>();
+    new GarbageDrain(createTerm(3)).start();
+    deleteObject();
+    advanceClocks(30_000);
+    assertThat(deletionMillis).isZero();
+
+    // The responses waited in the sockets of a paused process.
+    CompletableFuture<Empty> outdatedReadIndex = readIndex;
+    readIndex = new CompletableFuture<>();
+    outdatedReadIndex.complete(Empty.INSTANCE);
+    advanceClocks(1_000);
+    assertThat(deletionMillis).isZero();
+
+    readIndex.complete(Empty.INSTANCE);
+    advanceClocks(1_000);
+    assertThat(deletionMillis).isPositive();
+  }
+
+  @Test
+  void deletesNothingInAnEpochThatARestartReplaces() {
+    restart = new GroupRestart(GroupRestart.SKIPPED_EPOCH_COUNT, 1, REPLICAS, List.of());
+    new GarbageDrain(createTerm(3)).start();
+    deleteObject();
+
+    advanceClocks(30_000);
+
+    assertThat(deletionMillis).isZero();
+  }
+
+  private void deleteObject() {
+    advanceClocks(1_000);
+    group.write(new Mutation.PutObject(createKey("key"), createObject("etag", 1), Condition.NONE));
+    group.write(new Mutation.DeleteObject(createKey("key"), Condition.NONE));
   }
 
   /** Never responds, so the drain sends one deletion. */
@@ -69,7 +113,7 @@ class GarbageDrainTest implements RpcClient {
   private LeaderTerm createTerm(int groupCount) {
     List<GroupPlacement> groups =
         IntStream.rangeClosed(1, groupCount)
-            .mapToObj(id -> new GroupPlacement(id, REPLICAS, List.of(), REPLICAS, 0, null))
+            .mapToObj(id -> new GroupPlacement(id, REPLICAS, List.of(), REPLICAS, 0, restart))
             .toList();
     ClusterMap map =
         new ClusterMap(1, List.of(), groups, List.of(new Volume(1, 1, REPLICAS, true)));
@@ -85,6 +129,19 @@ class GarbageDrainTest implements RpcClient {
             () -> Instant.EPOCH,
             new SplittableRandom(1),
             new SimpleMeterRegistry());
-    return new LeaderTerm(1, 1, node, null, group.getMachine());
+    return new LeaderTerm(1, 1, node, createLog(), group.getMachine());
+  }
+
+  @SuppressWarnings("unchecked")
+  private ReplicatedLog<ApplyResult> createLog() {
+    return (ReplicatedLog<ApplyResult>)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ReplicatedLog.class},
+            (_, method, _) ->
+                switch (method.getName()) {
+                  case "awaitReadIndex" -> readIndex;
+                  default -> throw new UnsupportedOperationException(method.getName());
+                });
   }
 }

@@ -63,8 +63,17 @@ public final class BlobRpc {
 
   private BlobRpc() {}
 
-  /** Blobs that no object references. The other replicas learn of the deletion from this one. */
-  public record DeleteBlobs(List<BlobRef> blobs) {}
+  /**
+   * Blobs that no object references. The other replicas learn of the deletion from this one.
+   *
+   * @param epoch the sender's epoch of {@code groupId}, whose deletions a restart voids. Both are 0
+   *     before wire version 3
+   */
+  public record DeleteBlobs(List<BlobRef> blobs, int groupId, int epoch) {
+    public DeleteBlobs(List<BlobRef> blobs) {
+      this(blobs, 0, 0);
+    }
+  }
 
   /**
    * A batch of blobs.
