@@ -63,7 +63,7 @@ That was one run each. Two different disks were not run on real processes.
 
 ## What remains
 
-- A peer that keeps its ID brings the [blob tombstones of the lost run](abandoned-tombstones.md).
+- A peer that keeps its ID brings the blob tombstones of the lost run, which [delete no referenced blob](abandoned-tombstones.md).
 - If no running node knows the first acceptance, and the clock of the second is behind it, the second accepted disk still gives up its ID and sets its files aside. No node can do better: all files equal those of the
   opposite order with correct clocks, in which that disk is an old copy that must be rejected. `AcceptedGenerationsTest.ordersASecondAcceptanceWhoseClockIsBehindTheFirst` is the expected failure.
 - A witness or gateway that was only cut off must be stopped before the acceptance.
