@@ -35,6 +35,9 @@ public final class GroupDirectory {
   /** Without a response from any storage node for this long, another gateway should serve. */
   private static final long STORAGE_TIMEOUT_MILLIS = 5_000;
 
+  /** A move leaves a gap in the routes until the destination's next epoch has been polled. */
+  private static final long ROUTE_GAP_TIMEOUT_MILLIS = 5_000;
+
   /** With more nodes than this, each period polls the next few of them. */
   private static final int MIN_POLLS_PER_PERIOD = 4;
 
@@ -67,6 +70,8 @@ public final class GroupDirectory {
   private long zonesMapVersion = -1;
   private long lastResponseMillis;
   private volatile boolean reachesStorage;
+  private long lastCompleteTableMillis;
+  private volatile boolean hadRecentRoutes;
   private int nextPollIndex;
 
   /** Stands for every group in {@link #requestRefresh}. */
@@ -96,18 +101,24 @@ public final class GroupDirectory {
           if (scheduler.getMillis() - lastResponseMillis > STORAGE_TIMEOUT_MILLIS) {
             reachesStorage = false;
           }
+          if (table.isComplete()) {
+            hadRecentRoutes = true;
+            lastCompleteTableMillis = scheduler.getMillis();
+          } else if (scheduler.getMillis() - lastCompleteTableMillis > ROUTE_GAP_TIMEOUT_MILLIS) {
+            hadRecentRoutes = false;
+          }
 
           pollNextNodes();
         });
   }
 
   /**
-   * Returns whether a storage node responds, every key has a route, every group that owns a range a
-   * clock, and two zones have told the time.
+   * Returns whether a storage node responds, every key has or recently had a route, every group
+   * that owns a range a clock, and two zones have told the time.
    */
   public boolean isReady() {
     return reachesStorage
-        && table.isComplete()
+        && (hadRecentRoutes || table.isComplete())
         && wallClocks.hasSampledTwoZones()
         && clusterMap.get().groups().stream()
             .filter(group -> !table.getRecord(group.id()).ranges().isEmpty())

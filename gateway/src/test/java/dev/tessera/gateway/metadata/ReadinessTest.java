@@ -7,6 +7,7 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.ResumedVersions;
+import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class ReadinessTest extends MockGroup {
   private boolean isCutOff;
+  private EpochRecord record = RECORD;
 
   @Test
   void isNotReadyWithoutAResponseFromStorage() {
@@ -51,6 +53,21 @@ class ReadinessTest extends MockGroup {
     assertThat(twoZones.isReady()).isTrue();
   }
 
+  @Test
+  void staysReadyDuringAHandoffButNotDuringALongGap() {
+    GroupDirectory twoZones = startDirectoryWithGroups(1, 1);
+
+    record =
+        new EpochRecord(
+            2, false, 1, RECORD.leader(), List.of(), RECORD.witness(), RECORD.fenceSet());
+    scheduler.advanceClock(2_000);
+    assertThat(twoZones.getTable().isComplete()).isFalse();
+    assertThat(twoZones.isReady()).isTrue();
+
+    scheduler.advanceClock(4_000);
+    assertThat(twoZones.isReady()).isFalse();
+  }
+
   /** Group 1 reports that it owns every key. */
   @Test
   void routesNoKeyToAGroupThatAResumeHasLost() {
@@ -80,6 +97,11 @@ class ReadinessTest extends MockGroup {
     return isCutOff
         ? CompletableFuture.failedFuture(new RpcException(RpcException.Code.TIMEOUT, "No response"))
         : super.call(address, method, request, timeoutMillis);
+  }
+
+  @Override
+  EpochRecord getRecord() {
+    return record;
   }
 
   @Override
