@@ -273,5 +273,10 @@ public final class GroupLeader {
     public void onValidations(int count) {
       load.recordReads(count);
     }
+
+    @Override
+    public boolean isPausingWrites() {
+      return mover.isPausingWrites();
+    }
   }
 }

@@ -22,10 +22,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a range to another group while writes continue. It scans the range once, and then copies
- * again each key, version row and bucket row that was written after the scan passed it.
+ * again each key, version row and bucket row that was written after the scan passed it. A {@link
+ * WriteThrottle} bounds that work.
  */
 final class RangeCopy {
   private static final int MAX_CHUNK_KEY_COUNT = 2_048;
+
+  /** If the throttle times out with at most this backlog, the seal gets one attempt to copy it. */
+  private static final int MAX_FORCED_TAIL_COUNT = 2 * MAX_CHUNK_KEY_COUNT;
+
   private static final int MAX_DIRTY_KEY_COUNT = 1_000_000;
   private static final long MAX_DIRTY_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
@@ -37,6 +42,7 @@ final class RangeCopy {
       new DirtySet<>(ObjectKey::compareTo, key -> key.bytes().length);
   private final DirtySet<byte[]> dirtyVersionRows =
       new DirtySet<>(Arrays::compareUnsigned, row -> row.length);
+  private final WriteThrottle throttle;
   private int chunkIndex;
 
   /** Set when {@link #dirtyKeys} may be incomplete, which fails the copy. */
@@ -47,6 +53,12 @@ final class RangeCopy {
     this.destination = destination;
     this.id = new MoveState.MoveId(term.getGroupId(), move.number());
     this.move = move;
+    this.throttle = new WriteThrottle(term::getMillis);
+  }
+
+  /** Returns whether the leader must wait before it starts another batch. */
+  boolean isPausingWrites() {
+    return throttle.isPausingWrites();
   }
 
   /** Records a finished proposal. One that failed may still commit, at a time that is unknown. */
@@ -58,21 +70,28 @@ final class RangeCopy {
     if (trackingLost || result == null) {
       return;
     }
+    int previousRowCount = dirtyVersionRows.size();
     for (byte[] row : result.versionRows()) {
       if (RangeRows.containsVersionRow(move.range(), row)) {
         dirtyVersionRows.add(row);
       }
     }
+    int entryCount = dirtyVersionRows.size() - previousRowCount;
     for (WriteRequest request : requests) {
       for (Mutation mutation : request.mutations()) {
         if (move.range().contains(mutation.key())) {
+          int previousKeyCount = dirtyKeys.size();
           dirtyKeys.add(mutation.key());
+          if (dirtyKeys.size() > previousKeyCount) {
+            entryCount += throttle.countEntries(mutation.estimateBytes());
+          }
         }
       }
     }
+    throttle.recordWrites(entryCount);
   }
 
-  /** Completes when one more chunk can hold the keys that remain. */
+  /** Completes when few keys remain, and fails if the copy cannot catch up with the writes. */
   CompletableFuture<Empty> copyInBackground() {
     CompletableFuture<Empty> copied = new CompletableFuture<>();
     Futures.onComplete(
@@ -95,6 +114,10 @@ final class RangeCopy {
   }
 
   private void copyVersionPage(byte @Nullable [] afterRow, CompletableFuture<Empty> copied) {
+    if (throttle.hasTimedOut()) {
+      copied.completeExceptionally(createBacklogException());
+      return;
+    }
     // No object has been scanned yet.
     dirtyKeys.removeFrom(ObjectKey.MIN);
     // This page and the later ones have the rows after afterRow.
@@ -111,23 +134,32 @@ final class RangeCopy {
     Futures.onComplete(
         reader
             .readPage(new RangeRead.VersionScan(move.range(), afterRow))
-            .thenApply(RangeRows.Page::chunk)
-            .thenCompose(chunk ->
-                chunk.rows().isEmpty()
-                    ? completedFuture(chunk.rows())
-                    : sendChunk(chunk).thenApply(_ -> chunk.rows())),
-        rows -> {
-          if (rows.isEmpty()) {
+            .thenCompose(page ->
+                page.chunk().rows().isEmpty()
+                    ? completedFuture(page)
+                    : sendChunk(page.chunk()).thenApply(_ -> page)),
+        page -> {
+          recordScannedPage(page);
+          if (page.end().equals(move.range().end())) {
             copyNextChunk(move.range(), copied);
           } else {
-            copyVersionPage(rows.getLast().key(), copied);
+            copyVersionPage(page.chunk().rows().getLast().key(), copied);
           }
         },
         copied::completeExceptionally);
   }
 
   private void copyNextChunk(KeyRange unscanned, CompletableFuture<Empty> copied) {
-    if (!unscanned.isEmpty() && dirtyVersionRows.size() > MAX_CHUNK_KEY_COUNT) {
+    if (unscanned.isEmpty()) {
+      throttle.finishScan();
+    }
+    if (throttle.hasTimedOut()) {
+      if (unscanned.isEmpty() && countDirty() <= MAX_FORCED_TAIL_COUNT) {
+        copied.complete(Empty.INSTANCE);
+      } else {
+        copied.completeExceptionally(createBacklogException());
+      }
+    } else if (!unscanned.isEmpty() && dirtyVersionRows.size() > MAX_CHUNK_KEY_COUNT) {
       // Each write of an SDK adds a row, so a long scan would otherwise exceed the limit.
       Futures.onComplete(
           copyDirtyRows(dirtyVersionRows.removeFirst(MAX_CHUNK_KEY_COUNT)),
@@ -139,8 +171,11 @@ final class RangeCopy {
       Futures.onComplete(
           reader
               .readPage(new RangeRead.ObjectScan(unscanned))
-              .thenCompose(page -> sendPage(page).thenApply(_ -> page.end())),
-          pageEnd -> copyNextChunk(new KeyRange(pageEnd, unscanned.end()), copied),
+              .thenCompose(page -> sendPage(page).thenApply(_ -> page)),
+          page -> {
+            recordScannedPage(page);
+            copyNextChunk(new KeyRange(page.end(), unscanned.end()), copied);
+          },
           copied::completeExceptionally);
     } else if (countDirty() > getMaxTailCount()) {
       Futures.onComplete(
@@ -148,6 +183,20 @@ final class RangeCopy {
     } else {
       copied.complete(Empty.INSTANCE);
     }
+  }
+
+  private void recordScannedPage(RangeRows.Page page) {
+    throttle.recordCopy(
+        page.chunk().rows().stream()
+            .mapToInt(row -> throttle.countEntries(row.key().length + row.value().length))
+            .sum());
+  }
+
+  private RpcException createBacklogException() {
+    return new RpcException(
+        RpcException.Code.UNAVAILABLE,
+        "The copy has dirtyCount=%d after it has paused the writes for pauseMillis=%d"
+            .formatted(countDirty(), WriteThrottle.MAX_PAUSE_MILLIS));
   }
 
   /** A verified round takes about twice as long, so twice as many writes arrive during it. */
@@ -165,22 +214,30 @@ final class RangeCopy {
                 new RangeRead.VersionLookup(move.range(), rows)))
         .thenCompose(pages -> {
           RangeRows.Page page = pages.getFirst();
-          keys.subList(page.chunk().replacedKeys().size(), keys.size()).forEach(dirtyKeys::add);
-          return sendPage(page).thenCompose(_ -> sendDirtyRows(rows, pages.getLast().chunk()));
+          int keyCount = page.chunk().replacedKeys().size();
+          keys.subList(keyCount, keys.size()).forEach(dirtyKeys::add);
+          throttle.recordCopy(keyCount);
+          requeueUnreadRows(rows, pages.getLast().chunk());
+          // One commit for both, because the tail must fit the timeout of the seal on slow disks.
+          RangeRows.Chunk chunk = page.chunk().merge(pages.getLast().chunk());
+          return sendPage(new RangeRows.Page(page.end(), chunk, page.rest()));
         });
   }
 
   private CompletableFuture<Empty> copyDirtyRows(List<byte[]> rows) {
     return reader
         .readPage(new RangeRead.VersionLookup(move.range(), rows))
-        .thenCompose(page -> sendDirtyRows(rows, page.chunk()));
+        .thenCompose(page -> {
+          requeueUnreadRows(rows, page.chunk());
+          return sendChunk(page.chunk());
+        });
   }
 
   /** {@code chunk} has the first of {@code rows}, and the others stay dirty. */
-  private CompletableFuture<Empty> sendDirtyRows(List<byte[]> rows, RangeRows.Chunk chunk) {
-    rows.subList(chunk.rows().size() + chunk.removedRows().size(), rows.size())
-        .forEach(dirtyVersionRows::add);
-    return rows.isEmpty() ? completedFuture(Empty.INSTANCE) : sendChunk(chunk);
+  private void requeueUnreadRows(List<byte[]> rows, RangeRows.Chunk chunk) {
+    int rowCount = chunk.rows().size() + chunk.removedRows().size();
+    rows.subList(rowCount, rows.size()).forEach(dirtyVersionRows::add);
+    throttle.recordCopy(rowCount);
   }
 
   /** The rest of a page comes from later snapshots. A key that changes meanwhile stays dirty. */

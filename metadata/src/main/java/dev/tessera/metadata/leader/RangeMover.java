@@ -62,6 +62,11 @@ final class RangeMover {
     }
   }
 
+  /** See {@link RangeCopy#isPausingWrites}. */
+  boolean isPausingWrites() {
+    return copy != null && copy.isPausingWrites();
+  }
+
   /** Finishes the move that an earlier leader, or a start with an unknown outcome, has left. */
   CompletableFuture<?> resumeMove() {
     Outgoing move = term.getState().moves().outgoing();

@@ -53,6 +53,9 @@ final class WritePipeline {
     void onBatchFinished(List<WriteRequest> requests, @Nullable ApplyResult result);
 
     void onValidations(int count);
+
+    /** Returns whether the next batch must wait. Each heartbeat asks again. */
+    boolean isPausingWrites();
   }
 
   private final LeaderTerm term;
@@ -100,7 +103,11 @@ final class WritePipeline {
 
   private boolean canStartBatch() {
     int limit = queue.hasFullBatch() ? MAX_FULL_BATCHES_IN_FLIGHT : MAX_BATCHES_IN_FLIGHT;
-    return !stopped && !advancing && batchesInFlight < limit && !queue.isEmpty();
+    return !stopped
+        && !advancing
+        && batchesInFlight < limit
+        && !queue.isEmpty()
+        && !listener.isPausingWrites();
   }
 
   private void startBatch() {

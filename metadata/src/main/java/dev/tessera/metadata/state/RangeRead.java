@@ -39,8 +39,7 @@ public sealed interface RangeRead {
   record VersionScan(KeyRange range, byte @Nullable [] afterRow) implements RangeRead {
     @Override
     public RangeRows.Page readPage(KeyValueView view) {
-      return new RangeRows.Page(
-          range.end(), RangeRows.readVersionPage(view, range, afterRow), null);
+      return RangeRows.readVersionPage(view, range, afterRow);
     }
   }
 

@@ -16,6 +16,7 @@ import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,14 @@ public final class RangeRows {
   public record Chunk(List<ObjectKey> replacedKeys, List<Row> rows, List<byte[]> removedRows) {
     public Chunk(List<ObjectKey> replacedKeys, List<Row> rows) {
       this(replacedKeys, rows, List.of());
+    }
+
+    /** Returns a chunk with the effects of both, which must come from one snapshot. */
+    public Chunk merge(Chunk other) {
+      return new Chunk(
+          Stream.concat(replacedKeys.stream(), other.replacedKeys.stream()).toList(),
+          Stream.concat(rows.stream(), other.rows.stream()).toList(),
+          Stream.concat(removedRows.stream(), other.removedRows.stream()).toList());
     }
 
     /** Returns chunks that each fit a log entry, and in sequence have the effect of this one. */
@@ -91,9 +100,9 @@ public final class RangeRows {
 
   /**
    * Returns the next bucket rows, call rows and version rows of {@code range} after {@code
-   * afterRow}, or none at its end.
+   * afterRow}. The page's {@code end} is that of {@code range} if no row follows, else its start.
    */
-  public static Chunk readVersionPage(
+  public static Page readVersionPage(
       KeyValueView view, KeyRange range, byte @Nullable [] afterRow) {
     RowCollector page = new RowCollector(view, MAX_PAGE_BYTES);
     if (afterRow == null || afterRow[0] == RowKeys.BUCKET_FENCES) {
@@ -103,7 +112,10 @@ public final class RangeRows {
       page.addRows(RowKeys.getCallRows(range).startAfter(afterRow));
     }
     page.addRows(RowKeys.getVersionRows(range).startAfter(afterRow));
-    return new Chunk(List.of(), exportRows(view, page.getRows()));
+    return new Page(
+        page.isFull() ? range.start() : range.end(),
+        new Chunk(List.of(), exportRows(view, page.getRows())),
+        null);
   }
 
   /** Returns the current state of as many of the first {@code rowKeys} as fit a chunk. */

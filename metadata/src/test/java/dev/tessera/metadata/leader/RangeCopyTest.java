@@ -18,7 +18,6 @@ import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.rpc.Empty;
-import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcMethod;
@@ -38,6 +37,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -76,7 +76,6 @@ class RangeCopyTest implements RpcClient {
   }
 
   @Test
-  @ExpectedFailure("A copy does not slow down the writes of its range")
   void finishesWhileEachRoundHasMoreWritesThanAChunk() {
     HotKeyLoad load = new HotKeyLoad();
     RangeCopy loadedCopy = createCopy(load);
@@ -88,7 +87,6 @@ class RangeCopyTest implements RpcClient {
   }
 
   @Test
-  @ExpectedFailure("A copy has no limit on its rounds, and a group runs one move at a time")
   void moveThatCannotFinishDoesNotBlockOtherMoves() {
     HotKeyLoad load = new HotKeyLoad();
     RangeMover mover = new RangeMover(createTerm(load), null);
@@ -98,6 +96,111 @@ class RangeCopyTest implements RpcClient {
         mover.moveRange(KeyRange.ofBucket(TestGroup.BUCKET_ID + 1), DESTINATION_ID);
 
     assertThat(nextMove).isNotCompletedExceptionally();
+  }
+
+  @Test
+  void throttlesWritesThatOutrunTheCopy() {
+    DelayedDestination destination = new DelayedDestination();
+
+    CompletableFuture<Empty> copied =
+        destination.runCopy(round -> {
+          if (!destination.copy.isPausingWrites()) {
+            destination.trackDeletions(round + "/", 5_000);
+          }
+        });
+
+    assertThat(copied).isCompleted();
+  }
+
+  @Test
+  void failsAndResumesTheWritesIfTheirPauseDoesNotSuffice() {
+    DelayedDestination destination = new DelayedDestination();
+
+    CompletableFuture<Empty> copied =
+        destination.runCopy(_ -> destination.trackDeletions("hot/", 30_000));
+
+    assertThat(copied).isCompletedExceptionally();
+    assertThat(destination.copy.isPausingWrites()).isFalse();
+  }
+
+  @Test
+  void doesNotThrottleWritesThatTheCopyOutruns() {
+    DelayedDestination destination = new DelayedDestination();
+
+    CompletableFuture<Empty> copied =
+        destination.runCopy(round -> {
+          destination.trackDeletions(round + "/", round == 1 ? 100_000 : 1_000);
+          assertThat(destination.copy.isPausingWrites()).isFalse();
+        });
+
+    assertThat(copied).isCompleted();
+  }
+
+  @Test
+  void endsTheScanOfCallsWhileEachRoundAppendsOne() {
+    DelayedDestination destination = new DelayedDestination();
+
+    CompletableFuture<Empty> copied =
+        destination.runCopy(round ->
+            destination.copy.trackWrites(List.of(), writeCalls("log/" + (1_000 + round), 1)));
+
+    assertThat(copied).isCompleted();
+  }
+
+  @Test
+  void sendsTheKeysAndRowsOfTheTailInOneChunk() {
+    DelayedDestination destination = new DelayedDestination();
+    assertThat(destination.runCopy(_ -> {})).isCompleted();
+    destination.trackDeletions("key", 1);
+    destination.copy.trackWrites(List.of(), writeCalls("key", 1));
+
+    CompletableFuture<Empty> copied = destination.copy.copyTail();
+    destination.runRounds(copied, round -> assertThat(round).isZero());
+
+    assertThat(copied).isCompleted();
+  }
+
+  /** A destination that answers each call after 100 ms. */
+  private final class DelayedDestination implements RpcClient {
+    final RangeCopy copy = createCopy(this);
+
+    @Override
+    @SuppressWarnings("unchecked") // The copy calls only the import method.
+    public <Q, R> CompletableFuture<R> call(
+        String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+      CompletableFuture<R> response = new CompletableFuture<>();
+      scheduler.schedule(100, () -> response.complete((R) Empty.INSTANCE));
+      return response;
+    }
+
+    CompletableFuture<Empty> runCopy(IntConsumer load) {
+      CompletableFuture<Empty> copied = copy.copyInBackground();
+      runRounds(copied, load);
+      return copied;
+    }
+
+    /** Runs {@code load} once during each call, for at most {@code MAX_ROUND_COUNT} calls. */
+    void runRounds(CompletableFuture<?> operation, IntConsumer load) {
+      scheduler.advanceClock(1);
+      for (int round = 0; round < MAX_ROUND_COUNT && !operation.isDone(); round++) {
+        load.accept(round);
+        scheduler.advanceClock(100);
+      }
+    }
+
+    void trackDeletions(String prefix, int keyCount) {
+      copy.trackWrites(
+          List.of(
+              new WriteRequest(1, new WriteRequest.Id(1, 1), 0, createDeletions(prefix, keyCount))),
+          group.apply(new GroupCommand.Tick(0, 0)));
+    }
+  }
+
+  private static List<Mutation> createDeletions(String prefix, int keyCount) {
+    return IntStream.range(0, keyCount)
+        .<Mutation>mapToObj(
+            index -> new Mutation.DeleteObject(TestGroup.createKey(prefix + index), Condition.NONE))
+        .toList();
   }
 
   /** A destination that answers each call after one write to each hot key of the source. */
@@ -116,11 +219,7 @@ class RangeCopyTest implements RpcClient {
     /** Returns when {@code operation} is done, or after {@code MAX_ROUND_COUNT} rounds. */
     void runRounds(
         CompletableFuture<?> operation, BiConsumer<List<WriteRequest>, ApplyResult> writeTracker) {
-      List<Mutation> mutations =
-          IntStream.range(0, HOT_KEY_COUNT)
-              .<Mutation>mapToObj(index ->
-                  new Mutation.DeleteObject(TestGroup.createKey("k" + index), Condition.NONE))
-              .toList();
+      List<Mutation> mutations = createDeletions("k", HOT_KEY_COUNT);
       WriteRequest request = new WriteRequest(1, new WriteRequest.Id(1, 1), 0, mutations);
       ApplyResult result = group.writeCalls(mutations, List.of());
       scheduler.advanceClock(1);
@@ -149,9 +248,13 @@ class RangeCopyTest implements RpcClient {
   }
 
   private ApplyResult writeCalls(String prefix) {
+    return writeCalls(prefix, CALLS_PER_CHUNK);
+  }
+
+  private ApplyResult writeCalls(String prefix, int callCount) {
     List<Mutation> mutations = new ArrayList<>();
     List<WriteRequest.Origin> origins = new ArrayList<>();
-    for (int index = 0; index < CALLS_PER_CHUNK; index++) {
+    for (int index = 0; index < callCount; index++) {
       long hash = nextCallHash++;
       mutations.add(new Mutation.DeleteObject(TestGroup.createKey(prefix + index), Condition.NONE));
       origins.add(

@@ -218,7 +218,7 @@ class CallHistoryTest {
     destination.apply(new GroupCommand.BeginImport(id, KeyRange.ALL));
     destination.apply(
         new GroupCommand.ImportChunk(
-            id, 0, RangeRows.readVersionPage(group.store, KeyRange.ALL, null)));
+            id, 0, RangeRows.readVersionPage(group.store, KeyRange.ALL, null).chunk()));
     destination.changeEpoch(new RangeChange.Adopt(id, 0, List.of()));
 
     expireCalls(destination, clockOffsetMillis + Invocation.RETENTION_MILLIS);

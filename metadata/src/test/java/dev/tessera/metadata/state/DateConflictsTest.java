@@ -137,7 +137,8 @@ class DateConflictsTest {
     destination.apply(
         new GroupCommand.ImportChunk(id, 0, RangeRows.readPage(group.store, range).chunk()));
     destination.apply(
-        new GroupCommand.ImportChunk(id, 1, RangeRows.readVersionPage(group.store, range, null)));
+        new GroupCommand.ImportChunk(
+            id, 1, RangeRows.readVersionPage(group.store, range, null).chunk()));
     destination.changeEpoch(
         new RangeChange.Adopt(
             id,

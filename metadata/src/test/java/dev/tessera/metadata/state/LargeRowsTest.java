@@ -136,10 +136,10 @@ class LargeRowsTest {
     assertThat(RangeRows.containsVersionRow(KeyRange.ALL, row)).isTrue();
     assertThat(RangeRows.containsVersionRow(KeyRange.ofBucket(TestGroup.BUCKET_ID + 1), row))
         .isFalse();
-    assertThat(RangeRows.readVersionPage(group.store, KeyRange.ALL, null).rows())
+    assertThat(RangeRows.readVersionPage(group.store, KeyRange.ALL, null).chunk().rows())
         .map(RangeRows.Row::key)
         .containsExactly(row);
-    assertThat(RangeRows.readVersionPage(group.store, KeyRange.ALL, row).rows()).isEmpty();
+    assertThat(RangeRows.readVersionPage(group.store, KeyRange.ALL, row).chunk().rows()).isEmpty();
   }
 
   @Test

@@ -126,7 +126,7 @@ final class RandomCommands {
 
   private static List<RangeRows.Chunk> readChunks(KeyValueView view, KeyRange range) {
     return List.of(
-        RangeRows.readVersionPage(view, range, null),
+        RangeRows.readVersionPage(view, range, null).chunk(),
         RangeRows.readPage(view, range).chunk(),
         RangeRows.readKeys(view, range, List.of(range.start())).chunk());
   }
