@@ -44,6 +44,15 @@ public interface ReplicatedLog<R> {
   }
 
   /**
+   * On the leader: returns whether every majority of the running voters includes one without free
+   * blocks. Further entries would stop that replica, and with it the reads, so the caller should
+   * propose only what reads need.
+   */
+  default boolean isDiskExhausted() {
+    return false;
+  }
+
+  /**
    * Returns whether this replica has installed a snapshot since a comparison last found all
    * replicas equal. Its rows then are no evidence for those of the snapshot's source.
    */

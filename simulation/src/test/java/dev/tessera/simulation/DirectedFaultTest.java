@@ -14,10 +14,13 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.object.UploadRecord;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.Scheduler;
@@ -25,8 +28,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -302,6 +307,120 @@ class DirectedFaultTest {
     simulator.runFor(TIMEOUT_MILLIS);
 
     assertThat(changes).filteredOn(RangeChange.Invalidate.class::isInstance).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void servesReadsAndCommitsOnlyEpochChangesWhileTheDisksAreExhausted(long seed) {
+    startCluster(seed);
+    ObjectKey key = KeySpace.KEYS.getFirst();
+    SimulatedGroup owner = cluster.getGroup(cluster.findOwnerId(key));
+    owner.setDiskExhausted(true);
+    simulator.runFor(1_000);
+    List<GroupCommand> commands = new ArrayList<>();
+    owner.addObserver((_, command, _, _) -> commands.add(command));
+
+    CompletableFuture<?> deletion = deleteObject(key);
+    simulator.runFor(40_000);
+    CompletableFuture<?> read =
+        cluster
+            .getGateways()
+            .getFirst()
+            .sendRequest(client -> client.getObject(key, Requester.ALWAYS_WAITING));
+    runUntil(read::isDone);
+
+    assertThat(read).isCompleted();
+    assertThat(deletion).isCompletedExceptionally();
+    // Reads need the epoch changes after a change of the leader or witness.
+    assertThat(commands)
+        .allMatch(command ->
+            command instanceof GroupCommand.Seal || command instanceof GroupCommand.Open);
+
+    owner.setDiskExhausted(false);
+    CompletableFuture<?> laterDeletion = deleteObject(key);
+    runUntil(laterDeletion::isDone);
+    assertThat(laterDeletion).isCompleted();
+  }
+
+  @Test
+  @ExpectedFailure(
+      "A deletion needs a log entry, and a disk without free blocks has no room for it")
+  void deletesWhileTheDisksAreExhausted() {
+    startCluster(0);
+    ObjectKey key = KeySpace.KEYS.getFirst();
+    cluster.getGroup(cluster.findOwnerId(key)).setDiskExhausted(true);
+
+    CompletableFuture<?> deletion = deleteObject(key);
+    simulator.runFor(TIMEOUT_MILLIS);
+
+    assertThat(deletion).isCompleted();
+  }
+
+  @Test
+  void movesARangeWhoseWritesAreFasterThanItsCopy() {
+    startCluster(0);
+    ObjectKey key = KeySpace.KEYS.getFirst();
+    group = cluster.getGroup(cluster.findOwnerId(key));
+    SimulatedGroup destination = cluster.getGroup(group.getId() == 1 ? 2 : 1);
+    KeyRange range =
+        new KeyRange(
+            ObjectKey.of(key.getBucketId(), "hot/"), ObjectKey.of(key.getBucketId(), "hot0"));
+    for (int clientId = 1; clientId <= 8; clientId++) {
+      repeatDeletions(key.getBucketId(), new WriteRequest.Id(clientId, 0));
+    }
+
+    moveRange(range, destination);
+  }
+
+  @Test
+  @ExpectedFailure("The tail of a move needs two commits within the 500 ms of its seal")
+  void movesARangeWhileEachCommitIsSlow() {
+    startCluster(0);
+    SimulatedGroup destination = cluster.getGroup(2);
+    for (SimulatedGroup slow : List.of(group, destination)) {
+      slow.addObserver((_, command, _, _) -> {
+        if (command instanceof GroupCommand.ReadRange
+            || command instanceof GroupCommand.ImportChunk) {
+          slow.getLeader().stallApplication(300);
+        }
+      });
+    }
+    KeyRange range = group.getRecord().ranges().getFirst().range();
+
+    requestMove(range, destination);
+    simulator.runFor(TIMEOUT_MILLIS);
+
+    assertThat(destination.getRecord().ownsRange(range)).isTrue();
+  }
+
+  /** Deletes the same 1,000 keys in a closed loop, for as long as {@link #group} owns them. */
+  private void repeatDeletions(long bucketId, WriteRequest.Id id) {
+    List<Mutation> mutations =
+        IntStream.range(0, 1_000)
+            .mapToObj(index -> ObjectKey.of(bucketId, "hot/" + id.clientId() + "/" + index))
+            .<Mutation>map(key -> new Mutation.DeleteObject(key, Condition.NONE))
+            .toList();
+    long deadlineMillis = group.getState().clockMillis() + WriteRequest.LIFETIME_MILLIS;
+    WriteRequest request = new WriteRequest(group.getId(), id, deadlineMillis, mutations);
+    callNode(
+            group.getLeader().getNode(),
+            MetadataRpc.WRITE,
+            new MetadataRpc.WriteCall(request, false))
+        .thenRun(() -> {
+          if (group.getRecord().overlaps(KeyRange.ofKey(mutations.getFirst().key()))) {
+            repeatDeletions(bucketId, new WriteRequest.Id(id.clientId(), id.sequence() + 1));
+          }
+        });
+  }
+
+  private CompletableFuture<?> deleteObject(ObjectKey key) {
+    return cluster
+        .getGateways()
+        .getFirst()
+        .sendRequest(client ->
+            client.writeMutation(
+                new Mutation.DeleteObject(key, Condition.NONE),
+                new WriteSource(client.createDeadline(), ClientConnection.ALWAYS_OPEN, null)));
   }
 
   private static CompletableFuture<Empty> awaitPeers(SimulatedReplica replica) {

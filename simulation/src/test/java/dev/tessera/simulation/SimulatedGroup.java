@@ -62,6 +62,7 @@ final class SimulatedGroup {
   private long term;
   private long electionMillis;
   private boolean diskFull;
+  private boolean diskExhausted;
   private int slowCommitCount;
   private long nextCommitMillis;
 
@@ -126,6 +127,14 @@ final class SimulatedGroup {
 
   void setDiskFull(boolean full) {
     diskFull = full;
+  }
+
+  boolean isDiskExhausted() {
+    return diskExhausted;
+  }
+
+  void setDiskExhausted(boolean exhausted) {
+    diskExhausted = exhausted;
   }
 
   /** Delays each of the next {@code entryCount} commits. */

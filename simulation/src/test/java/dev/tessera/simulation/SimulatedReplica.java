@@ -223,6 +223,11 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   }
 
   @Override
+  public boolean isDiskExhausted() {
+    return group.isDiskExhausted();
+  }
+
+  @Override
   public CompletableFuture<Empty> addLearner(NodeRef added) {
     return (group.isReachable(added) && !hasUnverifiedDisk(added))
         ? changeVoters(UnaryOperator.identity())

@@ -1,6 +1,7 @@
 package dev.tessera.disk.log;
 
 import dev.tessera.disk.DurableFiles;
+import dev.tessera.disk.ResourceExhaustion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -13,6 +14,9 @@ import java.util.List;
  */
 final class SegmentWriter implements AutoCloseable {
   private static final int EXTENSION_BYTES = 1 << 20;
+
+  /** Holds the entries that arrive until the leader has noticed that the disk has no free block. */
+  static final int MIN_HEADROOM_BYTES = EXTENSION_BYTES / 2;
 
   private final Segment segment;
   private final FileChannel channel;
@@ -41,13 +45,30 @@ final class SegmentWriter implements AutoCloseable {
     }
     try {
       DurableFiles.writeFully(channel, batch.clear(), offset);
+      fileBytes = Math.max(fileBytes, (long) offset + batch.capacity());
+      keepHeadroom((long) offset + batchBytes);
       channel.force(false);
     } catch (IOException failure) {
       discardFailedWrite(offset, failure);
       throw failure;
     }
-    fileBytes = Math.max(fileBytes, (long) offset + batch.capacity());
     payloads.forEach(payload -> segment.addRecord(payload.length));
+  }
+
+  /** Extends the file before the records reach its end, unless the disk lacks the space. */
+  private void keepHeadroom(long endOffset) throws IOException {
+    if (fileBytes - endOffset >= MIN_HEADROOM_BYTES) {
+      return;
+    }
+    int zeroBytes = (int) (endOffset + EXTENSION_BYTES - fileBytes);
+    try {
+      DurableFiles.writeFully(channel, ByteBuffer.allocate(zeroBytes), fileBytes);
+      fileBytes += zeroBytes;
+    } catch (IOException failure) {
+      if (!ResourceExhaustion.isCauseOf(failure)) {
+        throw failure;
+      }
+    }
   }
 
   /** After a failed fsync, Linux keeps the pages as clean: recovery must not find them there. */

@@ -39,6 +39,19 @@ class SegmentLogTest {
   }
 
   @Test
+  void keepsAllocatedBlocksBeyondItsLastRecord() throws IOException {
+    log.close();
+    log = SegmentLog.open(directory, 16 << 20, _ -> {});
+
+    for (int count = 0; count < 30; count++) {
+      log.append(List.of(new byte[100_000]));
+
+      assertThat(log.countFileBytes() - log.countBytesAfter(0))
+          .isGreaterThanOrEqualTo(SegmentWriter.MIN_HEADROOM_BYTES);
+    }
+  }
+
+  @Test
   void matchesAModelUnderRandomOperations() throws IOException {
     Random random = new Random(1);
     TreeMap<Long, byte[]> model = new TreeMap<>();

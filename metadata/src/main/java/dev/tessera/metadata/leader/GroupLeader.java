@@ -82,7 +82,10 @@ public final class GroupLeader {
         FIRST_EXPIRY_DELAY_MILLIS,
         CallExpiry.PERIOD_MILLIS,
         "The call expiry",
-        new CallExpiry(term)::expireCalls);
+        () ->
+            term.getLog().isDiskExhausted()
+                ? completedFuture(Empty.INSTANCE)
+                : new CallExpiry(term).expireCalls());
     term.repeatTask(LOAD_WINDOW_MILLIS, "The move planning", balancer::planMoves);
     term.repeatTask(
         LOAD_WINDOW_MILLIS,
@@ -125,6 +128,9 @@ public final class GroupLeader {
   }
 
   public CompletableFuture<WriteResult> enqueueWrite(WriteRequest request, boolean deferrable) {
+    if (term.getLog().isDiskExhausted()) {
+      return failedFuture(createExhaustedException());
+    }
     CompletableFuture<WriteResult> result = queue.addRequest(request, deferrable);
     if (pipeline != null) {
       pipeline.requestBatch();
@@ -152,6 +158,9 @@ public final class GroupLeader {
           new RpcException(
               RpcException.Code.UNAVAILABLE, "groupId=" + term.getGroupId() + " is restarting"));
     }
+    if (term.getLog().isDiskExhausted()) {
+      return failedFuture(createExhaustedException());
+    }
     if (command instanceof GroupCommand.ImportChunk && term.getLog().isDiskFull()) {
       return failedFuture(
           new RpcException(
@@ -161,11 +170,15 @@ public final class GroupLeader {
   }
 
   public CompletableFuture<Empty> moveRange(KeyRange range, int destinationGroupId) {
-    return failAtStop(mover.moveRange(range, destinationGroupId));
+    return term.getLog().isDiskExhausted()
+        ? failedFuture(createExhaustedException())
+        : failAtStop(mover.moveRange(range, destinationGroupId));
   }
 
   public CompletableFuture<MoveRpc.BalanceResponse> runPlannedMove(PlannedMove move) {
-    return failAtStop(balancer.runMove(move));
+    return term.getLog().isDiskExhausted()
+        ? failedFuture(createExhaustedException())
+        : failAtStop(balancer.runMove(move));
   }
 
   public CompletableFuture<Empty> prepareAdoption(MoveState.MoveId id) {
@@ -208,7 +221,18 @@ public final class GroupLeader {
                 Stream.concat(statuses.stream().limit(appliedCount), later.stream()).toList());
   }
 
+  /** An earlier copy of a request may have applied, so this must not be a definite rejection. */
+  private RpcException createExhaustedException() {
+    return new RpcException(
+        RpcException.Code.UNAVAILABLE,
+        "No majority of groupId=" + term.getGroupId() + " has a free disk block");
+  }
+
   private CompletableFuture<?> stampClock() {
+    if (term.getLog().isDiskExhausted()) {
+      // The group's clock then pauses, as it does without a leader.
+      return completedFuture(Empty.INSTANCE);
+    }
     long clockMillis = term.readGroupClock();
     boolean allowsVersion3 =
         term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);

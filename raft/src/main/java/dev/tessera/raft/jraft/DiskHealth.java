@@ -32,8 +32,20 @@ final class DiskHealth {
   /** More than compactions write between two snapshots on a full disk. */
   private static final long MAX_COMPACTION_BYTES = 8L << 30;
 
-  /** What a replica tells its peers. */
-  record Condition(boolean slow, boolean full) {}
+  /** Below this, a disk is exhausted: a snapshot or the next extension of a log would fail. */
+  private static final long MIN_WRITABLE_BYTES = 4 << 20;
+
+  /** ext4 reports up to this many bytes as unallocated that not even root can use. */
+  private static final long MAX_INTERNAL_RESERVE_BYTES = 16 << 20;
+
+  private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
+
+  /** What a replica tells its peers. {@code exhausted} needs wire format version 3. */
+  record Condition(boolean slow, boolean full, boolean exhausted) {
+    Condition(boolean slow, boolean full) {
+      this(slow, full, false);
+    }
+  }
 
   private final WriteStalls stalls = new WriteStalls();
   private final Timer writeTimer;
@@ -44,6 +56,8 @@ final class DiskHealth {
   private volatile long suspectedUntilNanos = System.nanoTime();
   private volatile long sampledFreeBytes;
   private volatile boolean full;
+  private volatile boolean exhausted;
+  private volatile boolean reportsExhaustion;
 
   DiskHealth(Path directory, long minFreeBytes, MeterRegistry meters) throws IOException {
     writeTimer = meters.timer("tessera.raft.log.sync");
@@ -87,6 +101,16 @@ final class DiskHealth {
   void sampleFreeSpace() throws IOException {
     sampledFreeBytes = fileSystem.getUsableSpace();
     full = isFull(sampledFreeBytes);
+    // A file system can reserve blocks for root, which do not count as usable.
+    exhausted =
+        sampledFreeBytes < MIN_WRITABLE_BYTES
+            && (!IS_ROOT
+                || fileSystem.getUnallocatedSpace()
+                    < MIN_WRITABLE_BYTES + MAX_INTERNAL_RESERVE_BYTES);
+  }
+
+  void setReportsExhaustion(boolean reportsExhaustion) {
+    this.reportsExhaustion = reportsExhaustion;
   }
 
   boolean isFull(long freeBytes) {
@@ -120,6 +144,7 @@ final class DiskHealth {
   }
 
   Condition getCondition() {
-    return new Condition(suspectedUntilNanos - System.nanoTime() > 0, full);
+    return new Condition(
+        suspectedUntilNanos - System.nanoTime() > 0, full, exhausted && reportsExhaustion);
   }
 }

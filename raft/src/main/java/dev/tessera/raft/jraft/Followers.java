@@ -90,6 +90,27 @@ final class Followers {
             follower.disk().full() && follower.hasRespondedWithin(DISK_REPORT_EXPIRY_NANOS));
   }
 
+  /** See {@link dev.tessera.raft.ReplicatedLog#isDiskExhausted}. */
+  boolean isDiskExhausted(List<NodeRef> voters, NodeRef self, DiskHealth.Condition ownDisk) {
+    int exhaustedCount = 0;
+    int writableCount = 0;
+    for (NodeRef voter : voters) {
+      DiskHealth.Condition disk = voter.equals(self) ? ownDisk : findRecentCondition(voter);
+      if (disk != null) {
+        exhaustedCount += disk.exhausted() ? 1 : 0;
+        writableCount += disk.exhausted() ? 0 : 1;
+      }
+    }
+    return exhaustedCount > 0 && writableCount <= voters.size() / 2;
+  }
+
+  private DiskHealth.@Nullable Condition findRecentCondition(NodeRef node) {
+    Follower follower = findFollower(node);
+    return follower != null && follower.hasRespondedWithin(DISK_REPORT_EXPIRY_NANOS)
+        ? follower.disk()
+        : null;
+  }
+
   void removeFollower(NodeRef node) {
     followers.remove(node.id());
   }

@@ -234,11 +234,12 @@ public final class JraftHost implements RaftHost, LogRecovery {
   }
 
   /**
-   * Sets whether leaders start comparisons of their replicas, which need wire format version 3.
-   * Callable from any thread.
+   * Sets whether leaders start comparisons of their replicas, and replicas report an exhausted
+   * disk. Both need wire format version 3. Callable from any thread.
    */
   public void setComparisonAllowed(boolean allowed) {
     allowsComparison = allowed;
+    resources.diskHealth().setReportsExhaustion(allowed);
   }
 
   /**

@@ -131,7 +131,8 @@ final class JraftReplica<R> implements RaftReplica<R> {
     pendingResults = new PendingResults(groupName, this::isRunning);
     membership = new Membership(node, log, followers, control);
     voterReset = new VoterReset(node, disk, logStorage, guard);
-    snapshotTrigger = new SnapshotTrigger(node, log, driver, followers, host.settings());
+    snapshotTrigger =
+        new SnapshotTrigger(node, log, driver, followers, options.snapshotStorage, host.settings());
     scrubber = new Scrubber(groupName, disk, log, store, options.snapshotStorage, failure);
     comparisonLeader = new ComparisonLeader(node, self, driver, membership, comparison);
   }
@@ -220,7 +221,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
       }
       host.diskHealth().recordTableBytes(node.getGroupId(), store.getTableBytes());
       host.diskHealth().sampleFreeSpace();
-      snapshotTrigger.takeSnapshotIfDue(host.diskHealth().getCondition().full(), hasReportedCopy());
+      snapshotTrigger.takeSnapshotIfDue(host.diskHealth().getCondition(), hasReportedCopy());
       if (!corruptCopyDeleted && disk.canVote()) {
         corruptCopyDeleted = true;
         diskExecutor.execute(() -> failure.tryRun(disk::deleteCorruptCopy));
@@ -355,6 +356,11 @@ final class JraftReplica<R> implements RaftReplica<R> {
   @Override
   public boolean isDiskFull() {
     return host.diskHealth().getCondition().full() || followers.isAnyDiskFull();
+  }
+
+  @Override
+  public boolean isDiskExhausted() {
+    return followers.isDiskExhausted(getVoters(), self, host.diskHealth().getCondition());
   }
 
   @Override

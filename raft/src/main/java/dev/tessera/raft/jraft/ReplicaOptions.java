@@ -33,7 +33,7 @@ final class ReplicaOptions extends NodeOptions {
   private static final int MAX_CALLBACK_THREADS = 6;
 
   final OutboundTransport transport;
-  final SnapshotStorage snapshotStorage;
+  final VerifyingSnapshotStorage snapshotStorage;
   private final LeaderMonitor leaderMonitor;
 
   ReplicaOptions(

@@ -22,6 +22,7 @@ final class SnapshotTrigger {
   private final SegmentLog log;
   private final StateMachineDriver<?> driver;
   private final Followers followers;
+  private final VerifyingSnapshotStorage storage;
   private final RaftSettings settings;
   private volatile boolean saving;
   private long lastSnapshotNanos = System.nanoTime();
@@ -34,25 +35,31 @@ final class SnapshotTrigger {
       SegmentLog log,
       StateMachineDriver<?> driver,
       Followers followers,
+      VerifyingSnapshotStorage storage,
       RaftSettings settings) {
     this.node = node;
     this.log = log;
     this.driver = driver;
     this.followers = followers;
+    this.storage = storage;
     this.settings = settings;
     startPeriod();
   }
 
   /** With {@code hasUnverifiedCopy}, a leader keeps its log for a voter that is down too. */
-  void takeSnapshotIfDue(boolean diskFull, boolean hasUnverifiedCopy) {
+  void takeSnapshotIfDue(DiskHealth.Condition disk, boolean hasUnverifiedCopy) {
     if (saving) {
       return;
     }
     long snapshotIndex = driver.getSnapshotIndex();
     // Without new entries, JRaft takes no snapshot and drops the log below the current one.
-    if (isIdleSnapshotDue(diskFull)
-        || (isDue(snapshotIndex, diskFull, hasUnverifiedCopy)
+    if (isIdleSnapshotDue(disk.full())
+        || (isDue(snapshotIndex, disk.full(), hasUnverifiedCopy)
             && node.getLastAppliedLogIndex() > snapshotIndex)) {
+      // A failed snapshot would stop the replica, which could not reopen without space.
+      if (disk.exhausted() || (disk.full() && !storage.canCreateDirectory())) {
+        return;
+      }
       saving = true;
       lastSnapshotNanos = System.nanoTime();
       node.snapshot(_ -> saving = false);

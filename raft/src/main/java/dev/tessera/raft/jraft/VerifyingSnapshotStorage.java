@@ -17,6 +17,8 @@ import dev.tessera.disk.store.RocksDbStore;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +32,9 @@ final class VerifyingSnapshotStorage extends LocalSnapshotStorage {
   static final RaftError DAMAGED_DOWNLOAD = RaftError.EBADNODE;
 
   private static final Logger LOG = LoggerFactory.getLogger(VerifyingSnapshotStorage.class);
+
+  /** The directory in which {@link LocalSnapshotStorage} creates each snapshot. */
+  private static final String TEMPORARY_DIRECTORY_NAME = "temp";
 
   private final String directory;
   private final RaftOptions raftOptions;
@@ -49,6 +54,23 @@ final class VerifyingSnapshotStorage extends LocalSnapshotStorage {
   public @Nullable SnapshotWriter create(boolean fromEmpty) {
     synchronized (temporaryDirectoryLock) {
       return super.create(fromEmpty);
+    }
+  }
+
+  /** Returns whether {@link #create} would find or could create its directory now. */
+  boolean canCreateDirectory() {
+    Path temporary = Path.of(directory, TEMPORARY_DIRECTORY_NAME);
+    // A download holds the lock for long, but only while its directory exists.
+    if (Files.isDirectory(temporary)) {
+      return true;
+    }
+    synchronized (temporaryDirectoryLock) {
+      try {
+        Files.delete(Files.createDirectory(temporary));
+        return true;
+      } catch (IOException _) {
+        return false;
+      }
     }
   }
 

@@ -85,7 +85,6 @@ class DiskPressureTest {
 
   /** A dangling link makes {@code mkdir} fail, as it does on a disk without a free block. */
   @Test
-  @ExpectedFailure("A replica stops if it cannot create the directory of a snapshot")
   void servesReadsWhileNoDiskHasSpaceForASnapshot() throws IOException {
     for (TestNode node : group.nodes) {
       node.minFreeBytes = Long.MAX_VALUE;
@@ -114,6 +113,28 @@ class DiskPressureTest {
 
     assertThat(failure).as("the failure that has stopped a replica").isNull();
     waitUntil(() -> TestGroup.hasSucceeded(group.awaitLeader().replica.awaitReadIndex()));
+  }
+
+  /** Links to {@code /dev/full} stand for a disk that fills after a snapshot has started. */
+  @Test
+  @ExpectedFailure("A replica stops if a write of its store fails")
+  void keepsRunningIfTheDiskFillsDuringAFlush() throws IOException {
+    for (int number = 1; number < 100; number++) {
+      Path table = follower.getReplicaDirectory().resolve("state/%06d.sst".formatted(number));
+      if (Files.notExists(table)) {
+        Files.createSymbolicLink(table, Path.of("/dev/full"));
+      }
+    }
+
+    group.writeKeys(2, Math.toIntExact(follower.snapshotLogBytes));
+    Object failure =
+        follower
+            .failure
+            .copy()
+            .completeOnTimeout(null, TestGroup.TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+            .join();
+
+    assertThat(failure).as("the failure that has stopped the replica").isNull();
   }
 
   @Test
