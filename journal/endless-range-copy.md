@@ -1,13 +1,21 @@
-# The move of a busy range neither finishes nor aborts
+# The move of a busy range neither finished nor aborted
 
-**Found by** a model that read the code. This bug is open.
+**Found by** a model that read the code.
 
-**Symptom.** While a range gets over 2,048 writes during each round of its copy, it does not move, and its group rejects every other move with `cannot move a range`. Requests are still served.
+**Symptom.** While a range got over 2,048 writes during each round of its copy, it did not move, and its group rejected every other move. On real processes, under 22,000 to 48,000 deletions/s, one move was still running after 2 minutes.
 
-**Cause.** `RangeCopy` repeats its rounds until at most 2,048 keys and rows remain, or 1,024 before `upgrade finalize`. An SDK's write counts twice, for its key and the row of its call.
-Nothing slows the writes down, and the rounds have no limit. The copy fails only if the changed keys and rows exceed a million or a sixteenth of the heap, which overwrites of a fixed set of keys need not reach.
-`RangeMover` runs one move at a time.
+**Cause.** `RangeCopy` repeated its rounds until few keys remained, and nothing slowed the writes down. Its scans had no bound either: they followed keys that were appended to the range.
+The scan of calls and versions ended only at an empty page, so one SDK write of an ascending key in each round sufficed.
 
-**Fix.** None was attempted. A limit on the rounds would free the group for other moves, but must let a large backlog drain. To move the range, the leader would have to slow down its writes.
+**Fix.** That scan ends at the first page that is not full. `WriteThrottle` lets the writes make three keys or rows dirty for every four that the copy sends, after a credit of 1,000,000 during the scans and 16,384 afterward.
+Without credit, the leader starts no batch. If such a pause lasts 1 s, the move is aborted, or sealed if at most 4,096 keys and rows remain. The copy's work is thus proportional to the size of the range.
 
-**Tests.** `RangeCopyTest.finishesWhileEachRoundHasMoreWritesThanAChunk` and `moveThatCannotFinishDoesNotBlockOtherMoves` are expected failures, with 2,049 keys for 500 rounds. With 1,000 keys, both pass. It was not run on real processes.
+| Option | Why not |
+|---|---|
+| A limit on the rounds or the time | A hot range would never move, and a large one needs many rounds. |
+| Pausing only the writes of the range | One request can have keys on both sides, and the queue keeps the order of requests. |
+
+**Tests.** `RangeCopyTest` and `DirectedFaultTest.movesARangeWhoseWritesAreFasterThanItsCopy`. Under the same real load, each of 14 moves ended within 16 s, 10 of them with a handoff, and no acknowledged object was missing.
+
+**Cost.** The throttle slows all writes of the source group, but only while those of the range exceed three quarters of the copy's speed. In that run, the machine was overloaded, 24,000 deletions were in flight, and a move started 1.5 s after each other one.
+The write rate fell to 38 to 48% of that without it. With 20 ms added to each fsync, 0.8% of the PUTs got 503, and with 50 ms 16%. Before, none did.

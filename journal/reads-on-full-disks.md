@@ -1,12 +1,32 @@
-# Reads fail when no disk has a free block
+# Reads failed when no disk had a free block
 
-**Found by** a model that tested real processes. This bug is open.
+**Found by** a model that tested real processes. This bug is partly fixed.
 
-**Symptom.** Another program filled all three disks completely. The metadata replicas stopped after `Fail to create directory` for `snapshots/temp`, and GETs got 503, although [reads are promised to continue](../docs/blob-storage.md).
+**Symptom.** Another program filled all three disks completely. The metadata replicas stopped, and GETs got 503, although [reads are promised to continue](../docs/blob-storage.md#collection).
 
-**Cause.** The reserve of free space binds only Tessera's own writes. On a full disk, a replica takes a snapshot after each segment of entries, or after 10 s with any entry, so that its log can reuse its files.
-JRaft reports a snapshot whose directory cannot be created as an error of the state machine, and every such error stops the replica.
+**Cause.** The reserve of free space binds only Tessera's own writes. Snapshots, the ticks of the clock and even rejected writes need new blocks. Any failed write stops a replica, and it cannot reopen without space.
 
-**Fix.** None was attempted. Skipping that snapshot would not suffice: a failed write of the checkpoint, the log or the store stops the replica too.
+**Fix.** Reads need no write, so a group now avoids them:
 
-**Test.** `DiskPressureTest.servesReadsWhileNoDiskHasSpaceForASnapshot` is the expected failure. It makes only the creation of that directory fail, and passes without that fault.
+- A disk with less than 4 MiB free is *exhausted*. Its replicas take no snapshot, and report the condition with each Raft message. On a disk that is only full, they skip a snapshot whose directory cannot be created.
+- While no majority of the running voters has free blocks, the leader refuses writes and moves, and proposes no tick. Its clock pauses, as it does without a leader. Elections and epoch changes continue.
+- Each log keeps 512 KiB of allocated blocks beyond its last entry, for those entries and the ones that arrive before the leader knows.
+
+Reads are validated as always, and no failed write is ignored.
+
+| Option | Why not |
+|---|---|
+| A reserve file that a node deletes | A program that keeps writing takes that space too. This was not built. |
+| Letting the log wait for space | An election or epoch change would wait too, and the reads with it. |
+
+**Tests.** `DiskPressureTest.servesReadsWhileNoDiskHasSpaceForASnapshot`, `ExhaustedDisksTest`, `SegmentLogTest.keepsAllocatedBlocksBeyondItsLastRecord` and `DirectedFaultTest.servesReadsAndCommitsOnlyEpochChangesWhileTheDisksAreExhausted`.
+On real processes, a program refilled three ext4 disks every 0.2 s under eight writers. Before, all nine replicas stopped. Now none did, and no read failed or was stale, also after both witnesses and a storage node were killed. Writes resumed once there was space.
+
+**Cost.** Deletions stop at 4 MiB instead of at the first failed write. A single exhausted replica now runs until its log is out of blocks, so its group rejects PUTs for longer, as it does beside any full disk.
+The fix takes effect after `upgrade finalize`, because the report is an addition to the wire format.
+
+## What remains
+
+- Writes get 503 after 7 s, even deletions. A 507 is a result, which needs a log entry, because an earlier copy of the request may have applied. `DirectedFaultTest.deletesWhileTheDisksAreExhausted` is the expected failure.
+- A replica still stops if its last block goes during a flush, a compaction or a snapshot, or if its log needs a new segment or over 512 KiB before the leader knows. A stopped replica or node needs space to start, and two of them stop the group's reads.
+  Exhausted quotas and inodes are not detected in advance. `DiskPressureTest.keepsRunningIfTheDiskFillsDuringAFlush` is the expected failure.

@@ -359,15 +359,16 @@ class DirectedFaultTest {
   @Test
   void movesARangeWhoseWritesAreFasterThanItsCopy() {
     startCluster(0);
-    ObjectKey key = KeySpace.KEYS.getFirst();
+    ObjectKey key = ObjectKey.of(KeySpace.KEYS.getFirst().getBucketId(), "hot/");
     group = cluster.getGroup(cluster.findOwnerId(key));
     SimulatedGroup destination = cluster.getGroup(group.getId() == 1 ? 2 : 1);
-    KeyRange range =
-        new KeyRange(
-            ObjectKey.of(key.getBucketId(), "hot/"), ObjectKey.of(key.getBucketId(), "hot0"));
-    for (int clientId = 1; clientId <= 8; clientId++) {
+    KeyRange range = new KeyRange(key, ObjectKey.of(key.getBucketId(), "hot0"));
+    group.delayCommits(Integer.MAX_VALUE);
+    destination.delayCommits(Integer.MAX_VALUE);
+    for (int clientId = 1; clientId <= 16; clientId++) {
       repeatDeletions(key.getBucketId(), new WriteRequest.Id(clientId, 0));
     }
+    simulator.runFor(200);
 
     moveRange(range, destination);
   }
