@@ -10,6 +10,7 @@
 
 - A disk with less than 4 MiB free is *exhausted*. Its replicas take no snapshot, and report the condition with each Raft message. On a disk that is only full, they skip a snapshot whose directory cannot be created.
 - While no majority of the running voters has free blocks, the leader refuses writes and moves, and proposes no tick. Its clock pauses, as it does without a leader. Elections and epoch changes continue.
+- An exhausted minority blocks no write. It stops when it needs a block, as before.
 - Each log keeps 512 KiB of allocated blocks beyond its last entry, for those entries and the ones that arrive before the leader knows.
 
 Reads are validated as always, and no failed write is ignored.
@@ -22,7 +23,7 @@ Reads are validated as always, and no failed write is ignored.
 **Tests.** `DiskPressureTest.servesReadsWhileNoDiskHasSpaceForASnapshot`, `ExhaustedDisksTest`, `SegmentLogTest.keepsAllocatedBlocksBeyondItsLastRecord` and `DirectedFaultTest.servesReadsAndCommitsOnlyEpochChangesWhileTheDisksAreExhausted`.
 On real processes, a program refilled three ext4 disks every 0.2 s under eight writers. Before, all nine replicas stopped. Now none did, and no read failed or was stale, also after both witnesses and a storage node were killed. Writes resumed once there was space.
 
-**Cost.** Deletions stop at 4 MiB instead of at the first failed write. A single exhausted replica now runs until its log is out of blocks, so its group rejects PUTs for longer, as it does beside any full disk.
+**Cost.** Deletions stop at 4 MiB instead of at the first failed write.
 The fix takes effect after `upgrade finalize`, because the report is an addition to the wire format.
 
 ## What remains

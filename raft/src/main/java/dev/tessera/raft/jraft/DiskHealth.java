@@ -45,6 +45,13 @@ final class DiskHealth {
     Condition(boolean slow, boolean full) {
       this(slow, full, false);
     }
+
+    /**
+     * An exhausted disk has no space left to protect, and its group continues as if it had failed.
+     */
+    boolean blocksNewData() {
+      return full && !exhausted;
+    }
   }
 
   private final WriteStalls stalls = new WriteStalls();

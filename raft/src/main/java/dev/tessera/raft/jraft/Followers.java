@@ -83,11 +83,12 @@ final class Followers {
     return selected;
   }
 
-  /** Returns whether a replica that has responded recently has a full disk. */
+  /** Returns whether a replica that has responded recently has a full disk with free blocks. */
   boolean isAnyDiskFull() {
     return followers.values().stream()
         .anyMatch(follower ->
-            follower.disk().full() && follower.hasRespondedWithin(DISK_REPORT_EXPIRY_NANOS));
+            follower.disk().blocksNewData()
+                && follower.hasRespondedWithin(DISK_REPORT_EXPIRY_NANOS));
   }
 
   /** See {@link dev.tessera.raft.ReplicatedLog#isDiskExhausted}. */

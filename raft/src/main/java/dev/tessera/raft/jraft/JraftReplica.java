@@ -355,7 +355,9 @@ final class JraftReplica<R> implements RaftReplica<R> {
 
   @Override
   public boolean isDiskFull() {
-    return host.diskHealth().getCondition().full() || followers.isAnyDiskFull();
+    return host.diskHealth().getCondition().blocksNewData()
+        || followers.isAnyDiskFull()
+        || isDiskExhausted();
   }
 
   @Override

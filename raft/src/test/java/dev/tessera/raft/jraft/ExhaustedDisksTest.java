@@ -37,6 +37,15 @@ class ExhaustedDisksTest {
     assertThat(isExhausted(FULL)).isTrue();
   }
 
+  @Test
+  void acceptsNewDataBesideOneExhaustedFollower() {
+    reportDisk(FIRST, FULL);
+    assertThat(followers.isAnyDiskFull()).isTrue();
+
+    reportDisk(FIRST, EXHAUSTED);
+    assertThat(followers.isAnyDiskFull()).isFalse();
+  }
+
   private boolean isExhausted(DiskHealth.Condition ownDisk) {
     return followers.isDiskExhausted(List.of(SELF, FIRST, SECOND), SELF, ownDisk);
   }
