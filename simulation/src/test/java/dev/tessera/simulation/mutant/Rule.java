@@ -35,10 +35,10 @@ enum Rule {
   FENCE_BEFORE_OPEN(
       replaceValue("EpochChange", "fenceEpoch(sealed)", "completedFuture(Empty.INSTANCE)")),
   FENCE_BEFORE_HANDOFF(
-      replaceValue(
+      new Patch(
           "EpochChange",
-          "fenced.thenCompose(_ -> term.propose(open))",
-          "(open.rangeChange() instanceof RangeChange.HandOff ? term.propose(open) : $0)")),
+          "fenced.thenCompose(",
+          "($OFF && open.rangeChange() instanceof RangeChange.HandOff ? completedFuture(Empty.INSTANCE) : fenced).thenCompose(")),
   FENCE_MAJORITY(replaceValue("EpochChange", "sealed.getMajority()", "1")),
   EPOCH_CONFIRMATION(
       replaceValue(
