@@ -21,7 +21,8 @@ Reads are validated as always, and no failed write is ignored.
 | Letting the log wait for space | An election or epoch change would wait too, and the reads with it. |
 
 **Tests.** `DiskPressureTest.servesReadsWhileNoDiskHasSpaceForASnapshot`, `ExhaustedDisksTest`, `SegmentLogTest.keepsAllocatedBlocksBeyondItsLastRecord` and `DirectedFaultTest.servesReadsAndCommitsOnlyEpochChangesWhileTheDisksAreExhausted`.
-On real processes, a program refilled three ext4 disks every 0.2 s under eight writers. Before, all nine replicas stopped. Now none did, and no read failed or was stale, also after both witnesses and a storage node were killed. Writes resumed once there was space.
+On real processes, a program refilled three ext4 disks every 0.2 s under eight writers. Before, all nine replicas stopped. Now none did in three of four runs, and one did in the fourth, whose snapshot had just started.
+No read through a running gateway failed or was stale, also after both witnesses and a storage node were killed. Writes resumed once there was space.
 
 **Cost.** Deletions stop at 4 MiB instead of at the first failed write.
 The fix takes effect after `upgrade finalize`, because the report is an addition to the wire format.
