@@ -152,10 +152,29 @@ final class VolumeView {
     boolean allServing =
         members.stream().allMatch(node -> node.isLive() && node.report().blobs() != null);
     if (hasOutgoing()) {
-      // A planned move keeps three complete replicas while the fourth is being filled.
-      return !allServing && !isTargetComplete();
+      return !isTargetComplete() && !(allServing && showsCompleteCopiesDuringMove());
     }
     return !allServing || !IntStream.range(0, reports.length).allMatch(this::showsCompleteCopy);
+  }
+
+  /**
+   * A planned move keeps three complete replicas while the fourth is being filled. They show that
+   * by comparing their indexes under the new membership. An older report counts only while no
+   * member has reported that membership, because a node that was cut off knows nothing of missed
+   * writes.
+   */
+  private boolean showsCompleteCopiesDuringMove() {
+    if (liveBytes == 0) {
+      return true;
+    }
+    boolean hasCurrentReport =
+        Arrays.stream(reports)
+            .anyMatch(report ->
+                report != null && report.membershipVersion() == volume.membershipVersion());
+    return IntStream.range(0, reports.length)
+            .filter(hasCurrentReport ? this::isSynced : this::showsCompleteCopy)
+            .count()
+        >= ClusterView.REPLICA_COUNT;
   }
 
   /**
