@@ -14,6 +14,7 @@ import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.rpc.HeartbeatDetector;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.WireVersions;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -45,6 +46,7 @@ final class SimulatedCluster {
   SimulatedRaftGroup raft = new SimulatedRaftGroup(network);
   int expectedStorageCount = 3;
   boolean usesFailureDetectors;
+  int maxWireVersion = WireVersions.SUPPORTED.max();
   final StorageModel storage = new StorageModel();
   private final Random random;
   private final Path directory;
@@ -96,7 +98,7 @@ final class SimulatedCluster {
                 Instant.ofEpochMilli(
                     host.getMillis() + clockOffsetsMillis.getOrDefault(address, 0L)),
             ADDRESSES,
-            new NodeInfo(ref, address, role, zone, "", true, false));
+            new NodeInfo(ref, address, role, zone, "", true, false, false, maxWireVersion));
     Path dataDirectory = directory.resolve("node" + ref.id());
     dataDirectory.toFile().mkdirs();
     MeterRegistry meters = new SimpleMeterRegistry();

@@ -203,6 +203,7 @@ public final class StorageNode extends NodeCommand {
     coordinator.addListener(Runnable::run, groups::updatePlacement);
     coordinator.reportGroups(metadata::describeGroups);
     coordinator.reportLostGroups(groups::getLostGroupIds);
+    coordinator.reportMetadataDisk(MetadataDiskMonitor.start(disk.raftHost())::getReport);
     node.getLifecycle().addShutdownStep(disk::handOverGroups);
     node.getLifecycle().addShutdownStep(() -> new PeerCatchUp(metadata).awaitPeers().join());
     return () -> hasCaughtUp(disk.self(), coordinator.getMap(), metadata.describeGroups());

@@ -23,6 +23,7 @@ import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.WireVersions;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +72,7 @@ public final class CoordinatorClient {
   private Supplier<? extends @Nullable List<GroupStatus>> groupReports = () -> null;
   private Supplier<? extends @Nullable BlobReport> blobReports = () -> null;
   private Supplier<List<Integer>> lostGroupIds = List::of;
+  private Supplier<NodeReport.@Nullable MetadataDisk> metadataDiskReports = () -> null;
   private BooleanSupplier isDiskSlow = () -> false;
   private BooleanSupplier hasDivergedReplica = () -> false;
   private volatile BooleanSupplier canServe = () -> true;
@@ -135,6 +137,11 @@ public final class CoordinatorClient {
   /** Offers this node for volumes. {@code reports} runs on the client's scheduler. */
   public void reportBlobs(Supplier<BlobReport> reports) {
     blobReports = reports;
+  }
+
+  /** Sets the source of {@link NodeReport#metadataDisk}, which runs on the client's scheduler. */
+  public void reportMetadataDisk(Supplier<NodeReport.@Nullable MetadataDisk> reports) {
+    metadataDiskReports = reports;
   }
 
   public void reportSlowDisk(BooleanSupplier isSlow) {
@@ -272,7 +279,10 @@ public final class CoordinatorClient {
                 isDiskSlow.getAsBoolean(),
                 requestMillis - lastServingMillis >= NodeReport.MIN_FAULT_MILLIS,
                 hasDivergedReplica.getAsBoolean(),
-                lostGroupIds.get()),
+                lostGroupIds.get(),
+                getMap().allowsWireVersion(WireVersions.VERSION_3)
+                    ? metadataDiskReports.get()
+                    : null),
             wallClock.millis(),
             startedWithGroups);
     Futures.onComplete(

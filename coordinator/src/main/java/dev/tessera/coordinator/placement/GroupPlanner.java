@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.BlobReport;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.NodeReport.MetadataDisk;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
@@ -175,7 +177,7 @@ final class GroupPlanner {
     List<ObservedNode> replicas = view.getNodes(group.replicas());
     for (ObservedNode outgoing : replicas) {
       List<ObservedNode> others = NodePool.copyWithout(replicas, outgoing);
-      if (outgoing.isLive() && outgoing.isFull() && canReplace(group, outgoing, others)) {
+      if (outgoing.isLive() && outgoing.hasFullDisk() && canReplace(group, outgoing, others)) {
         ObservedNode incoming =
             pool.findLeastLoaded(node -> canJoin(node, outgoing, others) && hasRoom(node, group));
         if (incoming != null) {
@@ -263,24 +265,29 @@ final class GroupPlanner {
 
   /** Returns whether all copies that {@code node} may make at a time would leave its reserve. */
   private boolean hasRoom(ObservedNode node, GroupPlacement group) {
-    return hasRoom(node, group, /* extraBytes= */ 0);
+    return hasRoom(node, group, /* maxLogBytes= */ 0);
   }
 
   /**
    * Also counts the logs, which would otherwise fill the node, so that the replicas leave again.
    */
   private boolean hasRoomForBalancing(ObservedNode node, GroupPlacement group) {
-    return hasRoom(
-        node,
-        group,
-        Math.min(MAX_CHANGES_PER_NODE * TYPICAL_RAFT_LOG_BYTES, node.getCapacityBytes() / 4));
+    return hasRoom(node, group, MAX_CHANGES_PER_NODE * TYPICAL_RAFT_LOG_BYTES);
   }
 
-  private boolean hasRoom(ObservedNode node, GroupPlacement group, long extraBytes) {
+  private boolean hasRoom(ObservedNode node, GroupPlacement group, long maxLogBytes) {
     GroupStatus status = view.findLeaderReport(group.id());
-    return node.report().blobs() == null
-        || node.getFreeBytes() - extraBytes
-            > MAX_CHANGES_PER_NODE * (status == null ? 0 : status.sizeBytes());
+    long copyBytes = MAX_CHANGES_PER_NODE * (status == null ? 0 : status.sizeBytes());
+    BlobReport blobs = node.report().blobs();
+    MetadataDisk disk = node.report().metadataDisk();
+    return (blobs == null
+            || subtractLogBytes(blobs.freeBytes(), blobs.capacityBytes(), maxLogBytes) > copyBytes)
+        && (disk == null
+            || subtractLogBytes(disk.freeBytes(), disk.capacityBytes(), maxLogBytes) > copyBytes);
+  }
+
+  private static long subtractLogBytes(long freeBytes, long capacityBytes, long maxLogBytes) {
+    return freeBytes - Math.min(maxLogBytes, capacityBytes / 4);
   }
 
   private void replaceReplica(GroupPlacement group, ObservedNode outgoing, ObservedNode incoming) {

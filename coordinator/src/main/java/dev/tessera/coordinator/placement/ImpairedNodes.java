@@ -56,7 +56,7 @@ final class ImpairedNodes {
     if (node.report().slowDisk()) {
       impairments.add(Impairment.SLOW_DISK);
     }
-    if (node.isFull()) {
+    if (node.hasFullDisk()) {
       impairments.add(Impairment.FULL_DISK);
     }
     if (node.report().divergedReplica()) {

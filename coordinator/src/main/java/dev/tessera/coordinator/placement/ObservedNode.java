@@ -39,8 +39,14 @@ public record ObservedNode(NodeInfo info, NodeHealth health, NodeReport report, 
     return isAvailable() && report.blobs() != null && !isFull();
   }
 
+  /** Returns whether the node has no room for new blobs. */
   boolean isFull() {
     return report.blobs() != null && report.blobs().freeBytes() == 0;
+  }
+
+  /** Returns whether the node has no room for new blobs, or none for metadata. */
+  boolean hasFullDisk() {
+    return isFull() || (report.metadataDisk() != null && report.metadataDisk().freeBytes() == 0);
   }
 
   long getFreeBytes() {

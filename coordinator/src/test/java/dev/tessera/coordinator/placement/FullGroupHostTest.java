@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One replica with a full disk makes its group refuse writes, so it moves to a node with room. */
 class FullGroupHostTest extends PlannerFixture {
@@ -58,6 +59,30 @@ class FullGroupHostTest extends PlannerFixture {
     cluster.runUntilSteady();
     assertThat(countGroups(fullId)).isZero();
     assertThat(countGroups(emptyId)).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void movesGroupsOffAFullMetadataDiskAndBackOnceItHasRoom(boolean isMetadataOnly) {
+    formCluster(3, 3);
+    int nodeId = cluster.addNode(Role.STORAGE, "zone3");
+    if (isMetadataOnly) {
+      cluster.storage.metadataOnlyNodeIds.add(nodeId);
+    }
+    cluster.runUntilSteady();
+    assertThat(countGroups(nodeId)).isPositive();
+
+    cluster.storage.metadataFreeBytes.put(nodeId, 0L);
+    cluster.runUntilSteady();
+    assertThat(countGroups(nodeId)).isZero();
+
+    cluster.storage.metadataFreeBytes.put(nodeId, 40L << 20);
+    cluster.runUntilSteady();
+    assertThat(countGroups(nodeId)).isZero();
+
+    cluster.storage.metadataFreeBytes.remove(nodeId);
+    cluster.runUntilSteady();
+    assertThat(countGroups(nodeId)).isPositive();
   }
 
   private long countGroups(int nodeId) {

@@ -40,6 +40,8 @@ public final class StorageModel {
   final Map<Integer, Integer> witnessIds = new HashMap<>();
   final Map<Integer, Long> capacities = new HashMap<>();
   final Map<Integer, Long> freeBytes = new HashMap<>();
+  final Set<Integer> metadataOnlyNodeIds = new HashSet<>();
+  final Map<Integer, Long> metadataFreeBytes = new HashMap<>();
   private final Map<Integer, List<GroupStatus>> groupReports = new HashMap<>();
   private final Map<Integer, List<VolumeReport>> volumeReports = new HashMap<>();
 
@@ -60,18 +62,22 @@ public final class StorageModel {
     long capacityBytes = capacities.getOrDefault(nodeId, CAPACITY_BYTES);
     return new NodeReport(
         groupReports.getOrDefault(nodeId, List.of()),
-        new BlobReport(
-            capacityBytes,
-            freeBytes.getOrDefault(nodeId, Math.max(0, capacityBytes - usedBytes)),
-            usedBytes,
-            0,
-            0,
-            volumes),
+        metadataOnlyNodeIds.contains(nodeId)
+            ? null
+            : new BlobReport(
+                capacityBytes,
+                freeBytes.getOrDefault(nodeId, Math.max(0, capacityBytes - usedBytes)),
+                usedBytes,
+                0,
+                0,
+                volumes),
         List.of(),
         false,
         false,
         false,
-        lostGroupIdsByNodeId.getOrDefault(nodeId, List.of()));
+        lostGroupIdsByNodeId.getOrDefault(nodeId, List.of()),
+        new NodeReport.MetadataDisk(
+            CAPACITY_BYTES, metadataFreeBytes.getOrDefault(nodeId, CAPACITY_BYTES)));
   }
 
   private void followGroup(GroupPlacement group, Predicate<Integer> isLive) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param divergedReplica see {@link ClusterStatus.Impairment#DIVERGED_REPLICA}
  * @param lostGroupIds the {@link ClusterMap#isLostGroup lost groups} that have a closed replica on
  *     the node's disk; empty before wire version 3
+ * @param metadataDisk null unless the node runs the metadata service, and before wire version 3
  */
 public record NodeReport(
     @Nullable List<GroupStatus> groups,
@@ -24,7 +25,16 @@ public record NodeReport(
     boolean slowDisk,
     boolean unready,
     boolean divergedReplica,
-    List<Integer> lostGroupIds) {
+    List<Integer> lostGroupIds,
+    @Nullable MetadataDisk metadataDisk) {
+  /**
+   * The file system of a node's metadata replicas.
+   *
+   * @param freeBytes what the replicas may use, after the reserve; 0 when their groups refuse
+   *     writes
+   */
+  public record MetadataDisk(long capacityBytes, long freeBytes) {}
+
   /** How long a fault lasts before it changes the cluster's health. */
   public static final long MIN_FAULT_MILLIS = 5_000;
 
@@ -41,6 +51,6 @@ public record NodeReport(
       boolean slowDisk,
       boolean unready,
       boolean divergedReplica) {
-    this(groups, blobs, unreachableNodeIds, slowDisk, unready, divergedReplica, List.of());
+    this(groups, blobs, unreachableNodeIds, slowDisk, unready, divergedReplica, List.of(), null);
   }
 }

@@ -121,7 +121,20 @@ final class DiskHealth {
   }
 
   boolean isFull(long freeBytes) {
-    return freeBytes < reserveBytes || freeBytes - getCompactionBytes() < minFreeBytes;
+    return subtractReserve(freeBytes) < 0;
+  }
+
+  /** See {@link JraftHost#readFreeBytes}. */
+  long readFreeBytes() throws IOException {
+    return Math.max(0, subtractReserve(fileSystem.getUsableSpace()));
+  }
+
+  long readCapacityBytes() throws IOException {
+    return fileSystem.getTotalSpace();
+  }
+
+  private long subtractReserve(long freeBytes) {
+    return Math.min(freeBytes - reserveBytes, freeBytes - getCompactionBytes() - minFreeBytes);
   }
 
   /** Returns the room that the compactions of all stores need. */

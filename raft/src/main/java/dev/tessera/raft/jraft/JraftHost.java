@@ -228,6 +228,16 @@ public final class JraftHost implements RaftHost, LogRecovery {
     return resources.diskHealth().getCompactionBytes();
   }
 
+  /** Returns what the replicas may still write, which is 0 if the disk is full. Blocks. */
+  public long readFreeBytes() throws IOException {
+    return resources.diskHealth().readFreeBytes();
+  }
+
+  /** Returns the size of the replicas' file system. Blocks. */
+  public long readCapacityBytes() throws IOException {
+    return resources.diskHealth().readCapacityBytes();
+  }
+
   /** Returns whether the disk is persistently slow. Callable from any thread. */
   public boolean isDiskSlow() {
     return resources.diskHealth().isPersistentlySlow();
