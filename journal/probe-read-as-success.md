@@ -15,7 +15,7 @@ Another model ran Firefox and Apache httpd.
 
 | Sent before the commit | Result |
 |---|---|
-| The start of `HTTP/1.1 `, then a FIN | 200 in LWP, and in Chromium and Firefox for a page of the same origin. An error everywhere else, and behind each proxy. |
+| The start of `HTTP/1.1 `, then a FIN | 200 in LWP, and in Chromium and Firefox for a page of the same origin. An error everywhere else, and behind each of those proxies. |
 | The same, then a reset | 200 in LWP only |
 | `HTTP/1.1 100 Continu`, completed with the final response | **200 in Chromium** after a FIN. Node's `fetch` rejects the completed form, and so do aiohttp and the SDK for JavaScript if it has `Connection: close`. |
 | A complete `100 Continue` | **200 in Chromium** behind HAProxy if the gateway's connection then ends. The Java SDK's Netty client takes it as final, and gave the next request this request's 200. LWP accepts one, but takes a second as final. |
@@ -45,5 +45,5 @@ The table above is of that fix. With the two bytes, and without the scheme, thos
 
 **Cost.** LWP has one probe and a same-origin page two, so they get 503 on a contended key: in the run above, over 99% of LWP's writes. A page's POST or DELETE on port 80 gets 503 whenever it needs a probe.
 
-**What remains.** The gateway recognizes these clients by their headers. A client with the fallback that ignores CORS behind a TCP relay would still accept a partial line; an HTTP proxy excludes that.
+**What remains.** The gateway recognizes these clients by their headers. A client with the fallback that ignores CORS behind a TCP relay would still accept a partial line; an HTTP proxy excludes that, except [Squid](squid-read-probe-as-success.md).
 [LWP with other headers](unrecognized-lwp.md) and [pages on port 80](pages-on-port-80.md) were fixed later.

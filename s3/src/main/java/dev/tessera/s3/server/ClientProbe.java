@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
@@ -32,6 +33,7 @@ final class ClientProbe {
   private static final int SEGMENTS_PER_PROBE = 2;
 
   private static final int SHORT_PREFIX_LENGTH = 2;
+  private static final int LONG_PREFIX_LENGTH = 7;
 
   private static final long PROBE_TIMEOUT_MILLIS = 4_000;
   private static final long MAX_POLL_PERIOD_MILLIS = 16;
@@ -140,7 +142,9 @@ final class ClientProbe {
           ResponseEncoder.encodeHead(
               channel.alloc(), HttpResponseStatus.CONTINUE, EmptyHttpHeaders.INSTANCE, 0));
     } else {
-      sendPrefixBytes(method == ProbeMethod.SHORT_PREFIX ? 1 : SEGMENTS_PER_PROBE);
+      sendPrefixBytes(
+          method == ProbeMethod.STATUS_LINE_PREFIX ? SEGMENTS_PER_PROBE : 1,
+          method == ProbeMethod.LONG_PREFIX && sentPrefixLength == 0 ? LONG_PREFIX_LENGTH : 1);
     }
     lastProbe = new CompletableFuture<>();
     awaitAcknowledgement(lastProbe, 1);
@@ -149,7 +153,8 @@ final class ClientProbe {
 
   boolean canSendProbe(ProbeMethod method) {
     return switch (method) {
-      case STATUS_LINE_PREFIX -> sentPrefixLength < ResponseEncoder.COMMON_PREFIX.length();
+      case STATUS_LINE_PREFIX, LONG_PREFIX ->
+          sentPrefixLength < ResponseEncoder.COMMON_PREFIX.length();
       case INTERIM_RESPONSE -> !hasSentInterimResponse; // LWP takes a second one as final.
       case SHORT_PREFIX -> sentPrefixLength < SHORT_PREFIX_LENGTH;
       case NONE -> false;
@@ -161,17 +166,19 @@ final class ClientProbe {
     lastProbe.complete(false);
   }
 
-  private void sendPrefixBytes(int byteCount) {
+  private void sendPrefixBytes(int segmentCount, int segmentLength) {
     if (resetOnClose == null) {
       // The kernel then sends a reset instead of a FIN, also if this process is killed.
       channel.config().setOption(ChannelOption.SO_LINGER, 0);
       resetOnClose = new ResetOnClose();
       channel.pipeline().addLast(resetOnClose);
     }
-    int end = Math.min(sentPrefixLength + byteCount, ResponseEncoder.COMMON_PREFIX.length());
+    String prefix = ResponseEncoder.COMMON_PREFIX;
+    int end = Math.min(sentPrefixLength + segmentCount * segmentLength, prefix.length());
     while (sentPrefixLength < end) {
-      char next = ResponseEncoder.COMMON_PREFIX.charAt(sentPrefixLength++);
-      channel.writeAndFlush(channel.alloc().directBuffer(1).writeByte(next));
+      String segment = prefix.substring(sentPrefixLength, sentPrefixLength + segmentLength);
+      sentPrefixLength += segmentLength;
+      channel.writeAndFlush(ByteBufUtil.writeAscii(channel.alloc(), segment));
     }
   }
 

@@ -18,6 +18,9 @@ enum ProbeMethod {
   /** The same, but only {@code HT}, a byte at a time. Browsers accept four bytes or more. */
   SHORT_PREFIX,
 
+  /** The same, but {@code HTTP/1.} at once, and then a byte at a time. Squid accepts less. */
+  LONG_PREFIX,
+
   /** One complete {@code 100 Continue}, after whose final response the connection is closed. */
   INTERIM_RESPONSE,
 
@@ -32,9 +35,14 @@ enum ProbeMethod {
     if (isLwpConnection || LwpRequests.isFromLwp(headers)) {
       return INTERIM_RESPONSE;
     }
+    // Squid applies it after an orderly close, and passes a complete 200 on to any client.
+    if (headers.getAll(HttpHeaderNames.VIA).stream().anyMatch(via -> via.contains("(squid"))) {
+      return LONG_PREFIX;
+    }
     // A browser applies it after an orderly close, into which a TCP relay may turn the reset, and
-    // also after an interim response. CORS rejects that result for a page of another origin, and an
-    // HTTP proxy replaces it with 502.
+    // also after an interim response. CORS rejects that result for a page of another origin, and
+    // any
+    // other HTTP proxy replaces it with 502.
     String origin = headers.get(HttpHeaderNames.ORIGIN, "").toLowerCase(Locale.ROOT);
     String host = headers.get(HttpHeaderNames.HOST, "").toLowerCase(Locale.ROOT);
     // The scheme does not count, because that relay may terminate TLS.

@@ -173,6 +173,9 @@ class ClientProbeTest {
     "POST, host, Origin, http://host, NONE",
     "DELETE, [::1], Origin, http://[::1], NONE",
     "POST, host:80, Origin, null, NONE",
+    "PUT, host:9000, Via, 1.1 proxy (squid/5.7), LONG_PREFIX",
+    "PUT, host:9000, Via, '1.1 cdn, 1.1 proxy (squid)', LONG_PREFIX",
+    "PUT, host:9000, Via, 1.1 varnish, STATUS_LINE_PREFIX",
     "PUT, host:9000, Origin, http://other, STATUS_LINE_PREFIX",
     "PUT, host:9000, User-Agent, Boto3/1.43, STATUS_LINE_PREFIX"
   })
@@ -198,9 +201,31 @@ class ClientProbeTest {
             switch (method) {
               case STATUS_LINE_PREFIX -> "5:HTTP/1.1 ";
               case SHORT_PREFIX -> "2:HT";
+              case LONG_PREFIX -> "3:HTTP/1.1 ";
               case INTERIM_RESPONSE -> "1:HTTP/1.1 100 Continue\r\n\r\n";
               case NONE -> "0:";
             });
+  }
+
+  @Test
+  void sendsSquidTheProtocolNameAtOnce() throws IOException {
+    sendProbe(receiveRequest("Host Via:(squid/5.7) X-Forwarded-For")).join();
+    byte[] bytes = new byte[RESPONSE.length()];
+    int byteCount = client.getInputStream().read(bytes);
+    assertThat(new String(bytes, 0, byteCount, US_ASCII)).isEqualTo("HTTP/1.");
+
+    sendResponse();
+    assertThat(
+            "HTTP/1."
+                + new String(
+                    client.getInputStream().readNBytes(RESPONSE.length() - byteCount), US_ASCII))
+        .isEqualTo(RESPONSE);
+  }
+
+  @Test
+  @ExpectedFailure("Its request equals that of other proxies, whose clients need five probes")
+  void sendsNoShortPrefixToSquidWithoutVia() {
+    assertThat(receiveRequest("Host X-Forwarded-For")).isNotEqualTo(STATUS_LINE_PREFIX);
   }
 
   @Test
