@@ -42,8 +42,10 @@ class ReusedIdTest extends GatewayFixture {
     assertThat(getText("key")).isEqualTo("first");
   }
 
-  @Test
-  void appliesAnAttemptOnceThatTheSdkForCppSendsAgain() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"aws-sdk-cpp/1.11", "my-app/1.0"})
+  void appliesAnAttemptOnceThatTheSdkForCppSendsAgain(String agent) throws IOException {
+    userAgent = agent;
     sendPut(1, "first");
     put("key", "later");
     reusesConnection = false;

@@ -138,14 +138,13 @@ final class Invocations {
     return authorization != null
             && metadata.allowsWireVersion(WireVersions.VERSION_3)
             && parseAttemptNumber(headers) > 0
-            && (hasRandomId(headers) || isSdkForCpp(headers))
         ? computeHash(authorization.getBytes(UTF_8))
         : 0;
   }
 
   /** See {@link Invocation#isRepetition}. */
   private static long markReusedConnection(long signatureHash, Request request) {
-    if (signatureHash == 0 || !isSdkForCpp(request.head.headers())) {
+    if (signatureHash == 0 || hasRandomId(request.head.headers())) {
       return signatureHash;
     }
     return request.exchange.reusesConnection()
