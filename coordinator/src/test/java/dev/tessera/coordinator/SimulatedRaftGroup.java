@@ -82,6 +82,11 @@ final class SimulatedRaftGroup {
   RaftHost createHost(SimulatedNetwork.Host host, NodeRef self) {
     return new RaftHost() {
       @Override
+      public void suspendVerification(String groupName) {
+        throw new UnsupportedOperationException("The coordinators' replica never stays closed");
+      }
+
+      @Override
       public NodeRef getSelf() {
         return self;
       }

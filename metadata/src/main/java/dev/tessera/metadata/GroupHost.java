@@ -120,6 +120,7 @@ public final class GroupHost {
       service.removeReplica(groupId);
       waitStartMillisByGroupId.remove(groupId);
       raftReplica.close();
+      raftHost.suspendVerification(NAME_PREFIX + groupId);
     }
   }
 

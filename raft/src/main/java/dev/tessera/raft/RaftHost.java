@@ -23,6 +23,9 @@ public interface RaftHost extends AutoCloseable {
   <R> RaftReplica<R> openReplica(
       String groupName, List<NodeRef> initialVoters, StateMachine<R> stateMachine);
 
+  /** Stops awaiting the voters of the closed replica of {@code groupName} until it opens again. */
+  void suspendVerification(String groupName);
+
   /** Closes every open replica. Blocks. */
   @Override
   void close();

@@ -23,6 +23,7 @@ class LostGroupTest {
     Set<String> storedNames = Set.copyOf(node.listGroups());
     int lostId = groupIds.getFirst();
     ClusterMap map = node.getMap();
+    node.getUnverifiedGroupNames().addAll(storedNames);
 
     node.receiveMap(
         new ClusterMap(
@@ -36,6 +37,9 @@ class LostGroupTest {
     assertThat(listOpenGroupIds(node)).isEqualTo(groupIds.subList(1, groupIds.size()));
     assertThat(node.listGroups()).containsAll(storedNames);
     assertThat(node.getGroupHost().getLostGroupIds()).containsExactly(lostId);
+    assertThat(node.getUnverifiedGroupNames())
+        .hasSize(storedNames.size() - 1)
+        .doesNotContain("metadata-" + lostId);
   }
 
   private static List<Integer> listOpenGroupIds(StorageNode node) {

@@ -79,6 +79,11 @@ final class StorageNode extends WitnessNode implements RaftHost {
     groupHost.updatePlacement(getMap());
   }
 
+  @Override
+  public void suspendVerification(String groupName) {
+    unverifiedGroupNames.remove(groupName);
+  }
+
   GroupHost getGroupHost() {
     return groupHost;
   }

@@ -75,6 +75,19 @@ public final class DiskVerification {
     recordOpenedGroup(groupName);
   }
 
+  /**
+   * Stops waiting for the voters of a replica that stays closed. It then counts as not opened in
+   * this run, so its disk is still unverified.
+   */
+  public synchronized void suspendGroup(String groupName) {
+    if (unopenedGroupNames != null
+        && !voterSetsByGroup.getOrDefault(groupName, Set.of()).stream()
+            .allMatch(this::isVerifiedForVoters)) {
+      unopenedGroupNames.add(groupName);
+      voterSetsByGroup.remove(groupName);
+    }
+  }
+
   private List<NodeRef> listVoters() {
     return streamVoterSets().flatMap(Set::stream).toList();
   }

@@ -101,6 +101,11 @@ public final class JraftHost implements RaftHost, LogRecovery {
   }
 
   @Override
+  public void suspendVerification(String groupName) {
+    resources.identity().getVerification().suspendGroup(groupName);
+  }
+
+  @Override
   public synchronized List<String> listGroups() {
     try {
       List<String> groupNames = new ArrayList<>();

@@ -27,4 +27,27 @@ class DiskVerificationTest {
     verification.recordAcceptance("b", 2, true);
     assertThat(verification.isComplete()).isTrue();
   }
+
+  @Test
+  void neitherAwaitsNorVerifiesASuspendedGroup() {
+    DiskVerification verification = new DiskVerification("self", List.of("coordinator"), Set.of());
+    List<NodeRef> lostVoters = List.of(new NodeRef(9, "self"), new NodeRef(2, "b"));
+    verification.recordStoredGroups(List.of("kept", "lost"));
+    verification.addVoters("kept", List.of(new NodeRef(9, "self"), new NodeRef(1, "a")));
+    verification.addVoters("lost", lostVoters);
+    List.of("kept", "lost").forEach(verification::recordOpenedGroup);
+    verification.recordAcceptance("a", 1, true);
+
+    verification.suspendGroup("lost");
+
+    assertThat(verification.getAwaitedAddresses()).isEmpty();
+    assertThat(verification.isComplete()).isFalse();
+
+    assertThat(verification.addVoters("lost", lostVoters)).containsExactly("b");
+    verification.recordOpenedGroup("lost");
+    verification.recordAcceptance("b", 2, true);
+    verification.suspendGroup("lost");
+
+    assertThat(verification.isComplete()).isTrue();
+  }
 }
