@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.node.Workers;
+import dev.tessera.blob.orphan.BucketLister;
 import dev.tessera.blob.orphan.DanglingReferenceChecker;
 import dev.tessera.blob.orphan.DisputedBlobChecker;
 import dev.tessera.blob.orphan.FenceReader;
@@ -72,6 +73,7 @@ public final class BlobService implements AutoCloseable {
       Scheduler scheduler,
       RpcClient client,
       Supplier<ClusterMap> mapSupplier,
+      BucketLister bucketLister,
       BlobSettings settings,
       MeterRegistry metrics)
       throws IOException {
@@ -80,6 +82,7 @@ public final class BlobService implements AutoCloseable {
         directory.resolve("index"),
         files,
         new Peers(self, scheduler, FailFastClient.wrapClient(scheduler, client), mapSupplier),
+        bucketLister,
         server,
         settings,
         metrics);
@@ -90,6 +93,7 @@ public final class BlobService implements AutoCloseable {
       Path indexDirectory,
       SegmentFiles files,
       Peers peers,
+      BucketLister bucketLister,
       RpcServer server,
       BlobSettings settings,
       MeterRegistry metrics)
@@ -100,7 +104,7 @@ public final class BlobService implements AutoCloseable {
     BlobService service = new BlobService(peers, store, settings, metrics);
     service.serveGateways(server);
     service.repair.start(server, service.workers);
-    service.startCollection(server);
+    service.startCollection(server, bucketLister);
     service.startMaintenance();
     return service;
   }
@@ -156,7 +160,7 @@ public final class BlobService implements AutoCloseable {
         });
   }
 
-  private void startCollection(RpcServer server) {
+  private void startCollection(RpcServer server, BucketLister bucketLister) {
     BlobIndex index = store.getIndex();
     Counter deleteCounter = metrics.counter("tessera.blob.deletes");
     Executor indexPool = workers.createPool("delete", 2);
@@ -177,16 +181,21 @@ public final class BlobService implements AutoCloseable {
     new OrphanSweeper(
             peers, index, leases, repair::checkReferences, workers.createPool("sweep", 1), metrics)
         .start(server);
-    OrphanCollector collector = new OrphanCollector(peers, settings.graceMillis(), metrics);
+    OrphanCollector collector =
+        new OrphanCollector(peers, bucketLister, settings.graceMillis(), metrics);
     long intervalMillis = settings.orphanIntervalMillis();
     workers.startPeriodic("orphans", intervalMillis, intervalMillis, collector::collectOrphans);
     workers.startPeriodic(
-        "references", 0, REFERENCE_POLL_MILLIS, new ReferenceChecker(peers, repair)::checkVolumes);
+        "references",
+        0,
+        REFERENCE_POLL_MILLIS,
+        new ReferenceChecker(peers, repair, bucketLister)::checkVolumes);
     workers.startPeriodic(
         "dangling",
         0,
         REFERENCE_POLL_MILLIS,
-        new DanglingReferenceChecker(peers, repair, store.getCorruptRecords())::checkReferences);
+        new DanglingReferenceChecker(peers, repair, store.getCorruptRecords(), bucketLister)
+            ::checkReferences);
     workers.startPeriodic(
         "disputed",
         0,

@@ -165,6 +165,7 @@ public final class StorageNode extends NodeCommand {
             loop.scheduler(),
             loop.client(),
             coordinator::getMap,
+            coordinator.createBucketRegistry(loop.scheduler())::listBuckets,
             blobOptions.createSettings(cacheBytes),
             node.getMeters());
     blobs.setMetadataCompactionBytes(disk.raftHost()::getCompactionBytes);

@@ -3,7 +3,7 @@ package dev.tessera.blob.orphan;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.orphan.OrphanRpc.Generation;
 import dev.tessera.blob.orphan.OrphanRpc.GenerationState;
-import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import dev.tessera.rpc.NodeRef;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -25,12 +25,15 @@ public final class OrphanCollector {
   private static final Logger LOG = LoggerFactory.getLogger(OrphanCollector.class);
 
   private final Peers peers;
+  private final BucketLister bucketLister;
   private final long graceMillis;
   private final Counter roundCounter;
   private long nextRoundMillis = Long.MIN_VALUE;
 
-  public OrphanCollector(Peers peers, long graceMillis, MeterRegistry metrics) {
+  public OrphanCollector(
+      Peers peers, BucketLister bucketLister, long graceMillis, MeterRegistry metrics) {
     this.peers = peers;
+    this.bucketLister = bucketLister;
     this.graceMillis = graceMillis;
     roundCounter = metrics.counter("tessera.blob.orphan.rounds");
   }
@@ -65,12 +68,15 @@ public final class OrphanCollector {
     long startMillis = peers.getMillis();
     MarkRound round = new MarkRound(peers, nodes, minGeneration);
     ReferenceScanner scanner = new ReferenceScanner(peers, minGeneration);
-    for (List<BlobRef> page = scanner.readNextPage(); page != null; page = scanner.readNextPage()) {
-      round.markBlobs(page, /* checksCopies= */ true);
+    BucketFilter filter = new BucketFilter(bucketLister);
+    for (ScanPage page = scanner.readNextPage(); page != null; page = scanner.readNextPage()) {
+      BucketFilter.References references = filter.splitReferences(page);
+      round.markBlobs(references.registered(), /* checksCopies= */ true);
+      round.markBlobs(references.unregistered(), /* checksCopies= */ false);
     }
     scanner.startSecondPass();
-    for (List<BlobRef> page = scanner.readNextPage(); page != null; page = scanner.readNextPage()) {
-      round.markBlobs(page, /* checksCopies= */ false);
+    for (ScanPage page = scanner.readNextPage(); page != null; page = scanner.readNextPage()) {
+      round.markBlobs(page.blobs(), /* checksCopies= */ false);
     }
     long scanMillis = peers.getMillis() - startMillis;
     nextRoundMillis = peers.getMillis() + PAUSE_PER_SCAN_TIME * scanMillis;

@@ -4,6 +4,7 @@ import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.repair.RepairService;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,14 +21,16 @@ public final class ReferenceChecker {
 
   private final Peers peers;
   private final RepairService repair;
+  private final BucketLister bucketLister;
   private final Set<Integer> checkedVolumeIds = new HashSet<>();
   private int knownFaultCount;
   private boolean pending;
   private long nextScanMillis = Long.MIN_VALUE;
 
-  public ReferenceChecker(Peers peers, RepairService repair) {
+  public ReferenceChecker(Peers peers, RepairService repair, BucketLister bucketLister) {
     this.peers = peers;
     this.repair = repair;
+    this.bucketLister = bucketLister;
   }
 
   /** Checks each volume once it has merged its peers' indexes. Call it from one thread. */
@@ -62,10 +65,12 @@ public final class ReferenceChecker {
   private void scanReferences(Set<Integer> volumeIds) throws InterruptedException {
     long startMillis = peers.getMillis();
     ReferenceScanner scanner = new ReferenceScanner(peers, /* minGeneration= */ 0);
-    for (List<BlobRef> page = scanner.readNextPage(); page != null; page = scanner.readNextPage()) {
+    BucketFilter filter = new BucketFilter(bucketLister);
+    for (ScanPage page = scanner.readNextPage(); page != null; page = scanner.readNextPage()) {
+      List<BlobRef> blobs = filter.splitReferences(page).registered();
       volumeIds.retainAll(
           repair.checkReferences(
-              page.stream().filter(blob -> volumeIds.contains(blob.volumeId())).toList()));
+              blobs.stream().filter(blob -> volumeIds.contains(blob.volumeId())).toList()));
     }
     nextScanMillis = peers.getMillis() + PAUSE_PER_SCAN_TIME * (peers.getMillis() - startMillis);
   }

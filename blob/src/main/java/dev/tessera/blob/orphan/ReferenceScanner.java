@@ -57,7 +57,7 @@ final class ReferenceScanner {
    * from a snapshot that rejects new references below the minimum generation, so together they
    * include every older blob that is or ever will be referenced.
    */
-  @Nullable List<BlobRef> readNextPage() throws InterruptedException {
+  @Nullable ScanPage readNextPage() throws InterruptedException {
     if (!position.isBefore(ObjectKey.MAX)) {
       return null;
     }
@@ -71,7 +71,7 @@ final class ReferenceScanner {
         position = page.end();
         sequenceLimit = page.sequenceLimit();
         lastPartRow = page.lastPartRow();
-        return page.blobs();
+        return page;
       } catch (RpcException failure) {
         if (attempt == MAX_ATTEMPTS_PER_PAGE) {
           throw failure;
@@ -104,8 +104,8 @@ final class ReferenceScanner {
   }
 
   private void visitRemainingPages(Consumer<BlobRef> visitor) throws InterruptedException {
-    for (List<BlobRef> page = readNextPage(); page != null; page = readNextPage()) {
-      page.forEach(visitor);
+    for (ScanPage page = readNextPage(); page != null; page = readNextPage()) {
+      page.blobs().forEach(visitor);
     }
   }
 

@@ -64,7 +64,7 @@ public final class DanglingReferences {
         & (restartSum + Long.hashCode(acceptanceSum) + ResumedVersions.countResumes(map.version()));
   }
 
-  synchronized void requestScan() {
+  public synchronized void requestScan() {
     scanRequested = true;
   }
 

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ public final class CorruptRecords {
 
   private final BlobIndex index;
   private final Counter corruptionCounter;
+  private final AtomicLong lossCount = new AtomicLong();
 
   CorruptRecords(BlobIndex index, MeterRegistry metrics) {
     this.index = index;
@@ -40,6 +42,11 @@ public final class CorruptRecords {
 
   public long countLost() {
     return streamHostedVolumes().mapToLong(VolumeState::lostCount).sum();
+  }
+
+  /** Returns how many records this process has marked as lost. It never decreases. */
+  public long getLossCount() {
+    return lossCount.get();
   }
 
   /** The records of a removed volume await their discarding, and no repair. */
@@ -108,6 +115,7 @@ public final class CorruptRecords {
   /** Marks those of {@code records} as lost to which the index still points. */
   public void markLost(List<LocatedBlob> records) {
     List<LocatedBlob> marked = markRecords(records, true);
+    lossCount.addAndGet(marked.size());
     if (!marked.isEmpty()) {
       LOG.error(
           "No live replica has an intact copy of blobCount={} blobs, the first being {}. 'tessera bucket lost-objects' lists their objects",
@@ -185,6 +193,33 @@ public final class CorruptRecords {
             }
           });
     }
+  }
+
+  /**
+   * Removes the index entries of those of {@code blobs} that are lost and have no record in any
+   * segment. It writes no tombstone, so a later {@link #markAbsent} reports them again.
+   */
+  public void discardLostPlaceholders(List<BlobRef> blobs) {
+    for (BlobRef blob : blobs) {
+      if (!isLostPlaceholder(index.readStoredRow(BatchKey.of(blob)), blob)) {
+        continue;
+      }
+      index.updateRows(
+          List.of(BatchKey.of(blob)),
+          (update, key) -> {
+            BatchRow row = update.editRow(key);
+            if (isLostPlaceholder(row, blob)) {
+              update.setLocation(key, row, blob.getSlot(), null);
+            }
+          });
+    }
+  }
+
+  private static boolean isLostPlaceholder(BatchRow row, BlobRef blob) {
+    BlobLocation location = row.getLocation(blob.getSlot());
+    return location != null
+        && location.segmentId() == BlobLocation.NO_SEGMENT
+        && (row.getLostSlots() >>> blob.getSlot() & 1) != 0;
   }
 
   private static boolean isAbsent(BatchRow row, BlobRef blob) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tessera.blob.BlobSettings;
+import dev.tessera.blob.orphan.BucketLister;
 import dev.tessera.cache.BlobCache;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
@@ -61,6 +62,7 @@ final class BlobCluster implements AutoCloseable {
 
   final BlobSettings settings;
   final List<FaultyNode> nodes = new ArrayList<>();
+  volatile BucketLister bucketLister = () -> CompletableFuture.completedFuture(List.of());
   private final EventLoopGroup loops = EventLoops.createGroup("blob-test", 2);
   private final List<AutoCloseable> resources = new CopyOnWriteArrayList<>();
   private final Map<Integer, Volume> volumes = new TreeMap<>();

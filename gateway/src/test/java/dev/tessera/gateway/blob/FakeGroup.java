@@ -11,6 +11,7 @@ import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.MetadataRpc.BlobOwner;
 import dev.tessera.protocol.metadata.MetadataRpc.GroupStatuses;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import dev.tessera.protocol.metadata.OwnedRange;
@@ -41,6 +42,10 @@ final class FakeGroup {
   private volatile int epoch = 1;
 
   final Set<BlobRef> references = ConcurrentHashMap.newKeySet();
+
+  /** Further references, which unlike the others have an owner in the scanned page. */
+  final Map<BlobRef, Long> bucketIdsByReference = new ConcurrentHashMap<>();
+
   final AtomicInteger minGeneration = new AtomicInteger();
   final AtomicInteger failedScanCount = new AtomicInteger();
 
@@ -153,18 +158,36 @@ final class FakeGroup {
       failedScanCount.incrementAndGet();
       throw new RpcException(RpcException.Code.UNAVAILABLE, "Injected scan failure");
     }
-    List<BlobRef> blobs = new ArrayList<>(references);
+    List<BlobRef> blobs = new ArrayList<>();
+    List<BlobOwner> owners = new ArrayList<>();
+    bucketIdsByReference.forEach((blob, bucketId) -> {
+      blobs.add(blob);
+      owners.add(new BlobOwner(ObjectKey.of(bucketId, "key"), 1, false, null));
+    });
+    blobs.addAll(references);
     blobs.addAll(staleReferenceSupplier.get());
     if (!isLeader) {
       blobs.addAll(followerReferences);
     }
-    return new ScanPage(
-        range.end(), minGeneration.get(), 0, 0, caughtUp ? blobs : List.of(), List.of(), 0);
+    return caughtUp
+        ? new ScanPage(range.end(), minGeneration.get(), 0, 0, blobs, owners, 0)
+        : new ScanPage(range.end(), minGeneration.get(), 0, 0, List.of(), List.of(), 0);
   }
 
   synchronized boolean commitBlobs(Set<BlobRef> blobs) {
-    return blobs.stream().allMatch(blob -> blob.generation() >= minGeneration.get())
-        && references.addAll(blobs);
+    return !isFenced(blobs) && references.addAll(blobs);
+  }
+
+  synchronized boolean commitBlobs(Set<BlobRef> blobs, long bucketId) {
+    if (isFenced(blobs)) {
+      return false;
+    }
+    blobs.forEach(blob -> bucketIdsByReference.put(blob, bucketId));
+    return true;
+  }
+
+  private boolean isFenced(Set<BlobRef> blobs) {
+    return blobs.stream().anyMatch(blob -> blob.generation() < minGeneration.get());
   }
 
   /** Writes and commits blobs, again whenever the fence has passed them. */

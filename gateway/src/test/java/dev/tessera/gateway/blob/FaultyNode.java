@@ -67,6 +67,7 @@ final class FaultyNode {
             directory.resolve("index"),
             new FaultyFiles(),
             peers,
+            () -> cluster.bucketLister.listBuckets(),
             new PausableServer(),
             cluster.settings,
             metrics);
