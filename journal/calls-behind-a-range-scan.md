@@ -8,4 +8,4 @@
 
 **Test.** `RangeCopyTest`: 20,000 rows waited before, and now under 5,000. It was not run on real processes.
 
-**What remains.** A range that gets over 2,048 writes during each round of the copy still [cannot move](endless-range-copy.md) until its load falls.
+**Later.** A range that got over 2,048 writes during each round of the copy still could not move. Its writes are [now throttled](endless-range-copy.md).

@@ -6,4 +6,4 @@ Two of four storage nodes started again at once with empty disks. Their former I
 `group restart` needs an intact log of every group, so it also refused for those with data.
 
 The planner now creates and balances nothing while two live storage nodes have one address. `MembershipTest.createsNoGroupOnTheFormerIdsOfEmptiedNodes` fails without that.
-A group that is created just as two of its real voters are lost still blocks the command, which an expected failure in `RestartPlanTest` shows.
+A group that is created just as two of its real voters are lost blocked the command too, and [now restarts empty](restart-of-empty-group.md).

@@ -10,5 +10,5 @@
 
 **Cost.** One timer for each SDK write, and one commit for each minute of an upload. `Invocation.Kind.RENEWAL` needs wire version 3.
 
-**Open: rows on a full disk.** Each deletion of a missing key stores a row, which can use up the reserve. Omitting that row was built and removed, because it leaves the attempts of the call unordered.
-Refusing the deletion would break the promise that deletes work on a full disk. `CallHistoryTest` has an expected failure.
+**Rows on a full disk.** Each deletion of a missing key stores a row, which could use up the reserve. Omitting that row was built and removed, because it leaves the attempts of the call unordered.
+Those rows now have [a budget](call-rows-on-a-full-disk.md).
