@@ -121,6 +121,13 @@ final class InboundTransport implements AutoCloseable {
         reply.sendError("The replica has too many committed entries to apply");
         return;
       }
+      // The election timer of a voter runs while it, or another voter, stores the vote.
+      if (request instanceof RequestVoteRequest vote
+          && vote.getPreVote()
+          && node.isAwaitingVotes()) {
+        reply.sendError("The replica is a candidate with unanswered vote requests");
+        return;
+      }
       if (request instanceof RequestVoteRequest vote
           && vote.getPreVote()
           && hasPriorityOver(vote)) {

@@ -90,7 +90,13 @@ final class JraftReplica<R> implements RaftReplica<R> {
     control = Threads.createTimer("raft-control-" + groupName);
     diskExecutor = Threads.createTimer("raft-checkpoint-" + groupName);
     GroupExecutor.registerGroup(groupName);
-    node = new ReplicaNode(groupName, PeerIds.toPeerId(self), disk, store);
+    node =
+        new ReplicaNode(
+            groupName,
+            PeerIds.toPeerId(self),
+            disk,
+            store,
+            new PendingVotes(host.client().getFailureDetector()));
     comparison = new ComparisonReplica(groupName, host, disk, store, stateMachine, failure);
     driver =
         new StateMachineDriver<>(

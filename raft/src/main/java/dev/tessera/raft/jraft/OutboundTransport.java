@@ -71,7 +71,10 @@ final class OutboundTransport {
       throw new RemotingException("The replica may have applied entries that the leader lacks");
     }
     long timeoutMillis =
-        minTimeoutMillis + host.client().getFailureDetector().getStarvationMarginMillis();
+        (request instanceof RequestVoteRequest vote && !vote.getPreVote()
+                ? Math.max(minTimeoutMillis, PendingVotes.computeTimeoutMillis(vote))
+                : minTimeoutMillis)
+            + host.client().getFailureDetector().getStarvationMarginMillis();
     // Encode now: JRaft recycles the request's buffer.
     Supplier<CompletableFuture<Message>> call;
     if (request instanceof GetFileRequest
@@ -109,6 +112,10 @@ final class OutboundTransport {
           };
     }
 
+    InvokeCallback receiver =
+        request instanceof RequestVoteRequest vote && !vote.getPreVote()
+            ? trackVote(vote.getTerm(), address, callback)
+            : callback;
     host.scheduler()
         .execute(() ->
             call.get()
@@ -117,9 +124,21 @@ final class OutboundTransport {
                         canCompleteWithoutDisk(request, response)
                             ? Runnable::run
                             : callback.executor(),
-                        callback,
+                        receiver,
                         response,
                         error)));
+  }
+
+  /** Records a vote request, and returns a callback that also records its result. */
+  private InvokeCallback trackVote(long term, String address, InvokeCallback callback) {
+    node.pendingVotes.recordRequest(term, address);
+    return (response, error) -> {
+      try {
+        callback.complete(response, error);
+      } finally {
+        node.pendingVotes.recordResult(term, address, (Message) response);
+      }
+    };
   }
 
   /**

@@ -17,15 +17,22 @@ import dev.tessera.raft.LeaderMonitor;
 
 /** A JRaft node whose lock an event loop can try without waiting. */
 final class ReplicaNode extends NodeImpl implements LeaderMonitor.Replica {
+  final PendingVotes pendingVotes;
   private final ReplicaDisk disk;
   private final RocksDbStore store;
   private final TimerFactory.ExecutorTimer electionTimer;
   private volatile long sampledAppliedIndex;
 
-  ReplicaNode(String groupName, PeerId self, ReplicaDisk disk, RocksDbStore store) {
+  ReplicaNode(
+      String groupName,
+      PeerId self,
+      ReplicaDisk disk,
+      RocksDbStore store,
+      PendingVotes pendingVotes) {
     super(groupName, self);
     this.disk = disk;
     this.store = store;
+    this.pendingVotes = pendingVotes;
     electionTimer = TimerFactory.createElectionTimer("raft-election-timer-" + groupName);
   }
 
@@ -33,6 +40,7 @@ final class ReplicaNode extends NodeImpl implements LeaderMonitor.Replica {
   public boolean init(NodeOptions options) {
     return ScopedValue.where(TimerFactory.ELECTION_TIMER, electionTimer)
         .where(TimerFactory.NODE_OPTIONS, options)
+        .where(TimerFactory.IS_AWAITING_VOTES, this::isAwaitingVotes)
         .call(() -> super.init(options));
   }
 
@@ -50,6 +58,23 @@ final class ReplicaNode extends NodeImpl implements LeaderMonitor.Replica {
       } else {
         super.handleReadIndexRequest(request, done);
       }
+    } finally {
+      readLock.unlock();
+    }
+  }
+
+  /**
+   * Returns whether this replica is a candidate whose votes may still arrive. A candidate takes the
+   * node's lock, and so waits until it has stored its own vote and sent its requests.
+   */
+  boolean isAwaitingVotes() {
+    if (getNodeState() != State.STATE_CANDIDATE) {
+      return false;
+    }
+    readLock.lock();
+    try {
+      return getNodeState() == State.STATE_CANDIDATE
+          && pendingVotes.isAwaitingVotes(disk.getRecord().term());
     } finally {
       readLock.unlock();
     }

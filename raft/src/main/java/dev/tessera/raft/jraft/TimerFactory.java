@@ -13,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +31,18 @@ public final class TimerFactory extends DefaultRaftTimerFactory {
 
   static final ScopedValue<NodeOptions> NODE_OPTIONS = ScopedValue.newInstance();
 
-  /** A starved candidate would otherwise start the next term before its votes have arrived. */
+  static final ScopedValue<BooleanSupplier> IS_AWAITING_VOTES = ScopedValue.newInstance();
+
+  /**
+   * A candidate would otherwise start the next term before its votes have arrived, if it is starved
+   * or a disk is slow.
+   */
   @Override
   public Timer getVoteTimer(boolean shared, String name) {
     NodeOptions options = NODE_OPTIONS.get();
-    return new ExecutorTimer(
+    return new VoteTimer(
         name,
+        IS_AWAITING_VOTES.get(),
         delayMillis ->
             delayMillis
                 + options.getLeaderLeaseTimeoutMs()
@@ -98,6 +105,53 @@ public final class TimerFactory extends DefaultRaftTimerFactory {
         }
         return null;
       });
+    }
+
+    @Override
+    public Set<Timeout> stop() {
+      executor.shutdown();
+      return Set.of();
+    }
+  }
+
+  /** Defers each timeout until {@code isAwaitingVotes} returns false. */
+  private static final class VoteTimer implements Timer {
+    private final ScheduledExecutorService executor;
+    private final BooleanSupplier isAwaitingVotes;
+    private final LongUnaryOperator adjustDelayMillis;
+
+    VoteTimer(String name, BooleanSupplier isAwaitingVotes, LongUnaryOperator adjustDelayMillis) {
+      executor = Threads.createTimer(name);
+      this.isAwaitingVotes = isAwaitingVotes;
+      this.adjustDelayMillis = adjustDelayMillis;
+    }
+
+    @Override
+    public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
+      CompletableFuture<Boolean> expiry = new CompletableFuture<>();
+      Timeout timeout = new FutureTimeout(this, task, expiry);
+      scheduleCheck(timeout, expiry, adjustDelayMillis.applyAsLong(unit.toMillis(delay)));
+      return timeout;
+    }
+
+    private void scheduleCheck(
+        Timeout timeout, CompletableFuture<Boolean> expiry, long delayMillis) {
+      executor.schedule(
+          () -> {
+            if (!expiry.isCancelled() && isAwaitingVotes.getAsBoolean()) {
+              // The random delay separates the retries of two candidates that split the vote.
+              scheduleCheck(
+                  timeout,
+                  expiry,
+                  ThreadLocalRandom.current()
+                      .nextLong(MIN_LEADER_CHECK_MILLIS, MAX_LEADER_CHECK_MILLIS));
+            } else if (expiry.complete(true)) {
+              timeout.task().run(timeout);
+            }
+            return null;
+          },
+          delayMillis,
+          TimeUnit.MILLISECONDS);
     }
 
     @Override
