@@ -394,6 +394,23 @@ class DirectedFaultTest {
     assertThat(destination.getRecord().ownsRange(range)).isTrue();
   }
 
+  /** An append syncs twice, so these commits equal those of two disks with fsyncs of 450 ms. */
+  @Test
+  @ExpectedFailure("The seal, the opening and the write each wait for a clock tick's commit too")
+  void recoversFromAWitnessFailureWithinFiveSecondsWhileEachCommitIsSlow() {
+    startCluster(0);
+    ObjectKey key = KeySpace.KEYS.getFirst();
+    group = cluster.getGroup(cluster.findOwnerId(key));
+    group.delayAllCommits(900);
+    runUntil(deleteObject(key)::isDone);
+
+    cluster.findNode(group.getRecord().witness().node()).crash();
+    CompletableFuture<?> deletion = deleteObject(key);
+    simulator.runFor(5_000);
+
+    assertThat(deletion).isCompleted();
+  }
+
   /** Deletes the same 1,000 keys in a closed loop, for as long as {@link #group} owns them. */
   private void repeatDeletions(long bucketId, WriteRequest.Id id) {
     List<Mutation> mutations =

@@ -64,6 +64,7 @@ final class SimulatedGroup {
   private boolean diskFull;
   private boolean diskExhausted;
   private int slowCommitCount;
+  private int slowCommitMillis = SLOW_COMMIT_MILLIS;
   private long nextCommitMillis;
 
   SimulatedGroup(Cluster cluster, int id, List<NodeRef> initialVoters) {
@@ -140,7 +141,13 @@ final class SimulatedGroup {
   /** Delays each of the next {@code entryCount} commits. */
   void delayCommits(int entryCount) {
     slowCommitCount = entryCount;
-    nextCommitMillis = simulator.getMillis() + SLOW_COMMIT_MILLIS;
+    nextCommitMillis = simulator.getMillis() + slowCommitMillis;
+  }
+
+  /** Delays each further commit until {@code intervalMillis} after the previous one. */
+  void delayAllCommits(int intervalMillis) {
+    slowCommitMillis = intervalMillis;
+    delayCommits(Integer.MAX_VALUE);
   }
 
   /** Compares what {@code replica} has just written with the committed machine's changes. */
