@@ -21,5 +21,13 @@ On real processes, boto3's retry of an applied DeleteObjects got 403 in 4 of 4 c
 ## What remains
 
 A request that a browser, a proxy or an SDK without numbers sends again equals a first attempt. It gets 403 if its access key was deleted meanwhile or, as a DeleteObjects, if it lost its grant. `doesNotDenyAnAppliedBatchThatIsSentAgain` is the expected failure.
-A 503 for every such request would hide the 403 from all denied clients. Reading its rows would let an unknown key cause commits, and a denied one 1,000 with each request.
+
+Two fixes were built, run against `LostResponseTest`, and reverted:
+
+| Attempt | Result |
+|---|---|
+| 503 for every such request | Both cases pass, but the request equals every denied first attempt of an SDK. A PUT with a key that never existed got 503 in 100 of 100 cases, and so does a DeleteObjects without a grant. Those clients would never see their 403, and two tests that require it fail. |
+| Check the call's row under the access key ID that the request claims, as for an expired session | The repeated PUT gets 503, and other unknown keys 403. But the deleted secret can verify no signature: 100 requests with invented IDs caused 100 metadata writes, and the limit for each access key does not bound a caller who changes the ID. Both DeleteObjects cases still get 403, because their rows are at the keys in the body. |
+
+The rows do distinguish the two histories, so a fix is not impossible. It needs deleted keys to stay verifiable for 35 minutes, which was not built.
 A marker row for each DeleteObjects would settle the revoked grant. It was not built, because it would count against the budget of a full disk, on which deletions must continue.
