@@ -26,8 +26,8 @@ The rule: a node gives up a stored blob only if the metadata's current history h
 | The repair of a corrupt record gets `DELETED` | The same. The record counts as lost only if that scan finds a reference. |
 | A removed node takes a tombstone as a confirmation | The same. It hands a referenced blob over, and the receiver drops its tombstone. |
 | A node's own or adopted tombstone keeps it from copying a blob, and is reported as lost | The [scan for revived references](revived-references.md) asks the other replicas. `BlobRestorer` turns the tombstone into a missing record if one has the blob, and the repair copies it. A move waits for that scan of its new replica. |
-| A leader that was paused, or declared lost, drains its garbage queue | It needs a ReadIndex of the last 5 s. Receivers reject an epoch that a restart has replaced. |
-| A collector that was paused sweeps by an old scan | Just before the sweep it asks the groups again, and stops if an epoch has been skipped. So do the other two scans that delete. |
+| A leader that was paused, or declared lost, drains its garbage queue | It needs a ReadIndex of the last 5 s. Receivers reject an epoch that a restart has replaced, and a request from before an acceptance: it carries the `acceptanceNumber` that the sender's map had before that ReadIndex. |
+| A collector that was paused sweeps by an old scan | Just before the sweep it asks the groups again, and stops if an epoch has been skipped. So do the other two scans that delete. A receiver sweeps no further page once its map shows a recovery that it lacked at the round's first marks. |
 
 Two leads ended with the old design. A new replica got no unchecked tombstones while an outgoing peer was down; it now adopts those of all absent blobs.
 Volumes counted as verified beyond the limit on suspects; that no longer permits a deletion, and restoration has no such limit. Neither was reproduced.
@@ -43,9 +43,11 @@ The paused leader and the paused collector were shown only in those tests: two r
 - A node that has missed deletions, or leaves a volume while its objects are deleted, scans all metadata twice, in at most a third of the time. The space, and the end of a drain, wait for that, and so for every metadata group.
 - A node tracks one such batch for each 4 KiB of its heap, and leaves others to orphan rounds.
 - Each deletion request of a leader needs a ReadIndex. An orphan round ends without a sweep if a group has lost its majority since the scan.
-- Wire version 3 gains `DeleteBlobs.groupId` and `epoch`, `BlobOffer.referencedBlobs` and `OfferResult.deletedBlobs`.
+- Wire version 3 gains `DeleteBlobs.groupId`, `epoch` and `acceptanceNumber`, `BlobOffer.referencedBlobs` and `OfferResult.deletedBlobs`.
 
 ## Limits
 
 - Bytes that every replica deleted before the recovery stay lost, and are reported. A node of an earlier release still adopts tombstones.
-- A process that is paused between its last check and its request, for a whole acceptance, still sends that request. After a sweep's check, only receivers that have not restarted obey it.
+- A process that is paused between its last check and its request, for a whole acceptance, still sends that request. A receiver obeys it until its map shows the acceptance, which needs the coordinators and a report of the group's new epoch.
+  `RevivedBlobTest.rejectsDeletionsFromBeforeAnAcceptanceThatTheMapLacks` is the expected failure. The bytes are lost only if every replica obeys; otherwise the others copy them back. A check by each receiver with the group's replicas would narrow this further, and was not built.
+- A node that is paused between its own check and its deletion gives up its own copy, which matters only if that is the last one.

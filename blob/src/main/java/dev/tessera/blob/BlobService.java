@@ -27,6 +27,7 @@ import dev.tessera.cache.BlobCache;
 import dev.tessera.protocol.blob.BlobReport;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.FailFastClient;
 import dev.tessera.rpc.NodeRef;
@@ -207,16 +208,27 @@ public final class BlobService implements AutoCloseable {
         "gossip", 0, GOSSIP_INTERVAL_MILLIS, () -> generation.gossipGeneration(peers));
   }
 
-  /** Nodes that a restart has declared lost may still run, and elect a leader among themselves. */
+  /**
+   * Nodes that a restart has declared lost may still run, and elect a leader among themselves. A
+   * leader may also have been paused after its last check, until after an acceptance.
+   */
   private void checkEpoch(BlobRpc.DeleteBlobs request) {
-    if (request.epoch() != 0
-        && peers.getMap().groups().stream()
-            .anyMatch(
-                group -> group.id() == request.groupId() && group.isRestarting(request.epoch()))) {
-      throw new RpcException(
-          RpcException.Code.UNAVAILABLE,
-          "A restart has replaced epoch=%d of groupId=%d"
-              .formatted(request.epoch(), request.groupId()));
+    for (GroupPlacement group : peers.getMap().groups()) {
+      if (request.epoch() == 0 || group.id() != request.groupId()) {
+        continue;
+      }
+      if (group.isRestarting(request.epoch())) {
+        throw new RpcException(
+            RpcException.Code.UNAVAILABLE,
+            "A restart has replaced epoch=%d of groupId=%d"
+                .formatted(request.epoch(), request.groupId()));
+      }
+      if (group.acceptanceNumber() > request.acceptanceNumber()) {
+        throw new RpcException(
+            RpcException.Code.UNAVAILABLE,
+            "An acceptance has replaced acceptanceNumber=%d of groupId=%d"
+                .formatted(request.acceptanceNumber(), request.groupId()));
+      }
     }
   }
 

@@ -12,6 +12,7 @@ import dev.tessera.blob.store.BatchSummary;
 import dev.tessera.blob.store.BlobIndex;
 import dev.tessera.blob.store.VolumeState;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcServer;
@@ -34,6 +35,9 @@ public final class OrphanSweeper {
   /** Keeps a slow index from making a marking request time out, which would cancel the sweep. */
   private static final long MAX_CHECK_MILLIS = 2_000;
 
+  /** The last restart and the last accepted disk of a group. */
+  private record Recovery(int groupId, int restartEpoch, long acceptanceNumber) {}
+
   private final Peers peers;
   private final BlobIndex index;
   private final Leases leases;
@@ -41,6 +45,12 @@ public final class OrphanSweeper {
   private final Executor thread;
   private final Counter orphanCounter;
   private @Nullable MarkSet marks;
+
+  /**
+   * Those at the round's first request, which precedes the collector's last check of the groups.
+   */
+  private List<Recovery> roundRecoveries = List.of();
+
   private long roundId;
   private int nextSequence;
 
@@ -69,6 +79,7 @@ public final class OrphanSweeper {
     if (request.sequence() == 0) {
       marks = new MarkSet(index.listVolumes().stream().mapToLong(VolumeState::blobCount).sum());
       roundId = request.roundId();
+      roundRecoveries = listRecoveries();
       nextSequence = 0;
     }
     MarkSet current = advanceRound(request.roundId(), request.sequence());
@@ -94,8 +105,10 @@ public final class OrphanSweeper {
     peers.checkReceiver(request.nodeId());
     MarkSet complete = advanceRound(request.roundId(), request.sequence());
     marks = null;
+    List<Recovery> recoveries = roundRecoveries;
     for (SweptVolume volume : request.volumes()) {
-      thread.execute(() -> sweepPage(request, complete, volume, new BatchKey(volume.id(), 0, 0)));
+      thread.execute(
+          () -> sweepPage(request, complete, recoveries, volume, new BatchKey(volume.id(), 0, 0)));
     }
     return completedFuture(Empty.INSTANCE);
   }
@@ -112,8 +125,27 @@ public final class OrphanSweeper {
     return marks;
   }
 
+  private List<Recovery> listRecoveries() {
+    return peers.getMap().groups().stream()
+        .filter(group -> group.restart() != null || group.acceptanceNumber() != 0)
+        .map(group ->
+            new Recovery(
+                group.id(),
+                GroupRestart.getChoiceBase(group).firstEpoch(),
+                group.acceptanceNumber()))
+        .toList();
+  }
+
   private void sweepPage(
-      SweepRequest request, MarkSet complete, SweptVolume volume, BatchKey start) {
+      SweepRequest request,
+      MarkSet complete,
+      List<Recovery> recoveries,
+      SweptVolume volume,
+      BatchKey start) {
+    // A recovery since the marks may have revived references that they lack.
+    if (!listRecoveries().equals(recoveries)) {
+      return;
+    }
     List<BatchSummary> batches = new ArrayList<>(index.listBatches(start, BATCHES_PER_PAGE));
     batches.removeIf(batch -> batch.key().generation() >= request.minGeneration());
     List<BlobRef> orphans = new ArrayList<>();
@@ -131,8 +163,8 @@ public final class OrphanSweeper {
     index.purgeTombstones(deletedBatches);
     orphanCounter.increment(orphans.size());
     if (batches.size() == BATCHES_PER_PAGE) {
-      thread.execute(
-          () -> sweepPage(request, complete, volume, batches.getLast().key().getSuccessor()));
+      thread.execute(() ->
+          sweepPage(request, complete, recoveries, volume, batches.getLast().key().getSuccessor()));
     }
   }
 }

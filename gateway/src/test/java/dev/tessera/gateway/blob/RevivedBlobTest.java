@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.tessera.blob.orphan.OrphanRpc;
+import dev.tessera.blob.orphan.OrphanRpc.MarkRequest;
+import dev.tessera.blob.orphan.OrphanRpc.SweepRequest;
+import dev.tessera.blob.orphan.OrphanRpc.SweptVolume;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.DeleteBlobs;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
+import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.WireVersions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -299,6 +304,75 @@ class RevivedBlobTest extends BlobClusterFixture {
 
     client.callNode(node, BlobRpc.DELETE_BLOBS, new DeleteBlobs(blobs, 1, FakeGroup.RESTART_EPOCH));
     awaitReclamation(node, revived);
+  }
+
+  @Test
+  void rejectsDeletionsFromBeforeAnAcceptance() throws IOException {
+    Map<BlobRef, byte[]> revived = startWithBlobsOnFirstNode();
+    List<BlobRef> blobs = List.copyOf(revived.keySet());
+    FaultyNode node = cluster.getNode(1);
+    publishAcceptance();
+
+    assertThatThrownBy(
+            () -> client.callNode(node, BlobRpc.DELETE_BLOBS, new DeleteBlobs(blobs, 1, 1, 0)))
+        .hasMessageContaining("acceptanceNumber=0");
+    cluster.assertStoredOn(node, revived);
+
+    client.callNode(node, BlobRpc.DELETE_BLOBS, new DeleteBlobs(blobs, 1, 1, 1));
+    awaitReclamation(node, revived);
+  }
+
+  @Test
+  @ExpectedFailure("A receiver learns of an acceptance only from the cluster map")
+  void rejectsDeletionsFromBeforeAnAcceptanceThatTheMapLacks() throws IOException {
+    List<BlobRef> blobs = List.copyOf(startWithBlobsOnFirstNode().keySet());
+    group.openAcceptanceEpoch();
+
+    assertThatThrownBy(() ->
+        client.callNode(cluster.getNode(1), BlobRpc.DELETE_BLOBS, new DeleteBlobs(blobs, 1, 1, 0)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sweepsNothingByMarksFromBeforeARecovery(boolean isRestart) throws IOException {
+    Map<BlobRef, byte[]> revived = startWithBlobsOnFirstNode();
+    FaultyNode node = cluster.getNode(1);
+    startRoundWithoutMarks(1);
+    if (isRestart) {
+      group.publishRestart();
+    } else {
+      publishAcceptance();
+    }
+
+    requestSweep(1);
+    // The sweep's thread handles this request after the only page.
+    startRoundWithoutMarks(2);
+    assertThat(node.getCount("tessera.blob.orphans")).isZero();
+
+    requestSweep(2);
+    waitUntil(() -> node.getCount("tessera.blob.orphans") >= revived.size());
+  }
+
+  private Map<BlobRef, byte[]> startWithBlobsOnFirstNode() throws IOException {
+    startCluster(3);
+    group = new FakeGroup(cluster, client);
+    Map<BlobRef, byte[]> contents = group.uploadMix(20);
+    client.awaitStatus(cluster.getNode(1), contents.keySet(), ReadStatus.FOUND);
+    return contents;
+  }
+
+  private void startRoundWithoutMarks(long roundId) {
+    client.callNode(
+        cluster.getNode(1),
+        OrphanRpc.MARK_BLOBS,
+        new MarkRequest(1, roundId, 0, new long[0], List.of()));
+  }
+
+  private void requestSweep(long roundId) {
+    client.callNode(
+        cluster.getNode(1),
+        OrphanRpc.SWEEP_BLOBS,
+        new SweepRequest(1, roundId, 1, Integer.MAX_VALUE, List.of(new SweptVolume(1, false))));
   }
 
   /** Reads the large blobs, because a node that has not restarted may have cached the others. */

@@ -7,6 +7,7 @@ import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
@@ -66,8 +67,12 @@ final class GarbageDrain {
   /** One row of the queue can have more blobs than a frame holds. */
   private CompletableFuture<Void> deleteSlices(List<BlobRef> blobs) {
     int count = Math.min(blobs.size(), GarbageQueue.MAX_PAGE_BLOB_COUNT);
+    // Read before the confirmation, because a pause after it can span an acceptance.
+    GroupPlacement placement = term.getNode().findPlacement(term.getGroupId());
+    long acceptanceNumber = placement == null ? 0 : placement.acceptanceNumber();
     CompletableFuture<Void> deleted =
-        confirmLeadership().thenCompose(_ -> deleteBlobs(blobs.subList(0, count)));
+        confirmLeadership()
+            .thenCompose(_ -> deleteBlobs(blobs.subList(0, count), acceptanceNumber));
     return count == blobs.size()
         ? deleted
         : deleted.thenCompose(_ -> deleteSlices(blobs.subList(count, blobs.size())));
@@ -91,16 +96,17 @@ final class GarbageDrain {
         });
   }
 
-  private BlobRpc.DeleteBlobs createRequest(List<BlobRef> blobs) {
+  private BlobRpc.DeleteBlobs createRequest(List<BlobRef> blobs, long acceptanceNumber) {
     return term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3)
-        ? new BlobRpc.DeleteBlobs(blobs, term.getGroupId(), term.getState().record().epoch())
+        ? new BlobRpc.DeleteBlobs(
+            blobs, term.getGroupId(), term.getState().record().epoch(), acceptanceNumber)
         : new BlobRpc.DeleteBlobs(blobs);
   }
 
   /**
    * Succeeds if a replica of each volume acknowledges. The others learn of the deletion from it.
    */
-  private CompletableFuture<Void> deleteBlobs(List<BlobRef> deletedBlobs) {
+  private CompletableFuture<Void> deleteBlobs(List<BlobRef> deletedBlobs, long acceptanceNumber) {
     Map<Integer, List<BlobRef>> blobsByVolume =
         deletedBlobs.stream().collect(Collectors.groupingBy(BlobRef::volumeId));
     Map<NodeRef, List<BlobRef>> blobsByNode = new LinkedHashMap<>();
@@ -120,7 +126,7 @@ final class GarbageDrain {
             term.call(
                     node.address(),
                     BlobRpc.DELETE_BLOBS,
-                    createRequest(blobs),
+                    createRequest(blobs, acceptanceNumber),
                     DELETE_TIMEOUT_MILLIS)
                 .thenRun(
                     () -> blobs.forEach(blob -> unacknowledgedVolumes.remove(blob.volumeId())))));

@@ -10,6 +10,7 @@ import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.ObjectRowCache;
 import dev.tessera.metadata.state.ReadLimits;
 import dev.tessera.metadata.state.TestGroup;
+import dev.tessera.protocol.blob.BlobRpc.DeleteBlobs;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.GroupRestart;
@@ -22,6 +23,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.VirtualScheduler;
+import dev.tessera.rpc.WireVersions;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.foreign.Arena;
 import java.lang.reflect.Proxy;
@@ -45,6 +47,8 @@ class GarbageDrainTest implements RpcClient {
   private long deletionMillis;
   private CompletableFuture<Empty> readIndex = completedFuture(Empty.INSTANCE);
   private GroupRestart restart;
+  private long acceptanceNumber;
+  private DeleteBlobs deletion;
 
   @ParameterizedTest
   @ValueSource(ints = {3, 256})
@@ -88,6 +92,21 @@ class GarbageDrainTest implements RpcClient {
     assertThat(deletionMillis).isZero();
   }
 
+  @Test
+  void sendsTheAcceptanceNumberFromBeforeTheConfirmation() {
+    readIndex = new CompletableFuture<>();
+    acceptanceNumber = 7;
+    new GarbageDrain(createTerm(3)).start();
+    deleteObject();
+    advanceClocks(12_000);
+
+    acceptanceNumber = 8;
+    readIndex.complete(Empty.INSTANCE);
+    advanceClocks(TICK_MILLIS);
+
+    assertThat(deletion.acceptanceNumber()).isEqualTo(7);
+  }
+
   private void deleteObject() {
     advanceClocks(1_000);
     group.write(new Mutation.PutObject(createKey("key"), createObject("etag", 1), Condition.NONE));
@@ -99,6 +118,7 @@ class GarbageDrainTest implements RpcClient {
   public <Q, R> CompletableFuture<R> call(
       String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
     deletionMillis = clockMillis;
+    deletion = (DeleteBlobs) request;
     return new CompletableFuture<>();
   }
 
@@ -110,13 +130,18 @@ class GarbageDrainTest implements RpcClient {
     }
   }
 
-  private LeaderTerm createTerm(int groupCount) {
+  private ClusterMap createMap(int groupCount) {
     List<GroupPlacement> groups =
         IntStream.rangeClosed(1, groupCount)
-            .mapToObj(id -> new GroupPlacement(id, REPLICAS, List.of(), REPLICAS, 0, restart))
+            .mapToObj(id ->
+                new GroupPlacement(
+                    id, REPLICAS, List.of(), REPLICAS, 0, restart, acceptanceNumber, List.of()))
             .toList();
-    ClusterMap map =
-        new ClusterMap(1, List.of(), groups, List.of(new Volume(1, 1, REPLICAS, true)));
+    return new ClusterMap(
+        1, List.of(), groups, List.of(new Volume(1, 1, REPLICAS, true)), WireVersions.VERSION_3);
+  }
+
+  private LeaderTerm createTerm(int groupCount) {
     NodeContext node =
         new NodeContext(
             REPLICAS.getFirst(),
@@ -125,7 +150,7 @@ class GarbageDrainTest implements RpcClient {
             Runnable::run,
             new ObjectRowCache(64 << 10, Arena.ofAuto()),
             ReadLimits.NONE,
-            () -> map,
+            () -> createMap(groupCount),
             () -> Instant.EPOCH,
             new SplittableRandom(1),
             new SimpleMeterRegistry());

@@ -68,8 +68,14 @@ public final class BlobRpc {
    *
    * @param epoch the sender's epoch of {@code groupId}, whose deletions a restart voids. Both are 0
    *     before wire version 3
+   * @param acceptanceNumber that of the group in the sender's map, before the sender confirmed its
+   *     leadership. A later acceptance voids the deletions
    */
-  public record DeleteBlobs(List<BlobRef> blobs, int groupId, int epoch) {
+  public record DeleteBlobs(List<BlobRef> blobs, int groupId, int epoch, long acceptanceNumber) {
+    public DeleteBlobs(List<BlobRef> blobs, int groupId, int epoch) {
+      this(blobs, groupId, epoch, 0);
+    }
+
     public DeleteBlobs(List<BlobRef> blobs) {
       this(blobs, 0, 0);
     }
