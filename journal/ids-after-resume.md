@@ -19,10 +19,20 @@ They skip the groups before a gap in the map's IDs, and add none if the reported
 
 Waiting until no group reports a move was rejected: a move to or from a lost group never ends without that group.
 
+### Two resumes from one backup
+
+If they lost different groups, and only the nodes with those of the first one ran, these were reopened, although the first resume had given their ranges other owners.
+
+A storage node now saves which groups a resumed state has removed from its copy, with that copy's version, and reports them (`NodeReport.lostHistory`). The coordinators take the report with the highest version.
+They reopen no group that it lacks, while one of its groups beyond a gap is missing. The keys then get 503 until that group's nodes return.
+
+Comparing the ranges as in a restart was rejected. For the range without an owner, the outdated group can be the only claimant, and would win it. A restarting group also takes unclaimed ranges, whose objects would be 404.
+
 ### What remains
 
-A node does not know the ranges of a closed replica. If two resumes from one backup lose different groups, and only the nodes with those of the first one run, these are reopened although their ranges have other owners.
-`ResumedPlacementTest.reopensNoGroupThatAnEarlierResumeHasLost` is the expected failure. Comparing their ranges as in a restart was not attempted.
+No running storage node may have that record: the nodes that saw the first resume's groups have all lost their copies of the state, or gave them up under an earlier release.
+A group keeps no record of where a finished move went, so the reports then equal those after a single resume, in which the reported groups have the only objects of the range. Refusing would lose those in every such resume.
+`ResumedPlacementTest.reopensNoGroupThatAnEarlierResumeHasLostWithoutACopyOfItsState` is the expected failure.
 
 ## Volumes
 
@@ -31,7 +41,7 @@ and counted as a complete replica. A volume that is created after a resume now s
 
 ## Tests
 
-`ResumedPlacementTest`, `LostGroupTest` and `ReadinessTest.routesNoKeyToAGroupThatAResumeHasLost`.
+`ResumedPlacementTest`, `LostHistoryRecorderTest`, `LostGroupTest` and `ReadinessTest.routesNoKeyToAGroupThatAResumeHasLost`.
 
 On real processes, a cluster grew from three to six storage nodes and moved ranges. It was resumed and restarted from earlier copies of the coordinators and of one storage node, 476 objects were overwritten, and the three added nodes returned.
 Before the fix, 17 of 67 GETs returned other content than that of the overwrite, and 33 failed. With it, all 476 were correct. That was one run each. The volumes were not run on real processes.
@@ -42,3 +52,4 @@ In another run, a resume lost three groups that owned keys, three new nodes were
 
 A cluster that has ever resumed creates groups only while every group has a leader, and their IDs have up to eight digits. Its gateways use a new group only once their map has it, and a new volume counts as degraded until its replicas have compared it.
 A lost group that owns keys returns about 10 s later, and only after `upgrade finalize`.
+If no node has recorded the latest lost groups, the record of earlier ones keeps them closed, until an operator removes the files `cluster-state-lost`.

@@ -1,9 +1,11 @@
 package dev.tessera.node;
 
 import dev.tessera.coordinator.RecordFile;
+import dev.tessera.coordinator.client.LostHistoryRecorder;
 import dev.tessera.disk.CorruptDataException;
 import dev.tessera.disk.DurableFiles;
 import dev.tessera.protocol.cluster.CommitMark;
+import dev.tessera.protocol.cluster.LostHistory;
 import dev.tessera.protocol.cluster.StateDelta;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,9 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /** A storage node's two copies of the coordinators' state, and its {@link CommitMark}. */
 record StateFiles(
-    RecordFile<StateDelta> published,
-    RecordFile<StateDelta> recovery,
-    RecordFile<CommitMark> mark) {
+    LostHistoryRecorder published, RecordFile<StateDelta> recovery, RecordFile<CommitMark> mark) {
   private static final Logger LOG = LoggerFactory.getLogger(StateFiles.class);
 
   /**
@@ -38,7 +38,9 @@ record StateFiles(
       setFilesAside(List.of(published, recovery));
     }
     return new StateFiles(
-        new RecordFile<>(published, StateDelta.class),
+        new LostHistoryRecorder(
+            new RecordFile<>(published, StateDelta.class),
+            new RecordFile<>(directory.resolve("cluster-state-lost"), LostHistory.class)),
         new RecordFile<>(recovery, StateDelta.class),
         new RecordFile<>(mark, CommitMark.class));
   }

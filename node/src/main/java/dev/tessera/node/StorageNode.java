@@ -125,6 +125,7 @@ public final class StorageNode extends NodeCommand {
         stateFiles.recovery(),
         stateFiles.mark(),
         Node.startBlockingThread("cluster-state"));
+    coordinator.reportLostHistory(stateFiles.published()::getHistory);
     checkServices(onlyService, disk.self(), coordinator.getMap());
     coordinator.reportSlowDisk(disk.raftHost()::isDiskSlow);
     ReplicaComparisons.connectHost(disk.raftHost(), coordinator);

@@ -13,6 +13,7 @@ import dev.tessera.protocol.cluster.CommitMark;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
 import dev.tessera.protocol.cluster.CoordinatorRpc.Heartbeat;
+import dev.tessera.protocol.cluster.LostHistory;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeReport;
 import dev.tessera.protocol.cluster.StateDelta;
@@ -72,6 +73,7 @@ public final class CoordinatorClient {
   private Supplier<? extends @Nullable List<GroupStatus>> groupReports = () -> null;
   private Supplier<? extends @Nullable BlobReport> blobReports = () -> null;
   private Supplier<List<Integer>> lostGroupIds = List::of;
+  private Supplier<@Nullable LostHistory> lostHistoryReports = () -> null;
   private Supplier<NodeReport.@Nullable MetadataDisk> metadataDiskReports = () -> null;
   private BooleanSupplier isDiskSlow = () -> false;
   private BooleanSupplier hasDivergedReplica = () -> false;
@@ -127,6 +129,11 @@ public final class CoordinatorClient {
   /** Sets the source of {@link NodeReport#lostGroupIds}, which runs on the client's scheduler. */
   public void reportLostGroups(Supplier<List<Integer>> groupIds) {
     lostGroupIds = groupIds;
+  }
+
+  /** Sets the source of {@link NodeReport#lostHistory}, which runs on the client's scheduler. */
+  public void reportLostHistory(Supplier<@Nullable LostHistory> reports) {
+    lostHistoryReports = reports;
   }
 
   /** Keeps empty coordinators from forming a new cluster on this node's replicas. */
@@ -268,6 +275,7 @@ public final class CoordinatorClient {
     if (canServe.getAsBoolean()) {
       lastServingMillis = requestMillis;
     }
+    boolean allowsVersion3 = getMap().allowsWireVersion(WireVersions.VERSION_3);
     Heartbeat heartbeat =
         new Heartbeat(
             self,
@@ -280,9 +288,8 @@ public final class CoordinatorClient {
                 requestMillis - lastServingMillis >= NodeReport.MIN_FAULT_MILLIS,
                 hasDivergedReplica.getAsBoolean(),
                 lostGroupIds.get(),
-                getMap().allowsWireVersion(WireVersions.VERSION_3)
-                    ? metadataDiskReports.get()
-                    : null),
+                allowsVersion3 ? metadataDiskReports.get() : null,
+                allowsVersion3 ? lostHistoryReports.get() : null),
             wallClock.millis(),
             startedWithGroups);
     Futures.onComplete(

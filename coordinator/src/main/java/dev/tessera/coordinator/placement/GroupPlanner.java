@@ -6,6 +6,7 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobReport;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.LostHistory;
 import dev.tessera.protocol.cluster.NodeReport.MetadataDisk;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.rpc.NodeRef;
@@ -15,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -125,6 +127,7 @@ final class GroupPlanner {
         || holdersById.lastKey() - holdersById.firstKey() >= MAX_GROUP_COUNT) {
       return;
     }
+    holdersById.keySet().removeIf(this::isSuperseded);
     holdersById.forEach((groupId, holders) -> {
       List<NodeRef> replicas = NodePool.toRefs(pool.completeReplicaSet(holders));
       if (groups.size() < MAX_GROUP_COUNT && replicas.size() == ClusterView.REPLICA_COUNT) {
@@ -134,6 +137,23 @@ final class GroupPlanner {
         leaderCounts.merge(replicas.getFirst().id(), 1, Integer::sum);
       }
     });
+  }
+
+  /**
+   * Returns whether the latest lost history lacked {@code groupId}, and has a group beyond a gap
+   * that is still missing. That group was created while every range had another owner.
+   */
+  private boolean isSuperseded(int groupId) {
+    List<Integer> latestIds =
+        view.getNodes(ObservedNode::isLive).stream()
+            .map(node -> node.report().lostHistory())
+            .filter(Objects::nonNull)
+            .max(Comparator.comparingLong(LostHistory::version))
+            .map(LostHistory::groupIds)
+            .orElse(List.of());
+    return !latestIds.contains(groupId)
+        && latestIds.stream()
+            .anyMatch(id -> !groups.containsKey(id) && Math.abs(id - groupId) >= MAX_GROUP_COUNT);
   }
 
   private double countReplicas(List<NodeRef> cell) {

@@ -82,6 +82,7 @@ class ResumedPlacementTest extends PlannerFixture {
   @Test
   void reopensLostGroupsWhoseIdsFollowAGap() {
     cluster.storage.lostGroupIdsByNodeId.clear();
+    cluster.storage.savedMapsByNodeId.clear();
     List.of(4, 5, 6).forEach(nodeId -> addLostReplica(nodeId, 9_000));
     resumeWithUnownedRange();
     runUntilRangeCountsAsLost();
@@ -98,20 +99,37 @@ class ResumedPlacementTest extends PlannerFixture {
     assertThat(listAddedGroupIds(cluster.getMap())).isEmpty();
   }
 
-  /** The groups of the first resume owned every range, and the second one has lost some of them. */
   @Test
-  @ExpectedFailure("A node does not report the ranges of a closed replica")
   void reopensNoGroupThatAnEarlierResumeHasLost() {
-    List.of(4, 5, 6).forEach(nodeId -> cluster.setHealth(nodeId, NodeHealth.DOWN));
-    cluster.resumeWithMap(backup);
-    cluster.addStorageNodes(3, 3);
+    resumeTwice();
+    runUntilRangeCountsAsLost();
+
+    assertThat(listAddedGroupIds(cluster.getMap())).isEmpty();
+  }
+
+  @Test
+  void reopensTheGroupsOfTheLatestLostHistory() {
+    List<GroupPlacement> laterGroups = resumeTwice();
+    runUntilRangeCountsAsLost();
+
+    cluster.storage.lostGroupIdsByNodeId.clear();
+    for (GroupPlacement group : laterGroups) {
+      List.of(4, 5, 6).forEach(nodeId -> addLostReplica(nodeId, group.id()));
+    }
     cluster.runStep();
-    List<GroupPlacement> laterGroups = listAddedGroups(cluster.getMap());
-    resumeWithUnownedRange();
-    laterGroups.stream()
-        .flatMap(group -> group.replicas().stream())
-        .forEach(replica -> cluster.setHealth(replica.id(), NodeHealth.DOWN));
-    List.of(4, 5, 6).forEach(nodeId -> cluster.setHealth(nodeId, NodeHealth.LIVE));
+
+    assertThat(listAddedGroupIds(cluster.getMap()))
+        .isNotEmpty()
+        .isEqualTo(laterGroups.stream().map(GroupPlacement::id).toList());
+  }
+
+  @Test
+  @ExpectedFailure(
+      "Without a copy of the first resume's state, the reports equal those of one resume")
+  void reopensNoGroupThatAnEarlierResumeHasLostWithoutACopyOfItsState() {
+    resumeTwice();
+    cluster.storage.savedMapsByNodeId.clear();
+    cluster.storage.lostHistoriesByNodeId.clear();
     runUntilRangeCountsAsLost();
 
     assertThat(listAddedGroupIds(cluster.getMap())).isEmpty();
@@ -155,6 +173,25 @@ class ResumedPlacementTest extends PlannerFixture {
     assertThat(cluster.getMap().volumes())
         .hasSizeGreaterThan(backup.volumes().size())
         .allMatch(volume -> volume.membershipVersion() > lostVersion);
+  }
+
+  /**
+   * The groups of the first resume owned every range. Returns those of them that the second one has
+   * lost, whose nodes are down.
+   */
+  private List<GroupPlacement> resumeTwice() {
+    List.of(4, 5, 6).forEach(nodeId -> cluster.setHealth(nodeId, NodeHealth.DOWN));
+    cluster.resumeWithMap(backup);
+    cluster.addStorageNodes(3, 3);
+    cluster.runStep();
+    cluster.storage.followMap(cluster.getMap(), nodeId -> nodeId <= 3);
+    List<GroupPlacement> laterGroups = listAddedGroups(cluster.getMap());
+    resumeWithUnownedRange();
+    laterGroups.stream()
+        .flatMap(group -> group.replicas().stream())
+        .forEach(replica -> cluster.setHealth(replica.id(), NodeHealth.DOWN));
+    List.of(4, 5, 6).forEach(nodeId -> cluster.setHealth(nodeId, NodeHealth.LIVE));
+    return laterGroups;
   }
 
   /** The first group has given its range to a lost one. */

@@ -4,6 +4,7 @@ import dev.tessera.protocol.blob.BlobReport;
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.LostHistory;
 import dev.tessera.protocol.cluster.NodeReport;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.protocol.metadata.EpochRecord;
@@ -37,6 +38,8 @@ public final class StorageModel {
   final Map<Integer, Set<Integer>> holders = new HashMap<>();
   final Map<Integer, List<NodeRef>> voters = new HashMap<>();
   final Map<Integer, List<Integer>> lostGroupIdsByNodeId = new HashMap<>();
+  final Map<Integer, ClusterMap> savedMapsByNodeId = new HashMap<>();
+  final Map<Integer, LostHistory> lostHistoriesByNodeId = new HashMap<>();
   final Map<Integer, Integer> witnessIds = new HashMap<>();
   final Map<Integer, Long> capacities = new HashMap<>();
   final Map<Integer, Long> freeBytes = new HashMap<>();
@@ -49,6 +52,10 @@ public final class StorageModel {
   public void followMap(ClusterMap map, Predicate<Integer> isLive) {
     groupReports.clear();
     volumeReports.clear();
+    map.nodes().stream()
+        .map(node -> node.ref().id())
+        .filter(isLive)
+        .forEach(nodeId -> saveMap(nodeId, map));
     map.groups().forEach(group -> followGroup(group, isLive));
     map.volumes().forEach(volume -> followVolume(volume, isLive));
   }
@@ -77,7 +84,23 @@ public final class StorageModel {
         false,
         lostGroupIdsByNodeId.getOrDefault(nodeId, List.of()),
         new NodeReport.MetadataDisk(
-            CAPACITY_BYTES, metadataFreeBytes.getOrDefault(nodeId, CAPACITY_BYTES)));
+            CAPACITY_BYTES, metadataFreeBytes.getOrDefault(nodeId, CAPACITY_BYTES)),
+        lostHistoriesByNodeId.get(nodeId));
+  }
+
+  private void saveMap(int nodeId, ClusterMap map) {
+    ClusterMap saved = savedMapsByNodeId.put(nodeId, map);
+    if (saved != null && map.followsResume()) {
+      LostHistory lost =
+          LostHistory.findLostGroups(saved.version(), listGroupIds(saved), listGroupIds(map));
+      if (lost != null) {
+        lostHistoriesByNodeId.put(nodeId, lost);
+      }
+    }
+  }
+
+  private static List<Integer> listGroupIds(ClusterMap map) {
+    return map.groups().stream().map(GroupPlacement::id).toList();
   }
 
   private void followGroup(GroupPlacement group, Predicate<Integer> isLive) {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param lostGroupIds the {@link ClusterMap#isLostGroup lost groups} that have a closed replica on
  *     the node's disk; empty before wire version 3
  * @param metadataDisk null unless the node runs the metadata service, and before wire version 3
+ * @param lostHistory null unless a resume has removed groups from the node's copy of the state, and
+ *     before wire version 3
  */
 public record NodeReport(
     @Nullable List<GroupStatus> groups,
@@ -26,7 +28,8 @@ public record NodeReport(
     boolean unready,
     boolean divergedReplica,
     List<Integer> lostGroupIds,
-    @Nullable MetadataDisk metadataDisk) {
+    @Nullable MetadataDisk metadataDisk,
+    @Nullable LostHistory lostHistory) {
   /**
    * The file system of a node's metadata replicas.
    *
@@ -51,6 +54,15 @@ public record NodeReport(
       boolean slowDisk,
       boolean unready,
       boolean divergedReplica) {
-    this(groups, blobs, unreachableNodeIds, slowDisk, unready, divergedReplica, List.of(), null);
+    this(
+        groups,
+        blobs,
+        unreachableNodeIds,
+        slowDisk,
+        unready,
+        divergedReplica,
+        List.of(),
+        null,
+        null);
   }
 }
