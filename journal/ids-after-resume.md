@@ -48,6 +48,9 @@ Before the fix, 17 of 67 GETs returned other content than that of the overwrite,
 
 In another run, a resume lost three groups that owned keys, three new nodes were added, and then the lost ones returned. 21 of 40 keys stayed unavailable before the fix, and none with it; one run each.
 
+After two resumes from one backup, with the second one's lost replicas moved away, the first one's three lost groups were reopened without the report, and stayed closed with it. Once the right replicas were back, all 40 keys were readable.
+That was one run each, and the reopened groups owned no keys, so it showed no stale read.
+
 ## Cost
 
 A cluster that has ever resumed creates groups only while every group has a leader, and their IDs have up to eight digits. Its gateways use a new group only once their map has it, and a new volume counts as degraded until its replicas have compared it.
