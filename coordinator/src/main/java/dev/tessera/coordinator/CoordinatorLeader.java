@@ -99,6 +99,7 @@ final class CoordinatorLeader {
     this.recovery =
         new StateRecovery(
             context.client(),
+            new ForeignCoordinators(context.client(), context.getSelf(), log::getVoters),
             machine,
             writer,
             deferredRevocations,
@@ -146,6 +147,7 @@ final class CoordinatorLeader {
     ClusterState state = machine.getState();
     heartbeat.state().checkSameCluster(state);
     recovery.recordHeartbeat(heartbeat);
+    recovery.checkNodeBelongsToGroup(heartbeat);
     if (heartbeat.state().version() > state.version()) {
       recovery.checkComplete();
       // Planning for a node that is ahead would reuse group and volume IDs that it knows.
@@ -174,7 +176,9 @@ final class CoordinatorLeader {
   }
 
   CompletableFuture<CommandResult> handleCommand(CommandRequest request) {
-    if (!recovery.isComplete() && deferredRevocations.canDefer(request)) {
+    if (!recovery.isComplete()
+        && !recovery.hasForeignState()
+        && deferredRevocations.canDefer(request)) {
       checkLease();
       return deferredRevocations.deferRevocation(request, recovery.describeWait());
     }
@@ -333,7 +337,7 @@ final class CoordinatorLeader {
     nextPlanMillis = nowMillis + (formed ? PLAN_PERIOD_MILLIS : TICK_MILLIS);
     ClusterView view = buildView(state);
     metrics.setStatus(buildStatus(view, state));
-    membership.convergeVoters(view);
+    membership.convergeVoters(view, publisher.getPublishedMap());
     List<StateChange> changes =
         formed || canForm(view)
             ? PlacementPlanner.planChanges(

@@ -2,6 +2,7 @@ package dev.tessera.coordinator;
 
 import dev.tessera.coordinator.placement.ClusterView;
 import dev.tessera.coordinator.placement.ObservedNode;
+import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeReport;
@@ -61,7 +62,11 @@ final class CoordinatorMembership {
     return responsiveVoters;
   }
 
-  void convergeVoters(ClusterView view) {
+  /**
+   * Adds a voter, or removes a draining one, only after {@code publishedMap} shows that, because
+   * {@link ForeignCoordinators} infers the voters from the storage nodes' copies.
+   */
+  void convergeVoters(ClusterView view, ClusterMap publishedMap) {
     if (changing) {
       return;
     }
@@ -81,7 +86,13 @@ final class CoordinatorMembership {
               ? available.stream().anyMatch(other -> other.address().equals(voter.address()))
               : node.health() == NodeHealth.SUPERSEDED;
       boolean redundant =
-          node != null && node.isLeaving() && availableVoters.size() >= minVoterCount;
+          node != null
+              && node.isLeaving()
+              && availableVoters.size() >= minVoterCount
+              && (node.health().isGone()
+                  || publishedMap.nodes().stream()
+                      .anyMatch(
+                          published -> published.ref().equals(voter) && published.draining()));
       if (voter.equals(self) && redundant) {
         log.resignLeadership(availableVoters);
         return;
@@ -92,6 +103,9 @@ final class CoordinatorMembership {
     }
     available.stream()
         .filter(node -> voters.stream().noneMatch(voter -> voter.address().equals(node.address())))
+        .filter(node ->
+            publishedMap.nodes().stream()
+                .anyMatch(published -> published.ref().address().equals(node.address())))
         .findFirst()
         .ifPresent(node -> runChange("Adding", node, addVoter(node)));
   }

@@ -3,6 +3,7 @@ package dev.tessera.coordinator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.coordinator.client.SharedRound;
+import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.CommitMark;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
@@ -56,6 +57,11 @@ final class StatePublisher {
           RpcException.Code.OVERLOADED, "The new coordinator leader is publishing its state");
     }
     return published;
+  }
+
+  /** Returns an empty map until this leader has published a state. */
+  ClusterMap getPublishedMap() {
+    return published == null ? ClusterMap.EMPTY : published.map();
   }
 
   PendingRevocations getPendingRevocations() {

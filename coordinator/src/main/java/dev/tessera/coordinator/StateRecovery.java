@@ -55,7 +55,17 @@ final class StateRecovery {
    */
   private record Copy(String address, StateDelta delta, CommitMark mark) {}
 
+  /**
+   * The newest known state, which is not adopted because another group may serve it.
+   *
+   * @param addresses its {@link ForeignCoordinators}
+   * @param runningAddresses those of {@code addresses} that responded in the last round
+   */
+  private record ForeignState(
+      ClusterState state, List<String> addresses, List<String> runningAddresses) {}
+
   private final RpcClient client;
+  private final ForeignCoordinators foreignCoordinators;
   private final CoordinatorStateMachine machine;
   private final StateWriter writer;
   private final DeferredRevocations deferredRevocations;
@@ -65,19 +75,23 @@ final class StateRecovery {
   private Set<String> comparedAddresses = Set.of();
   private @Nullable String newerCopyAddress;
   private @Nullable StateDelta backup;
+  private @Nullable ForeignState foreignState;
   private boolean reading;
+  private boolean acceptsForeignState;
   private boolean acceptsLoss;
   private boolean lossRecorded;
   private boolean complete;
 
   StateRecovery(
       RpcClient client,
+      ForeignCoordinators foreignCoordinators,
       CoordinatorStateMachine machine,
       StateWriter writer,
       DeferredRevocations deferredRevocations,
       int expectedStorageCount) {
     this.deferredRevocations = deferredRevocations;
     this.client = client;
+    this.foreignCoordinators = foreignCoordinators;
     this.machine = machine;
     this.writer = writer;
     this.expectedStorageCount = expectedStorageCount;
@@ -94,9 +108,29 @@ final class StateRecovery {
     }
   }
 
+  boolean hasForeignState() {
+    return foreignState != null;
+  }
+
+  /**
+   * Throws {@code UNAVAILABLE}, which makes the node try its other addresses, if it may belong to
+   * another group of coordinators. Only a storage node's copy can show an empty group that it does.
+   */
+  void checkNodeBelongsToGroup(Heartbeat heartbeat) {
+    if (hasForeignState()
+        || (!complete
+            && machine.getState().version() == 0
+            && heartbeat.state().version() > 0
+            && heartbeat.node().role() != NodeInfo.Role.STORAGE)) {
+      throw new RpcException(RpcException.Code.UNAVAILABLE, describeWait());
+    }
+  }
+
   String describeWait() {
     if (complete) {
       return "The new coordinator leader is executing deferred revocations.";
+    } else if (foreignState != null) {
+      return describeForeignState(foreignState);
     }
     ClusterMap map = machine.getState().map();
     if (!map.groups().isEmpty()) {
@@ -114,6 +148,20 @@ final class StateRecovery {
             .formatted(expectedStorageCount);
   }
 
+  private static String describeForeignState(ForeignState foreign) {
+    return "These coordinators do not serve, because the cluster state belongs to the coordinators at addresses=%s. %s"
+        .formatted(
+            foreign.addresses(),
+            foreign.runningAddresses().isEmpty()
+                ? "Start those, with empty data directories if their disks are lost, and stop these. Only if those will never run again, run 'tessera state resume'."
+                : "Those at addresses=%s are running. Use them in --coordinators, and stop these."
+                    .formatted(foreign.runningAddresses()));
+  }
+
+  private ClusterState getNewestState() {
+    return foreignState == null ? machine.getState() : foreignState.state();
+  }
+
   /** Learns of storage nodes that an old or empty state does not list. */
   void recordHeartbeat(Heartbeat heartbeat) {
     if (complete || heartbeat.node().role() != NodeInfo.Role.STORAGE) {
@@ -129,11 +177,11 @@ final class StateRecovery {
   }
 
   /**
-   * Treats {@code snapshot} as one more copy. Throws {@code OVERLOADED} until it is the state, and
-   * {@code INVALID} if it must not replace the state.
+   * Treats {@code snapshot} as one more copy. Throws {@code OVERLOADED} until it is the newest
+   * known state, and {@code INVALID} if it must not replace that.
    */
   void restoreBackup(StateDelta snapshot) {
-    ClusterState state = machine.getState();
+    ClusterState state = getNewestState();
     if (state.clusterId() != 0 && state.clusterId() != snapshot.clusterId()) {
       throw Edit.createRejection(
           "The backup belongs to clusterId=%x, and the coordinators to clusterId=%x. Nothing was restored."
@@ -150,6 +198,13 @@ final class StateRecovery {
       backup = snapshot;
       throw new RpcException(RpcException.Code.OVERLOADED, "The backup is not committed yet");
     }
+    checkNoForeignCoordinatorRuns();
+  }
+
+  private void checkNoForeignCoordinatorRuns() {
+    if (foreignState != null && !foreignState.runningAddresses().isEmpty()) {
+      throw Edit.createRejection(describeWait());
+    }
   }
 
   /**
@@ -157,7 +212,8 @@ final class StateRecovery {
    * INVALID} with the possible loss. Throws {@code OVERLOADED} until the recovery is complete.
    */
   void resumeWithoutQuorum(boolean force) {
-    ClusterState state = machine.getState();
+    checkNoForeignCoordinatorRuns();
+    ClusterState state = getNewestState();
     if (complete) {
       return;
     } else if (state.map().groups().isEmpty()) {
@@ -170,9 +226,14 @@ final class StateRecovery {
           written to later volumes and groups or moved to other nodes. \
           Restore any newer backup first. To continue with this state, repeat the command with --force.\
           """
-              .formatted(state.version(), state.buckets().size(), state.accessKeys().size()));
+                  .formatted(state.version(), state.buckets().size(), state.accessKeys().size())
+              + (foreignState == null
+                  ? ""
+                  : " First make sure that the coordinators at addresses=%s are stopped permanently, not only cut off: a gateway that still follows them would honor deleted keys."
+                      .formatted(foreignState.addresses())));
     }
     acceptsLoss = true;
+    acceptsForeignState |= hasForeignState();
     checkComplete();
   }
 
@@ -186,7 +247,7 @@ final class StateRecovery {
       deferredRevocations.executeAll().whenComplete((_, _) -> reading = false);
       return;
     }
-    ClusterState state = machine.getState();
+    ClusterState state = getNewestState();
     StorageQuorum quorum = StorageQuorum.of(state.map());
     List<CompletableFuture<Copy>> reads =
         Stream.concat(quorum.listAddresses().stream(), Stream.ofNullable(newerCopyAddress))
@@ -223,17 +284,10 @@ final class StateRecovery {
             .orElseGet(state::toEmptyDelta);
     backup = null;
     if (newest.version() > state.version()) {
-      LOG.warn(
-          "The coordinators have lost data: replacing stateVersion={} with a copy of stateVersion={}",
-          state.version(),
-          newest.version());
-      // The next round reads the quorum of the adopted state, which may have a newer one still.
-      return writer
-          .replaceState(ClusterState.EMPTY.apply(newest))
-          .thenApply(applied -> {
-            lossRecorded |= applied;
-            return false;
-          });
+      // The next round reads the quorum of that state, which may have a newer one still.
+      return adoptUnlessForeign(ClusterState.EMPTY.apply(newest)).thenApply(_ -> false);
+    } else if (hasForeignState()) {
+      return adoptUnlessForeign(state).thenApply(_ -> false);
     }
     comparedAddresses =
         copies.stream()
@@ -247,13 +301,17 @@ final class StateRecovery {
     } else if (state.map().groups().isEmpty()) {
       return completedFuture(
           emptyAddresses.size() >= expectedStorageCount && addressesWithGroups.isEmpty());
-    } else if (quorum.isReachedBy(comparedAddresses)) {
+    } else if (quorum.isReachedBy(comparedAddresses) && !acceptsForeignState) {
       // A node outside this quorum may have an unpublished state with the mark's version.
       return highestMark.isAfter(machine.getCommitMark(state))
           ? writer.advanceVersion(highestMark.version(), List.of(), !lossRecorded)
           : completedFuture(true);
     } else if (acceptsLoss) {
-      LOG.warn("Resuming with stateVersion={} without a storage quorum", state.version());
+      // The gap also keeps foreign coordinators that still run from saving a version.
+      LOG.warn(
+          "Resuming with stateVersion={} without {}",
+          state.version(),
+          acceptsForeignState ? "its coordinators" : "a storage quorum");
       // An earlier resume may have skipped the same gaps from this state, but not its age since.
       long ageMillis = Math.clamp(writer.getAgeMillis(state), 0, MAX_STATE_AGE_MILLIS);
       int ageSeconds = (int) (ageMillis / 1_000);
@@ -271,6 +329,44 @@ final class StateRecovery {
           !lossRecorded);
     }
     return completedFuture(false);
+  }
+
+  private CompletableFuture<Void> adoptUnlessForeign(ClusterState newer) {
+    List<String> addresses = foreignCoordinators.listAddresses(newer.map());
+    if (addresses.isEmpty()) {
+      return adoptState(newer);
+    }
+    return foreignCoordinators
+        .findRunningAddresses(addresses)
+        .thenCompose(runningAddresses -> {
+          if (acceptsForeignState && runningAddresses.isEmpty()) {
+            return adoptState(newer);
+          }
+          // The operator's confirmation did not cover these coordinators.
+          acceptsForeignState = false;
+          acceptsLoss = false;
+          ForeignState foreign = new ForeignState(newer, addresses, runningAddresses);
+          if (foreignState == null || !foreignState.addresses().equals(addresses)) {
+            LOG.warn("{}", describeForeignState(foreign));
+          }
+          foreignState = foreign;
+          return completedFuture(null);
+        });
+  }
+
+  private CompletableFuture<Void> adoptState(ClusterState newer) {
+    LOG.warn(
+        "The coordinators have lost data: replacing stateVersion={} with a copy of stateVersion={}",
+        machine.getState().version(),
+        newer.version());
+    return writer
+        .replaceState(newer)
+        .thenAccept(applied -> {
+          lossRecorded |= applied;
+          if (applied) {
+            foreignState = null;
+          }
+        });
   }
 
   /** The groups may have closed the bucket in a lost attempt, and reopen it only in a later one. */

@@ -44,6 +44,7 @@ final class SimulatedCluster {
   final Map<String, String> zones = new TreeMap<>();
   final CoordinatorAdmin admin;
   SimulatedRaftGroup raft = new SimulatedRaftGroup(network);
+  List<String> coordinatorAddresses = ADDRESSES;
   int expectedStorageCount = 3;
   boolean usesFailureDetectors;
   int maxWireVersion = WireVersions.SUPPORTED.max();
@@ -97,7 +98,7 @@ final class SimulatedCluster {
             () ->
                 Instant.ofEpochMilli(
                     host.getMillis() + clockOffsetsMillis.getOrDefault(address, 0L)),
-            ADDRESSES,
+            coordinatorAddresses,
             new NodeInfo(ref, address, role, zone, "", true, false, false, maxWireVersion));
     Path dataDirectory = directory.resolve("node" + ref.id());
     dataDirectory.toFile().mkdirs();
@@ -125,7 +126,7 @@ final class SimulatedCluster {
                   Instant.ofEpochMilli(
                       host.getMillis() + clockOffsetsMillis.getOrDefault(ref.address(), 0L)),
               raft.createHost(host, ref),
-              ADDRESSES,
+              coordinatorAddresses,
               settings),
           host,
           dataDirectory,
@@ -165,6 +166,11 @@ final class SimulatedCluster {
 
   BucketRegistry getRegistry(String address) {
     return getClient(address).createBucketRegistry(nodes.get(address).host);
+  }
+
+  CoordinatorAdmin createAdmin(List<String> addresses) {
+    SimulatedNetwork.Host host = network.startHost("admin of " + addresses);
+    return new CoordinatorAdmin(host, host, random, addresses, "operator=test");
   }
 
   ClusterStatus getStatus() {
