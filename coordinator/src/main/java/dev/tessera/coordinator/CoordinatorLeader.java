@@ -238,7 +238,7 @@ final class CoordinatorLeader {
   CompletableFuture<ClusterStatus> handleGetStatus(Empty request) {
     checkLease();
     ClusterState state = machine.getState();
-    if (!state.map().groups().isEmpty()) {
+    if (!state.map().groups().isEmpty() || recovery.hasForeignState()) {
       recovery.checkComplete();
     }
     return completedFuture(buildStatus(buildView(state), state));

@@ -260,6 +260,8 @@ class SecondGroupTest {
   private void assertRefusesChanges(CoordinatorAdmin admin, List<String> ownerAddresses) {
     assertThatThrownBy(() -> network.await(createBucket(admin, "refused")))
         .hasMessageContaining(FOREIGN_STATE_MESSAGE + ownerAddresses);
+    assertThatThrownBy(() -> network.await(admin.getStatus()))
+        .hasMessageContaining(FOREIGN_STATE_MESSAGE + ownerAddresses);
   }
 
   private void assertServesAllNodes(CoordinatorAdmin admin) {
