@@ -6,6 +6,7 @@ import dev.tessera.protocol.metadata.VersionEntry;
 import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.protocol.object.VersionInfo;
+import dev.tessera.rpc.WireVersions;
 import dev.tessera.s3.Names;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
@@ -27,7 +28,7 @@ record VersionListing(Store store) {
     VersionId afterVersion =
         versionMarker.isEmpty() || query.findCommonPrefix(keyMarker) != null
             ? null
-            : VersionHeaders.parseVersionId(versionMarker);
+            : VersionMarkers.parseMarker(versionMarker);
     return store
         .buckets()
         .withBucket(
@@ -62,7 +63,11 @@ record VersionListing(Store store) {
                 .writeName(xml, "NextKeyMarker", last.key().getName())
                 .writeElement(
                     "NextVersionIdMarker",
-                    last.summary() == null ? null : last.version().id().format());
+                    last.summary() == null
+                        ? null
+                        : VersionMarkers.formatMarker(
+                            last.version(),
+                            store.metadata().allowsWireVersion(WireVersions.VERSION_3)));
           }
           writeEntries(xml, query, page);
           return S3Response.ofXml(xml);
