@@ -57,8 +57,4 @@
 | Only the sizes of headers, forms and XML bodies are limited | So are the [names in `SignedHeaders`](signed-header-memory.md), the [replacements of `${filename}`](form-file-name-expansion.md), and the [memory of parsed bodies](parsed-document-memory.md) | Each could exhaust the heap. |
 | Removing any safety rule fails the simulation | Several new rules have no mutant | The simulation has [no disks, locks or comparisons of replicas](../docs/simulation.md#limits). Other tests cover them. |
 
-The README's known issues list the promises that are still broken. Three documented limits admit a wrong answer, and have no row or expected failure:
-
-- A version listing that continues from a removed `null` version [repeats entries](../docs/versioning.md#versioning), as in f76dcc0.
-- A frozen virtual machine's clock [extends the 10 s of a revocation](../docs/cluster-management.md#access-keys), as in f76dcc0.
-- A retry can apply again [after 35 minutes, or after 64 other calls with a reused ID](../docs/guarantees.md#limits).
+The README's known issues list the promises that are still broken.

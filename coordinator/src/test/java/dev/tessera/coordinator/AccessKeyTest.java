@@ -11,6 +11,7 @@ import dev.tessera.protocol.cluster.AccessKey.Grant;
 import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.protocol.cluster.AccessKeys;
 import dev.tessera.protocol.cluster.Command;
+import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import java.nio.file.Path;
 import java.util.List;
@@ -130,6 +131,17 @@ class AccessKeyTest {
       assertThat(isAuthorized()).isFalse();
     }
     assertThat(gateway.isKeySetCurrent()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("The key lease is measured on a clock that has not advanced")
+  void gatewayWhoseClockWasFrozenNeverAuthorizesAfterWaking() {
+    cluster.nodes.get("gateway1").host().freezeFor(30_000);
+    network.partition = (address, _) -> address.equals("gateway1");
+    cluster.execute(new Command.DeleteAccessKey(key.id()));
+    network.runFor(30_000);
+
+    assertThat(isAuthorized()).isFalse();
   }
 
   @Test

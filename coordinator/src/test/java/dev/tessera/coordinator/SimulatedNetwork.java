@@ -85,6 +85,7 @@ final class SimulatedNetwork {
         new HashMap<>();
     private boolean running = true;
     private long pausedUntilMillis;
+    private long frozenMillis;
 
     Host(String address) {
       this.address = address;
@@ -106,9 +107,15 @@ final class SimulatedNetwork {
       pausedUntilMillis = nowMillis + millis;
     }
 
+    /** Pauses the process, whose clock has lost {@code millis} when it resumes. */
+    void freezeFor(long millis) {
+      pauseFor(millis);
+      frozenMillis += millis;
+    }
+
     @Override
     public long getMillis() {
-      return nowMillis;
+      return nowMillis - frozenMillis;
     }
 
     @Override

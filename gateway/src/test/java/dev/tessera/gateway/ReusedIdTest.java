@@ -24,6 +24,9 @@ class ReusedIdTest extends GatewayFixture {
   private static final String VERSIONING =
       "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>";
 
+  /** The number of calls with one ID and key that a group remembers. */
+  private static final int RETAINED_CALL_COUNT = 64;
+
   private Instant signingTime = Instant.now();
   private String userAgent = "aws-sdk-cpp/1.11";
 
@@ -274,6 +277,46 @@ class ReusedIdTest extends GatewayFixture {
     for (int attemptNumber = 1; attemptNumber <= 2; attemptNumber++) {
       assertThat(sendAttempt(attemptNumber, "PUT", target, VERSIONING.formatted("Suspended")))
           .isEqualTo(UNKNOWN);
+    }
+  }
+
+  @Test
+  void refusesTheRetryOfTheOldestRetainedCall() throws IOException {
+    sendPut(1, "first");
+    sendOtherCalls(RETAINED_CALL_COUNT - 1);
+
+    assertThat(sendPut(2, "first")).isEqualTo(UNKNOWN);
+    assertThat(getText("key")).isNotEqualTo("first");
+  }
+
+  @ParameterizedTest(name = "attemptNumber={0}")
+  @ValueSource(ints = {1, 2})
+  @ExpectedFailure("The row has evicted the call, so its repetition or retry equals a new call")
+  void appliesACallOnceAfterManyOthersWithItsId(int attemptNumber) throws IOException {
+    sendPut(1, "first");
+    sendOtherCalls(RETAINED_CALL_COUNT);
+    reusesConnection = false;
+
+    sendPut(attemptNumber, "first");
+
+    assertThat(getText("key")).isNotEqualTo("first");
+  }
+
+  /** Once a retry has had a result, each new call with its ID can apply only as a retry. */
+  @Test
+  void appliesConcurrentNewCallsAfterManyOthersWithTheirId() throws IOException {
+    sendOtherCalls(RETAINED_CALL_COUNT - 1);
+    assertThat(sendPut(2, "retried")).isEqualTo("200");
+
+    assertThat(List.of(sendPut(1, "first"), sendPut(1, "second"))).containsOnly(UNKNOWN);
+    assertThat(sendPut(2, "first")).isEqualTo("200");
+    assertThat(List.of(sendPut(2, "second"), sendPut(3, "second"))).contains("200");
+    assertThat(getText("key")).isEqualTo("second");
+  }
+
+  private void sendOtherCalls(int callCount) throws IOException {
+    for (int index = 0; index < callCount; index++) {
+      assertThat(sendPut(1, "other-" + index)).isEqualTo("200");
     }
   }
 

@@ -13,6 +13,7 @@ import dev.tessera.protocol.metadata.ResponseDetails;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.rpc.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -49,6 +50,18 @@ class CallHistoryTest {
 
     assertThat(second.getStatuses()).containsExactly(expectedStatus);
     assertThat(second.supersededIndexes()).as("not cached").contains(0);
+    assertThat(group.findEtag("key")).isNull();
+  }
+
+  @Test
+  @ExpectedFailure("Without its row, the retry equals one whose first attempt never arrived")
+  void appliesACallOnceWhoseRetryFollowsTheRetention() {
+    sendAttempt(group, PUT, 1);
+    group.write(DELETE);
+    expireCalls(group, Invocation.RETENTION_MILLIS + 1);
+
+    sendAttempt(group, PUT, 2);
+
     assertThat(group.findEtag("key")).isNull();
   }
 
