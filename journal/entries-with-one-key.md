@@ -9,6 +9,9 @@
 **Fix.** From wire version 3, the call hash of an entry covers its `VersionId` and `ETag` (`CallTarget`), so each has its own row. The second entry now gets `NoSuchKey` in 6 of 6 calls.
 Identical entries still share one result, which is true for both. A shared row with one item per entry was not built, because the check of a rejected entry would find its neighbor applied, and fail the whole call.
 
-**Tests.** `givesNoEntryTheResultOfAnotherWithTheSameKey` and `repeatsTheErrorOfAnEntryThatPrecedesADeletionOfItsKey` in `LostResponseTest` fail without the fix.
+**That fix had a regression,** as a model that tested it found. An entry whose condition had failed, because its neighbor had deleted the key, left no row. The retry evaluated it again, and deleted a later upload in 12 of 12 calls.
+A request that may be a retry now first reads the rows of such entries (`EarlierEntries`). If one has applied, the conditions of the others fail.
 
-**Cost.** One row for each distinct entry instead of each key or version.
+**Tests.** `givesNoEntryTheResultOfAnotherWithTheSameKey` and `repeatsTheErrorOfAnEntryThatPrecedesADeletionOfItsKey` in `LostResponseTest` fail without the fix, and `deletesNoLaterObjectByAnEntryWhoseKeyTheCallHasDeleted` without the second one.
+
+**Cost.** One row for each distinct entry instead of each key or version. An SDK's call that names an object twice, with a condition, takes one more commit.

@@ -11,7 +11,7 @@ It answers seven to nine bytes with 502. Eight other proxies reported no success
 
 **Tests.** `ClientProbeTest.sendsSquidTheProtocolNameAtOnce`. On real processes, both runs now have no false 200.
 
-**Cost.** A write behind Squid has three probes instead of five, and each can wait 40 ms for a delayed ACK.
+**Cost.** A write behind Squid has three probes instead of five, and each can wait 40 ms for a delayed ACK. With contended keys and range moves, 46 of 2,441 writes got 503, against 3 of 2,549 before; one run each.
 
 **What remains.** With `via off`, Squid does not name itself, and gets the short probes. That is an expected failure in `ClientProbeTest`.
 Seven bytes for every client would close it. That was not built: a contended write [needs its five probes](probes-across-moves.md), and would get 503 without a fault.

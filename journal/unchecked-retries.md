@@ -7,6 +7,7 @@
 | Between the attempts | Error | Cause | Now |
 |---|---|---|---|
 | The session expired | `ExpiredToken` | Authentication failed, so no row was read. | For 35 minutes after the expiration, the gateway checks the call's row first: 503 if it has applied. |
+| The same, and libcurl repeats the first attempt of a DeleteObjects | `ExpiredToken` | The first fix checked only the empty key, as a model that tested it found. | The gateway reads the body, and checks the row of each entry. |
 | The access key was deleted | `InvalidAccessKeyId` | The same, and no signature can be verified. | 503 for an attempt number above 1 |
 | The grant for a DeleteObjects was revoked, or its second body was damaged | `AccessDenied`, `BadDigest` | Only the empty key was checked, and the rows are at the keys in the body. | 503 for an attempt number above 1, unless the document is malformed or the bucket is missing |
 

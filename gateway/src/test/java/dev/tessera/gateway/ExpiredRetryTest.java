@@ -39,6 +39,20 @@ class ExpiredRetryTest extends GatewayFixture {
     assertThat(metadata.objects).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"CRTS3NativeClient, attempt=1", RUBY_AGENT + ", ''"})
+  void rejectsOnlyARepeatedBatchThatHasNotApplied(String agent, String attempt) throws IOException {
+    userAgent = agent;
+    put("key", "content");
+    put("other", "content");
+    assertThat(sendBatch(900, attempt, "key")).isEqualTo("200");
+
+    assertThat(sendBatch(-1, attempt, "key")).isEqualTo(UNKNOWN);
+    assertThat(sendBatch(-1, attempt, "other")).isEqualTo(EXPIRED);
+    assertThat(sendBatch(-1, attempt, "<")).as("a malformed document").isEqualTo(EXPIRED);
+    assertThat(getText("other")).isEqualTo("content");
+  }
+
   @Test
   void abortsTheAttemptsBeforeAnExpiredRetry() throws IOException {
     assertThat(sendPut(-1, "attempt=2", "/photos/key")).isEqualTo(EXPIRED);
@@ -86,8 +100,23 @@ class ExpiredRetryTest extends GatewayFixture {
     return getOutcome(signPut(remainingSeconds, attempt, target));
   }
 
-  /** Signs an attempt of one call, with a session that expires in {@code remainingSeconds}. */
+  private String sendBatch(long remainingSeconds, String attempt, String name) throws IOException {
+    String body = "<Delete><Object><Key>%s</Key></Object></Delete>".formatted(name);
+    return getOutcome(signAttempt(remainingSeconds, attempt, "POST", "/photos?delete", body));
+  }
+
   private String signPut(long remainingSeconds, String attempt, String target, String... headers) {
+    return signAttempt(remainingSeconds, attempt, "PUT", target, "content", headers);
+  }
+
+  /** Signs an attempt of one call, with a session that expires in {@code remainingSeconds}. */
+  private String signAttempt(
+      long remainingSeconds,
+      String attempt,
+      String method,
+      String target,
+      String body,
+      String... headers) {
     Session session =
         new Session(
             "alice", Instant.now().getEpochSecond() + remainingSeconds, SessionPolicy.UNRESTRICTED);
@@ -104,9 +133,9 @@ class ExpiredRetryTest extends GatewayFixture {
     return signAs(
         AwsSessionCredentials.create(issued.accessKeyId(), issued.secret(), issued.token()),
         _ -> {},
-        "PUT",
+        method,
         target,
-        "content",
+        body,
         Stream.concat(attemptHeaders, Stream.of(headers)).toArray(String[]::new));
   }
 }

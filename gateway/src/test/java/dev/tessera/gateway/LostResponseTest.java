@@ -309,6 +309,31 @@ class LostResponseTest extends GatewayFixture {
             "ADMIN", ADMIN.secretAccessKey(), "", List.of(new Grant(BUCKET, "own/", permission))));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void deletesNoLaterObjectByAnEntryWhoseKeyTheCallHasDeleted(int attemptNumber)
+      throws IOException {
+    put("key", "first");
+    String batch = createBatch("", "<ETag>*</ETag>");
+    String first = signAttempt(1, "POST", "/photos?delete", batch);
+    assertThat(getOutcome(first)).isEqualTo("200 NoSuchKey");
+    put("key", "later");
+
+    assertThat(
+            getOutcome(
+                attemptNumber == 1 ? first : signAttempt(2, "POST", "/photos?delete", batch)))
+        .isIn("200 PreconditionFailed", UNKNOWN);
+    assertThat(metadata.objects).hasSize(1);
+  }
+
+  @Test
+  void evaluatesTheConditionsOfARetryWhoseFirstAttemptWasLost() throws IOException {
+    put("key", "content");
+    String batch = createBatch("<ETag>other</ETag>", createEtagElement());
+    assertThat(sendAttempt(2, "POST", "/photos?delete", batch)).isEqualTo("200 PreconditionFailed");
+    assertThat(metadata.objects).isEmpty();
+  }
+
   /** Returns a DeleteObjects document with one entry of "key" for each of {@code qualifiers}. */
   private static String createBatch(String... qualifiers) {
     return Stream.of(qualifiers)

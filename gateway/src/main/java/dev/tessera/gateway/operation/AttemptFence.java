@@ -325,10 +325,15 @@ record AttemptFence(
 
   /** A first attempt stores nothing by this, because {@link #recordBatchErrors} covers it. */
   private CompletableFuture<?> checkBatchEntry(Request request, CallTarget target, int status) {
+    return Invocations.isRetry(request) || status == 404
+        ? checkEntry(request, target)
+        : completedFuture(true);
+  }
+
+  /** Fails with {@link CallAppliedException} if an earlier attempt has deleted {@code target}. */
+  CompletableFuture<?> checkEntry(Request request, CallTarget target) {
     if (Invocations.isRetry(request)) {
       reserveRecord(request, target.name());
-    } else if (status != 404) {
-      return completedFuture(true);
     }
     return checkAllIds(request, target.name(), createCheck(request, target));
   }

@@ -116,10 +116,14 @@ final class Authenticator {
       long expiredSeconds = nowSeconds - request.session.expirationSeconds();
       if (expiredSeconds >= 0 && expiredSeconds <= Invocation.RETENTION_MILLIS / 1000) {
         request.hasExpiredSession = true;
-        request.accessKey = key;
+        assignKey(request, key, signing);
       }
       request.session.checkExpiration(nowSeconds);
     }
+    assignKey(request, key, signing);
+  }
+
+  private static void assignKey(Request request, AccessKey key, PayloadSigning signing) {
     request.accessKey = key;
     request.signing = signing;
     request.exchange.getBody().setSigning(signing);

@@ -33,6 +33,17 @@ record BodyReader(TransferResources transfers, MetadataClient metadata) {
 
   /** Reads and verifies a body of at most {@code maxBytes}, and passes it to {@code parser}. */
   <T> CompletableFuture<T> readBody(Request request, int maxBytes, Function<byte[], T> parser) {
+    return parseBody(request, maxBytes, parser)
+        .thenCompose(parsed -> request.recheckAuthorization().thenApply(_ -> parsed));
+  }
+
+  /** Reads the document of a request that is already rejected, and so has no authorization. */
+  CompletableFuture<XmlElement> readRejectedXml(Request request, int maxBytes, String rootName) {
+    return parseBody(request, maxBytes, bytes -> XmlElement.parse(bytes, rootName));
+  }
+
+  private <T> CompletableFuture<T> parseBody(
+      Request request, int maxBytes, Function<byte[], T> parser) {
     RequestBody body = request.exchange.getBody();
     if (body.getLength() > maxBytes) {
       throw createBodyTooLarge(maxBytes);
@@ -65,8 +76,7 @@ record BodyReader(TransferResources transfers, MetadataClient metadata) {
                                 return parser.apply(bytes);
                               }));
                 })
-                .whenComplete((result, failure) -> reservation.release()))
-        .thenCompose(parsed -> request.recheckAuthorization().thenApply(_ -> parsed));
+                .whenComplete((result, failure) -> reservation.release()));
   }
 
   CompletableFuture<XmlElement> readXml(Request request, int maxBytes, String rootName) {

@@ -20,6 +20,11 @@ record CallTarget(String name, String qualifier) {
         entry.getText("Key"), formatElement(entry, "VersionId") + formatElement(entry, "ETag"));
   }
 
+  /** Ignores the condition of {@code entry}. */
+  static CallTarget ofObject(XmlElement entry) {
+    return new CallTarget(entry.getText("Key"), formatElement(entry, "VersionId"));
+  }
+
   /** The length prefix makes a concatenation of results unambiguous. */
   private static String formatElement(XmlElement entry, String elementName) {
     String text = entry.findText(elementName);

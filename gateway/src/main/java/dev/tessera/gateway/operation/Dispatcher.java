@@ -141,7 +141,14 @@ public final class Dispatcher implements RequestHandler {
     return mayWrite(request.head.method())
         ? store
             .attempts()
-            .recordOutcome(request, response.whenComplete((_, _) -> routeExpiredRequest(request)))
+            .recordOutcome(
+                request,
+                response
+                    .whenComplete((_, _) -> routeExpiredRequest(request))
+                    .exceptionallyCompose(failure ->
+                        writes
+                            .checkExpiredBatch(request)
+                            .thenCompose(_ -> CompletableFuture.failedFuture(failure))))
         : response;
   }
 

@@ -15,6 +15,7 @@ import dev.tessera.protocol.object.VersionId;
 import dev.tessera.protocol.object.VersionInfo;
 import dev.tessera.rpc.Futures;
 import dev.tessera.s3.Names;
+import dev.tessera.s3.Operation;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.S3Request;
@@ -28,13 +29,17 @@ import dev.tessera.s3.xml.XmlWriter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** PutObject, DeleteObject and DeleteObjects. */
 record ObjectWrites(Store store) {
   private static final int MAX_DELETED_KEYS = 1000;
+
+  /** No object has this entity tag. */
+  private static final Condition FALSE_CONDITION = new Condition("none", false);
 
   /** Creates the digests of an uploaded body, with the checksum {@code algorithm} if not null. */
   static PayloadDigests createBodyDigests(Request request, @Nullable ChecksumAlgorithm algorithm) {
@@ -118,26 +123,14 @@ record ObjectWrites(Store store) {
         .bodies()
         .readXml(request, XmlElement.MAX_DOCUMENT_BYTES, "Delete")
         .thenCompose(document -> {
-          List<XmlElement> objects =
-              document.checkRepeatableChildren("Object", "Quiet").getChildren("Object");
-          // With a misspelled ETag or VersionId, an entry would delete what it does not name.
-          // Every check precedes the first deletion, because a 400 means that nothing was applied.
-          objects.forEach(object ->
-              object
-                  .checkChildren("Key", "VersionId", "ETag", "Size", "LastModifiedTime")
-                  .children()
-                  .forEach(XmlElement::checkChildren));
+          List<XmlElement> objects = parseEntries(document);
           boolean isQuiet = "true".equalsIgnoreCase(document.findText("Quiet"));
-          if (objects.isEmpty()
-              || objects.size() > MAX_DELETED_KEYS
-              || objects.stream().anyMatch(object -> object.getText("Key").isEmpty())) {
-            throw S3Error.MALFORMED_XML.withMessage(
-                "Delete must name 1 to " + MAX_DELETED_KEYS + " non-empty keys.");
-          }
-          Supplier<CompletableFuture<S3Response>> deleteAll =
-              () -> {
+          Function<Set<CallTarget>, CompletableFuture<S3Response>> deleteAll =
+              deletedObjects -> {
                 List<CompletableFuture<Deletion>> deletions =
-                    objects.stream().map(object -> deleteListedObject(request, object)).toList();
+                    objects.stream()
+                        .map(object -> deleteListedObject(request, object, deletedObjects))
+                        .toList();
                 return CompletableFuture.allOf(deletions.toArray(CompletableFuture<?>[]::new))
                     .thenCompose(_ -> {
                       checkRedirects(request, deletions);
@@ -147,25 +140,76 @@ record ObjectWrites(Store store) {
                           : store.attempts().recordBatchErrors(request).thenApply(_ -> response);
                     });
               };
+          List<XmlElement> allowedEntries = selectAllowedEntries(request, objects);
           List<CallTarget> allowedTargets =
-              objects.stream()
-                  .filter(object ->
-                      Authorizer.allowsDeletion(
-                          request, object.getText("Key"), object.findText("VersionId")))
-                  .map(CallTarget::ofEntry)
-                  .toList();
+              allowedEntries.stream().map(CallTarget::ofEntry).toList();
           // One admission covers the batch, because SDKs do not retry the errors of single keys. A
           // denied key must not count against its prefix.
           if (allowedTargets.isEmpty()) {
-            return deleteAll.get();
+            return deleteAll.apply(Set.of());
           }
           CompletableFuture<S3Response> result =
               store.admitWrite(
                   request,
                   allowedTargets.getFirst().name(),
-                  () -> store.attempts().checkBatch(request).thenCompose(_ -> deleteAll.get()));
+                  () ->
+                      store
+                          .attempts()
+                          .checkBatch(request)
+                          .thenCompose(_ ->
+                              new EarlierEntries(store).findDeletedObjects(request, allowedEntries))
+                          .thenCompose(deleteAll));
           return store.attempts().checkMissingBucket(request, allowedTargets, result);
         });
+  }
+
+  /**
+   * Fails if {@code request} is a DeleteObjects with an expired session that repeats an applied
+   * one. A numbered retry needs no such check, because it gets 503 in any case.
+   */
+  CompletableFuture<?> checkExpiredBatch(Request request) {
+    if (!request.hasExpiredSession
+        || request.operation != Operation.DELETE_OBJECTS
+        || Invocations.isRetry(request)
+        || !store.buckets().mayBeRepeated(request)) {
+      return completedFuture(true);
+    }
+    return Futures.startOperation(
+            () -> store.bodies().readRejectedXml(request, XmlElement.MAX_DOCUMENT_BYTES, "Delete"))
+        .thenApply(document -> selectAllowedEntries(request, parseEntries(document)))
+        // An invalid request has deleted nothing.
+        .exceptionallyCompose(failure ->
+            Futures.unwrap(failure) instanceof S3Exception error
+                    && error.getError().getStatus() < 500
+                ? completedFuture(List.of())
+                : CompletableFuture.failedFuture(failure))
+        .thenCompose(entries -> new EarlierEntries(store).checkEntries(request, entries));
+  }
+
+  private static List<XmlElement> parseEntries(XmlElement document) {
+    List<XmlElement> objects =
+        document.checkRepeatableChildren("Object", "Quiet").getChildren("Object");
+    // With a misspelled ETag or VersionId, an entry would delete what it does not name.
+    // Every check precedes the first deletion, because a 400 means that nothing was applied.
+    objects.forEach(object ->
+        object
+            .checkChildren("Key", "VersionId", "ETag", "Size", "LastModifiedTime")
+            .children()
+            .forEach(XmlElement::checkChildren));
+    if (objects.isEmpty()
+        || objects.size() > MAX_DELETED_KEYS
+        || objects.stream().anyMatch(object -> object.getText("Key").isEmpty())) {
+      throw S3Error.MALFORMED_XML.withMessage(
+          "Delete must name 1 to " + MAX_DELETED_KEYS + " non-empty keys.");
+    }
+    return objects;
+  }
+
+  private static List<XmlElement> selectAllowedEntries(Request request, List<XmlElement> entries) {
+    return entries.stream()
+        .filter(entry ->
+            Authorizer.allowsDeletion(request, entry.getText("Key"), entry.findText("VersionId")))
+        .toList();
   }
 
   private CompletableFuture<ObjectRecord> commitObject(
@@ -197,7 +241,8 @@ record ObjectWrites(Store store) {
   /** The result of one entry of DeleteObjects, with the version that it added or removed. */
   private record Deletion(@Nullable VersionInfo version, @Nullable S3Exception error) {}
 
-  private CompletableFuture<Deletion> deleteListedObject(Request request, XmlElement object) {
+  private CompletableFuture<Deletion> deleteListedObject(
+      Request request, XmlElement object, Set<CallTarget> deletedObjects) {
     return completedFuture(object.getText("Key"))
         .thenCompose(name -> {
           Names.checkKeyLength(name);
@@ -205,7 +250,13 @@ record ObjectWrites(Store store) {
           if (object.findText("Size") != null || object.findText("LastModifiedTime") != null) {
             throw S3Error.NOT_IMPLEMENTED.withMessage("The only supported condition is ETag.");
           }
-          Condition condition = WriteConditions.createCondition(object.findText("ETag"), false);
+          Condition requested = WriteConditions.createCondition(object.findText("ETag"), false);
+          // Its group returns the stored result instead, if this entry was the one that applied.
+          Condition condition =
+              object.findText("ETag") != null
+                      && deletedObjects.contains(CallTarget.ofObject(object))
+                  ? FALSE_CONDITION
+                  : requested;
           CallTarget target = CallTarget.ofEntry(object);
           CompletableFuture<MutationResult> commit =
               Futures.startOperation(() -> {
