@@ -40,7 +40,7 @@ The paused leader and the paused collector were shown only in those tests: two r
 
 ## Cost
 
-- A node that has missed deletions, or leaves a volume while its objects are deleted, scans all metadata twice, in at most a third of the time. The space, and the end of a drain, wait for that, and so for every metadata group.
+- A node that has missed deletions, or leaves a volume while its objects are deleted, scans all metadata twice, in at most a third of the time. The space, and the end of a drain, wait for that, and so for every metadata group. That [kept a full node from catching up](full-node-deadlock.md).
 - A node tracks one such batch for each 4 KiB of its heap, and leaves others to orphan rounds.
 - Each deletion request of a leader needs a ReadIndex. An orphan round ends without a sweep if a group has lost its majority since the scan.
 - Wire version 3 gains `DeleteBlobs.groupId`, `epoch` and `acceptanceNumber`, `BlobOffer.referencedBlobs` and `OfferResult.deletedBlobs`.

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.node.Workers;
+import dev.tessera.blob.orphan.BlockedSnapshots;
 import dev.tessera.blob.orphan.BucketLister;
 import dev.tessera.blob.orphan.DanglingReferenceChecker;
 import dev.tessera.blob.orphan.DisputedBlobChecker;
@@ -65,6 +66,7 @@ public final class BlobService implements AutoCloseable {
   private final MissedWrites missedWrites;
   private final RepairService repair;
   private final Workers workers = new Workers();
+  private volatile BlockedSnapshots blockedSnapshots = BlockedSnapshots.NONE;
 
   /** Recovers the store in {@code directory}, which blocks, and starts serving it. */
   public static BlobService start(
@@ -113,6 +115,11 @@ public final class BlobService implements AutoCloseable {
   /** See {@link DiskSpace#setMetadataCompactionBytes}. */
   public void setMetadataCompactionBytes(LongSupplier supplier) {
     store.getSpace().setMetadataCompactionBytes(supplier);
+  }
+
+  /** Lets this node collect the blobs of missed deletions while their space blocks a snapshot. */
+  public void setBlockedSnapshots(BlockedSnapshots blockedSnapshots) {
+    this.blockedSnapshots = blockedSnapshots;
   }
 
   private BlobService(Peers peers, BlobStore store, BlobSettings settings, MeterRegistry metrics) {
@@ -201,7 +208,11 @@ public final class BlobService implements AutoCloseable {
         "disputed",
         0,
         REFERENCE_POLL_MILLIS,
-        new DisputedBlobChecker(peers, repair.getDisputedBlobs())::checkBlobs);
+        new DisputedBlobChecker(
+                peers,
+                repair.getDisputedBlobs(),
+                (groupId, term) -> blockedSnapshots.findSenderAddress(groupId, term))
+            ::checkBlobs);
     workers.startPeriodic(
         "fences", 0, GOSSIP_INTERVAL_MILLIS, new FenceReader(peers, generation)::readFences);
     workers.startPeriodic(

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /** Opens the Raft replicas that a storage node should host, and destroys those that have left. */
 public final class GroupHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupHost.class);
-  static final String NAME_PREFIX = "metadata-";
+  public static final String NAME_PREFIX = "metadata-";
   private static final Pattern GROUP_NAME_PATTERN = Pattern.compile(NAME_PREFIX + "[0-9]{1,9}");
   private static final long CHECK_PERIOD_MILLIS = 1_000;
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 1_000;

@@ -170,6 +170,8 @@ public final class StorageNode extends NodeCommand {
             blobOptions.createSettings(cacheBytes),
             node.getMeters());
     blobs.setMetadataCompactionBytes(disk.raftHost()::getCompactionBytes);
+    blobs.setBlockedSnapshots((groupId, appliedTerm) ->
+        disk.raftHost().findBlockedSnapshotSender(GroupHost.NAME_PREFIX + groupId, appliedTerm));
     coordinator.reportBlobs(blobs::getReport);
     if (onlyService == Service.BLOBS) {
       // No metadata log measures this disk.

@@ -13,11 +13,14 @@ public final class DisputedBlobChecker {
 
   private final Peers peers;
   private final DisputedBlobs disputedBlobs;
+  private final BlockedSnapshots blockedSnapshots;
   private long nextScanMillis = Long.MIN_VALUE;
 
-  public DisputedBlobChecker(Peers peers, DisputedBlobs disputedBlobs) {
+  public DisputedBlobChecker(
+      Peers peers, DisputedBlobs disputedBlobs, BlockedSnapshots blockedSnapshots) {
     this.peers = peers;
     this.disputedBlobs = disputedBlobs;
+    this.blockedSnapshots = blockedSnapshots;
   }
 
   /** Runs a scan if one is due. Call it from one thread. */
@@ -26,13 +29,18 @@ public final class DisputedBlobChecker {
     if (startMillis < nextScanMillis) {
       return;
     }
+    if (peers.getMap().groups().stream()
+        .anyMatch(group -> blockedSnapshots.isBlocked(group.id()))) {
+      // An earlier scan may have read this node's own replica, which lacks the deletions.
+      disputedBlobs.requeueKeptSlots();
+    }
     Map<BatchKey, Long> scannedSlots = disputedBlobs.prepareScan();
     if (scannedSlots.isEmpty()) {
       return;
     }
     try {
       Map<BatchKey, Long> referencedSlots = new HashMap<>();
-      new ReferenceScanner(peers, /* minGeneration= */ 0)
+      new ReferenceScanner(peers, /* minGeneration= */ 0, blockedSnapshots)
           .visitAllReferences(blob -> {
             BatchKey key = BatchKey.of(blob);
             if (scannedSlots.containsKey(key)) {

@@ -3,12 +3,14 @@ package dev.tessera.blob.orphan;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.blob.node.Peers;
+import dev.tessera.blob.repair.DanglingReferences;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.MetadataRpc.GroupStatuses;
 import dev.tessera.protocol.metadata.MetadataRpc.RaiseGenerationRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
@@ -36,6 +38,8 @@ final class ReferenceScanner {
 
   private final Peers peers;
   private final int minGeneration;
+  private final BlockedSnapshots blockedSnapshots;
+  private final Map<Integer, NodeRef> snapshotSendersByGroupId = new HashMap<>();
   private final Set<Integer> fencedGroupIds = new HashSet<>();
   private final Map<Integer, EpochRecord> records = new HashMap<>();
   private final Set<Replica> currentReplicas = new HashSet<>();
@@ -48,8 +52,18 @@ final class ReferenceScanner {
   private byte @Nullable [] lastPartRow;
 
   ReferenceScanner(Peers peers, int minGeneration) {
+    this(peers, minGeneration, BlockedSnapshots.NONE);
+  }
+
+  /**
+   * Reads each group of {@code blockedSnapshots} only at its snapshot's sender, without a caught-up
+   * majority. That replica may lack the latest references, so such a scan permits only the deletion
+   * of blobs whose tombstone a peer has.
+   */
+  ReferenceScanner(Peers peers, int minGeneration, BlockedSnapshots blockedSnapshots) {
     this.peers = peers;
     this.minGeneration = minGeneration;
+    this.blockedSnapshots = blockedSnapshots;
   }
 
   /**
@@ -150,6 +164,10 @@ final class ReferenceScanner {
   }
 
   private NodeRef selectReplica(int groupId, EpochRecord record, int attempt) {
+    NodeRef snapshotSender = snapshotSendersByGroupId.get(groupId);
+    if (snapshotSender != null) {
+      return snapshotSender;
+    }
     boolean readsLeader = !isSecondPass || record.fenceSet().size() == 1;
     List<NodeRef> candidates =
         readsLeader
@@ -208,7 +226,9 @@ final class ReferenceScanner {
     boolean restarting =
         peers.getMap().groups().stream()
             .anyMatch(group -> group.id() == groupId && group.isRestarting(record.epoch()));
-    if (restarting || replicaCount < record.getMajority()) {
+    boolean hasMajority =
+        replicaCount >= record.getMajority() || snapshotSendersByGroupId.containsKey(groupId);
+    if (restarting || !hasMajority) {
       throw new RpcException(
           RpcException.Code.UNAVAILABLE,
           "epoch=%d of groupId=%d may be outdated: restarting=%b, current replicaCount=%d"
@@ -223,8 +243,10 @@ final class ReferenceScanner {
             .distinct()
             .toList();
     currentReplicas.clear();
-    for (var response :
-        peers.callEachNode(nodes, MetadataRpc.DESCRIBE_GROUPS, _ -> Empty.INSTANCE).entrySet()) {
+    snapshotSendersByGroupId.clear();
+    Map<NodeRef, GroupStatuses> responses =
+        peers.callEachNode(nodes, MetadataRpc.DESCRIBE_GROUPS, _ -> Empty.INSTANCE);
+    for (var response : responses.entrySet()) {
       for (GroupStatus status : response.getValue().groups()) {
         if (status.confirming()) {
           currentReplicas.add(new Replica(status.groupId(), response.getKey().id()));
@@ -235,5 +257,27 @@ final class ReferenceScanner {
             (known, other) -> other.epoch() > known.epoch() ? other : known);
       }
     }
+    responses.forEach((node, response) ->
+        response.groups().stream()
+            .filter(status -> isCurrentSnapshotSender(node, status))
+            .forEach(status -> snapshotSendersByGroupId.put(status.groupId(), node)));
+  }
+
+  /**
+   * Returns whether {@code node} has the group's current history. It leads this node's replica, and
+   * every majority includes one of the two, so no recovery has opened an epoch without them.
+   */
+  private boolean isCurrentSnapshotSender(NodeRef node, GroupStatus status) {
+    EpochRecord record = requireNonNull(records.get(status.groupId()));
+    long otherVoterCount =
+        record.fenceSet().stream()
+            .filter(voter -> voter.id() != node.id() && voter.id() != peers.self().id())
+            .count();
+    return node.address()
+            .equals(blockedSnapshots.findSenderAddress(status.groupId(), status.record().term()))
+        && status.record().epoch() == record.epoch()
+        && otherVoterCount < record.getMajority()
+        // A restarted replica may not have applied the entries that created the revived objects.
+        && (status.confirming() || !DanglingReferences.hasRecovery(peers.getMap()));
   }
 }

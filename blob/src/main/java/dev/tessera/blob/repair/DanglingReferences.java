@@ -64,6 +64,11 @@ public final class DanglingReferences {
         & (restartSum + Long.hashCode(acceptanceSum) + ResumedVersions.countResumes(map.version()));
   }
 
+  /** Returns whether {@code map} shows any event that can lose history. */
+  public static boolean hasRecovery(ClusterMap map) {
+    return computeRestartHash(map) != 0;
+  }
+
   public synchronized void requestScan() {
     scanRequested = true;
   }

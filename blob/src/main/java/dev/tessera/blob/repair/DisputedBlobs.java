@@ -14,12 +14,16 @@ import java.util.Map;
  * only if a scan that started after the tombstone was seen finds no reference to it. Thread-safe.
  */
 public final class DisputedBlobs {
-  /** Uses up to a tenth of the heap. Orphan rounds collect the blobs of further batches. */
+  /**
+   * Each of the maps uses up to a tenth of the heap. Orphan rounds collect the blobs of further
+   * batches.
+   */
   private static final long MAX_BATCH_COUNT = Runtime.getRuntime().maxMemory() / 4096;
 
   private final BlobIndex index;
   private final Leases leases;
   private final Map<BatchKey, Long> pendingSlotsByBatch = new HashMap<>();
+  private final Map<BatchKey, Long> keptSlotsByBatch = new HashMap<>();
   private Map<BatchKey, Long> referencedSlotsByBatch = Map.of();
 
   DisputedBlobs(BlobIndex index, Leases leases) {
@@ -29,9 +33,19 @@ public final class DisputedBlobs {
 
   /** Requests a scan for the blobs of {@code key} whose bits are set in {@code slots}. */
   synchronized void addSlots(BatchKey key, long slots) {
-    if (pendingSlotsByBatch.size() < MAX_BATCH_COUNT || pendingSlotsByBatch.containsKey(key)) {
-      pendingSlotsByBatch.merge(key, slots, (known, added) -> known | added);
+    mergeSlots(pendingSlotsByBatch, key, slots);
+  }
+
+  private static void mergeSlots(Map<BatchKey, Long> slotsByBatch, BatchKey key, long slots) {
+    if (slots != 0 && (slotsByBatch.size() < MAX_BATCH_COUNT || slotsByBatch.containsKey(key))) {
+      slotsByBatch.merge(key, slots, (known, added) -> known | added);
     }
+  }
+
+  /** Requests another scan for the disputed blobs to which earlier scans found a reference. */
+  public synchronized void requeueKeptSlots() {
+    keptSlotsByBatch.forEach(this::addSlots);
+    keptSlotsByBatch.clear();
   }
 
   void addBlobs(Collection<BlobRef> blobs) {
@@ -74,6 +88,8 @@ public final class DisputedBlobs {
     index.deleteSlots(garbageSlots, leases::isRetained);
     synchronized (this) {
       scannedSlots.forEach(this::removePendingSlots);
+      referencedSlots.forEach((key, slots) ->
+          mergeSlots(keptSlotsByBatch, key, slots & scannedSlots.getOrDefault(key, 0L)));
       referencedSlotsByBatch = referencedSlots;
     }
   }

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The one metadata group of a test. It has its references in the second of two pages. */
 final class FakeGroup {
@@ -55,6 +56,12 @@ final class FakeGroup {
   volatile boolean failing;
   volatile boolean caughtUp = true;
   volatile boolean followersCaughtUp = true;
+
+  /** Further members of the fence set, which respond to no request. */
+  volatile List<NodeRef> unresponsiveVoters = List.of();
+
+  /** The number of epochs by which the followers are ahead of the first replica. */
+  volatile int followerEpochOffset;
 
   /** Called for each page with references, to add some that have been removed since. */
   volatile Supplier<Set<BlobRef>> staleReferenceSupplier = Set::of;
@@ -87,13 +94,13 @@ final class FakeGroup {
           describeCount.incrementAndGet();
           EpochRecord record =
               new EpochRecord(
-                  epoch,
+                  epoch + (isLeader ? 0 : followerEpochOffset),
                   false,
                   1,
                   nodes.getFirst(),
                   List.of(new OwnedRange(KeyRange.ALL, 0)),
                   new WitnessIdentity(nodes.getFirst(), 0),
-                  nodes);
+                  Stream.concat(nodes.stream(), unresponsiveVoters.stream()).toList());
           GroupStatus status =
               new GroupStatus(
                   1,

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.blob.BlobService;
 import dev.tessera.blob.node.Peers;
+import dev.tessera.blob.orphan.BlockedSnapshots;
 import dev.tessera.blob.store.SegmentFiles;
 import dev.tessera.disk.DurableFiles;
 import dev.tessera.protocol.blob.BlobReport;
@@ -35,6 +36,7 @@ final class FaultyNode {
   volatile long syncDelayMillis;
   volatile boolean diskFull;
   volatile long metadataCompactionBytes;
+  volatile BlockedSnapshots blockedSnapshots = BlockedSnapshots.NONE;
 
   /** Opening a segment for reads blocks until this completes. */
   volatile CompletableFuture<?> readPermit = completedFuture(null);
@@ -72,6 +74,8 @@ final class FaultyNode {
             cluster.settings,
             metrics);
     service.setMetadataCompactionBytes(() -> metadataCompactionBytes);
+    service.setBlockedSnapshots(
+        (groupId, term) -> blockedSnapshots.findSenderAddress(groupId, term));
   }
 
   void stop() {

@@ -55,6 +55,7 @@ final class DiskHealth {
   }
 
   private final WriteStalls stalls = new WriteStalls();
+  private final BlockedDownloads blockedDownloads = new BlockedDownloads();
   private final Timer writeTimer;
   private final FileStore fileSystem;
   private final long minFreeBytes;
@@ -142,12 +143,18 @@ final class DiskHealth {
     return computeCompactionBytes(_ -> true);
   }
 
+  BlockedDownloads getBlockedDownloads() {
+    return blockedDownloads;
+  }
+
   /**
    * Returns whether a replica may continue to download a snapshot. It may use its own room for
    * compactions and half of {@code minFreeBytes}, so it can catch up on a disk that is just full.
    */
-  boolean hasRoomForSnapshot(String groupName) {
-    return hasRoomForSnapshot(groupName, sampledFreeBytes);
+  boolean admitSnapshotRequest(String groupName, String senderAddress, long term) {
+    boolean hasRoom = hasRoomForSnapshot(groupName, sampledFreeBytes);
+    blockedDownloads.recordRequest(groupName, senderAddress, term, hasRoom, System.nanoTime());
+    return hasRoom;
   }
 
   boolean hasRoomForSnapshot(String groupName, long freeBytes) {

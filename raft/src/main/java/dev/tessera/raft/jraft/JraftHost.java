@@ -233,6 +233,18 @@ public final class JraftHost implements RaftHost, LogRecovery {
     return resources.diskHealth().getCompactionBytes();
   }
 
+  /**
+   * Returns the address of the leader whose snapshot of {@code groupName} this host keeps
+   * downloading after its disk has had no room for it. Returns null if there is none, or if an
+   * acceptance lies between {@code appliedTerm} and that leader's term. Callable from any thread.
+   */
+  public @Nullable String findBlockedSnapshotSender(String groupName, long appliedTerm) {
+    return resources
+        .diskHealth()
+        .getBlockedDownloads()
+        .findSender(groupName, appliedTerm, System.nanoTime());
+  }
+
   /** Returns what the replicas may still write, which is 0 if the disk is full. Blocks. */
   public long readFreeBytes() throws IOException {
     return resources.diskHealth().readFreeBytes();

@@ -78,7 +78,11 @@ final class OutboundTransport {
     // Encode now: JRaft recycles the request's buffer.
     Supplier<CompletableFuture<Message>> call;
     if (request instanceof GetFileRequest
-        && !host.diskHealth().hasRoomForSnapshot(node.getGroupId())) {
+        && !host.diskHealth()
+            .admitSnapshotRequest(
+                node.getGroupId(),
+                VerifyingSnapshotStorage.unescapeAddress(address),
+                disk.getRecord().term())) {
       call =
           () ->
               CompletableFuture.failedFuture(

@@ -129,6 +129,22 @@ class SnapshotInstallationTest {
     group.assertComplete(receiver);
   }
 
+  @Test
+  void namesTheSenderOfASnapshotForWhichTheDiskHasNoRoom() throws IOException {
+    startSender(_ -> {});
+    receiver.minFreeBytes = Long.MAX_VALUE;
+
+    group.restartNode(receiver);
+
+    waitUntil(() ->
+        sender
+            .self
+            .address()
+            .equals(receiver.host.findBlockedSnapshotSender(TestNode.GROUP, /* appliedTerm= */ 1)));
+    assertThat(sender.host.findBlockedSnapshotSender(TestNode.GROUP, /* appliedTerm= */ 1))
+        .isNull();
+  }
+
   private void startSender(Consumer<TestNode> configureNode) throws IOException {
     group = new TestGroup(directory, configureNode);
     group.addCoordinator();

@@ -1,0 +1,19 @@
+package dev.tessera.blob.orphan;
+
+import org.jspecify.annotations.Nullable;
+
+/** The metadata snapshots for which this node's disk has had no room. Thread-safe. */
+public interface BlockedSnapshots {
+  BlockedSnapshots NONE = (_, _) -> null;
+
+  /**
+   * Returns the address of the Raft leader that this node's replica of {@code groupId} follows, and
+   * whose snapshot it has requested within the last seconds. Returns null if none is blocked, or if
+   * a disk has been accepted since {@code appliedTerm}.
+   */
+  @Nullable String findSenderAddress(int groupId, long appliedTerm);
+
+  default boolean isBlocked(int groupId) {
+    return findSenderAddress(groupId, /* appliedTerm= */ Long.MAX_VALUE) != null;
+  }
+}

@@ -1,0 +1,35 @@
+package dev.tessera.raft.jraft;
+
+import dev.tessera.raft.AcceptanceTerms;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The snapshot downloads that have failed for lack of space, and are retried. Thread-safe. */
+final class BlockedDownloads {
+  /** Longer than the pause between two attempts. An older sender may no longer lead. */
+  static final long MAX_REQUEST_AGE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private record Request(String senderAddress, long term, long timeNanos) {}
+
+  private final Map<String, Request> lastRequestsByGroup = new ConcurrentHashMap<>();
+
+  /** Records a request for a part of a snapshot. A retry has room until it fills the disk again. */
+  void recordRequest(
+      String groupName, String senderAddress, long term, boolean hasRoom, long nowNanos) {
+    if (!hasRoom || findSender(groupName, Long.MAX_VALUE, nowNanos) != null) {
+      lastRequestsByGroup.put(groupName, new Request(senderAddress, term, nowNanos));
+    }
+  }
+
+  /** See {@link JraftHost#findBlockedSnapshotSender}. */
+  @Nullable String findSender(String groupName, long appliedTerm, long nowNanos) {
+    Request request = lastRequestsByGroup.get(groupName);
+    return request == null
+            || nowNanos - request.timeNanos() > MAX_REQUEST_AGE_NANOS
+            || AcceptanceTerms.followsAcceptance(request.term(), appliedTerm)
+        ? null
+        : request.senderAddress();
+  }
+}
