@@ -14,10 +14,20 @@ If the resumed groups leave a range without an owner, only a lost group has its 
 with the same ID and no range, and the keys stayed unavailable. A range that two leaders' reports both lacked during its move had the same effect, and could reopen groups whose ranges had other owners.
 
 The rule: a lost ID is used only for its own replicas. A storage node reports the lost groups on its disk (`NodeReport.lostGroupIds`). While a range has no owner, the coordinators create no group.
-Once some key has had none in ten consecutive plans (`UnownedRanges`), and the live nodes have room for more groups, they add the reported ones. Only the reporting nodes are first voters, so any other replica starts empty.
+Once some key has had none in ten consecutive plans (`UnownedRanges`), they add the reported ones. Only the reporting nodes are first voters, so any other replica starts empty.
 They skip the groups before a gap in the map's IDs, and add none if the reported IDs lie on both sides of a gap, because those can be from different resumes.
 
 Waiting until no group reports a move was rejected: a move to or from a lost group never ends without that group.
+
+### A cluster that has shrunk
+
+Found by a model that tested the recovery of disks. A cluster grew from three to six storage nodes, lost one by a decommission, and was resumed from an earlier copy. With all five running, 16 of 40 keys got 503 until a sixth was added.
+
+Lost groups were reopened only while the map had fewer groups than the live nodes' cells take, but a cluster that shrinks keeps its groups. A reported lost group that no gap excludes now counts as room for one more group.
+If a range has no owner, the lost groups are reopened. If every range has one, a group is created beyond a gap, as in a cluster with room, so that a later stalled move cannot reopen outdated groups.
+The cost is that extra group, or several if the lost IDs are themselves beyond a gap. Dropping the condition alone was rejected, because it would leave no gap.
+
+The tests are `ResumedPlacementTest.reopensLostGroupsAlthoughTheClusterHasShrunk` and `shrunkClusterReopensNoGroupOnceEveryRangeHasHadAnotherOwner`. Both fail without the fix. On real processes, all 40 keys were readable with it, in one run.
 
 ### Two resumes from one backup
 

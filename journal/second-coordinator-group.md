@@ -36,12 +36,15 @@ These were rejected by reasoning.
 ## What remains
 
 - A group that a forced resume replaced while it was cut off keeps renewing the key lease of a gateway that follows it, until its next election. That gateway honors deleted keys and has outdated buckets. The command warns of this.
-- By reading: a copy shows registered coordinators, not voters. If new coordinators are emptied and found their own group in the seconds before they become voters, while they are most of those that are not draining, they pass the rule.
+- A copy shows registered coordinators, not voters. If new coordinators are emptied and found their own group before all of them are voters, while they are most of those that are not draining, they pass the rule.
+  In the simulated cluster, one of three new coordinators had replaced an old one, and the two others had only registered. Once the storage nodes had missed the first group for 10 s, the second one acknowledged a bucket, and the first one's changes failed.
+  That test shows two leaders, from which the loss above followed; it shows no loss itself, and was not run on real processes.
+  No fix was tried. The copy equals that of five voters of which three rebuild, so a stricter count would block that rebuild. A fix needs the voters in the copies, which changes their format and the order of a membership change.
 - Coordinators of an earlier release do not have the rule.
 
 ## Tests
 
-`SecondGroupTest`. Nine of its cases fail without the fix, three guard the recoveries, and one is expected to fail for the first item above.
+`SecondGroupTest`. Nine of its cases fail without the fix, three guard the recoveries, and two are expected to fail, for the first two items above.
 
 ## Cost
 

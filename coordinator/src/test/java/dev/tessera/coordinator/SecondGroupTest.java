@@ -204,6 +204,29 @@ class SecondGroupTest {
     assertThat(gateway.isKeySetCurrent() && gateway.getAccessKey(key.id()) != null).isFalse();
   }
 
+  @Test
+  @ExpectedFailure("A copy of the state shows the registered coordinators, not the voters")
+  void coordinatorsThatAreWipedBeforeTheyVoteAcknowledgeNoChange() {
+    // coordinator5 and coordinator6 register, but cannot open a replica, so they are no voters.
+    firstGroup.fullAddresses.addAll(NEW_ADDRESSES.subList(1, 3));
+    cluster.startNode("coordinator4");
+    network.waitUntil(10_000, () -> firstGroup.getVoters().size() == 4);
+    cluster.execute(new Command.SetDraining(cluster.nodes.get("coordinator3").ref().id(), true));
+    network.waitUntil(10_000, () -> firstGroup.getVoters().size() == 3);
+    NEW_ADDRESSES.subList(1, 3).forEach(cluster::startNode);
+    network.runFor(3_000);
+    NEW_ADDRESSES.forEach(cluster::killNode);
+    // A storage node contacts the second group only while it does not reach the first one.
+    network.partition =
+        (first, second) -> ADDRESSES.contains(first) && STORAGE_ADDRESSES.contains(second);
+    startEmptyGroup(NEW_ADDRESSES);
+    network.partition = (_, _) -> false;
+    network.runFor(3_000);
+
+    assertThatThrownBy(() -> network.await(createBucket(newAdmin, "refused")))
+        .hasMessageContaining(FOREIGN_STATE_MESSAGE);
+  }
+
   /** Replaces the current coordinators while they reach only the gateways. */
   private void resumeDuringPartition() {
     moveCoordinators();

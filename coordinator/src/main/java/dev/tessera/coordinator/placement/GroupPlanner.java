@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -68,8 +69,7 @@ final class GroupPlanner {
     if (view.isComplete()) {
       List.copyOf(groups.values()).forEach(this::replaceFullReplica);
       Cells cells = new Cells(hosts, groups.values());
-      createGroups(
-          cells, Math.min(MAX_GROUP_COUNT, groupsPerReplicaSet * cells.listCells().size()));
+      createGroups(cells, computeTargetCount(groupsPerReplicaSet * cells.listCells().size()));
       // A node outside the cells must take its share too, and one that is down keeps its cell.
       if (cells.containsAllHosts() && groups.values().stream().allMatch(this::isOnHosts)) {
         cells.assignGroups(groups.values()).forEach(this::moveReplicaToCell);
@@ -79,6 +79,20 @@ final class GroupPlanner {
       List.copyOf(groups.values()).forEach(this::balanceLeader);
     }
     return List.copyOf(groups.values());
+  }
+
+  /**
+   * Returns more than the current number of groups while a lost group can be reopened, even if the
+   * cells have fewer slots, as after a decommission. {@link #createGroups} then reopens it, or adds
+   * a group beyond an ID gap, which keeps it closed permanently.
+   */
+  private int computeTargetCount(int slotCount) {
+    boolean hasLostGroups =
+        slotCount > 0
+            && !groups.isEmpty()
+            && view.getMap().followsResume()
+            && !findLostGroupHolders().isEmpty();
+    return Math.min(MAX_GROUP_COUNT, Math.max(slotCount, hasLostGroups ? groups.size() + 1 : 0));
   }
 
   private void createGroups(Cells cells, int targetCount) {
@@ -111,9 +125,9 @@ final class GroupPlanner {
     }
   }
 
-  /** Adds the lost groups of which live nodes have a replica, with those nodes as the voters. */
-  private void reopenLostGroups() {
-    TreeMap<Integer, List<ObservedNode>> holdersById = new TreeMap<>();
+  /** Returns the live nodes with a replica of each lost group that no ID gap excludes. */
+  private NavigableMap<Integer, List<ObservedNode>> findLostGroupHolders() {
+    NavigableMap<Integer, List<ObservedNode>> holdersById = new TreeMap<>();
     for (ObservedNode node : view.getNodes(ObservedNode::isLive)) {
       for (int groupId : node.report().lostGroupIds()) {
         // A gap in the IDs shows that every range had an owner without the lost groups before it.
@@ -122,6 +136,12 @@ final class GroupPlanner {
         }
       }
     }
+    return holdersById;
+  }
+
+  /** Adds the lost groups of which live nodes have a replica, with those nodes as the voters. */
+  private void reopenLostGroups() {
+    NavigableMap<Integer, List<ObservedNode>> holdersById = findLostGroupHolders();
     // Groups on both sides of a gap may be from two resumes, and then own the same ranges.
     if (holdersById.isEmpty()
         || holdersById.lastKey() - holdersById.firstKey() >= MAX_GROUP_COUNT) {

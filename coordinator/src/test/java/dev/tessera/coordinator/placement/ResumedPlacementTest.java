@@ -59,6 +59,28 @@ class ResumedPlacementTest extends PlannerFixture {
   }
 
   @Test
+  void reopensLostGroupsAlthoughTheClusterHasShrunk() {
+    resumeWithUnownedRange();
+    cluster.setHealth(6, NodeHealth.DOWN);
+    runUntilRangeCountsAsLost();
+
+    assertThat(listAddedGroupIds(cluster.getMap())).isEqualTo(listAddedGroupIds(lostMap));
+  }
+
+  @Test
+  void shrunkClusterReopensNoGroupOnceEveryRangeHasHadAnotherOwner() {
+    cluster.resumeWithMap(backup);
+    cluster.setHealth(6, NodeHealth.DOWN);
+    cluster.runUntilSteady();
+    cluster.storage.groupIdsWithoutRanges.add(1);
+    runUntilRangeCountsAsLost();
+
+    assertThat(listAddedGroupIds(cluster.getMap()))
+        .hasSize(1)
+        .doesNotContainAnyElementsOf(listAddedGroupIds(lostMap));
+  }
+
+  @Test
   void reopensLostGroupsOnlyOnTheirReplicas() {
     resumeWithUnownedRange();
     List.of(4, 5, 6).forEach(nodeId -> cluster.setHealth(nodeId, NodeHealth.DOWN));
