@@ -144,7 +144,9 @@ public final class StorageNode extends NodeCommand {
     node.getLifecycle().setReadiness(() -> coordinator.isFormed() && isCurrent.getAsBoolean());
   }
 
-  /** Refuses to run without the blob service while volumes count on {@code self} for a copy. */
+  /**
+   * Refuses to run without a service while its volumes or groups have a replica on {@code self}.
+   */
   static void checkServices(@Nullable Service onlyService, NodeRef self, ClusterMap map) {
     long volumeCount =
         map.volumes().stream().filter(volume -> volume.replicas().contains(self)).count();
@@ -152,6 +154,13 @@ public final class StorageNode extends NodeCommand {
       throw new CommandException(
           "only=metadata would take this node's replicas of %d volumes out of service. Start it without that setting. To change its services, decommission it, and start it with an empty data directory."
               .formatted(volumeCount));
+    }
+    long groupCount =
+        map.groups().stream().filter(group -> group.replicas().contains(self)).count();
+    if (onlyService == Service.BLOBS && groupCount > 0) {
+      throw new CommandException(
+          "only=blobs would take this node's replicas of %d metadata groups out of service. Start it without that setting. To change its services, decommission it, and start it with an empty data directory."
+              .formatted(groupCount));
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tessera.command.CommandException;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.CommitMark;
+import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.protocol.cluster.Volume;
@@ -70,5 +71,17 @@ class DataDirectoryTest {
     StorageNode.checkServices(StorageNode.Service.METADATA, new NodeRef(2, "host:2"), map);
     assertThatThrownBy(() -> StorageNode.checkServices(StorageNode.Service.METADATA, replica, map))
         .hasMessageContaining("only=metadata");
+  }
+
+  @Test
+  void refusesToRunOnlyBlobsOnAReplicaOfGroups() {
+    NodeRef replica = new NodeRef(1, "host:1");
+    GroupPlacement group = new GroupPlacement(1, List.of(replica), List.of(), List.of(replica), 0);
+    ClusterMap map = new ClusterMap(1, List.of(), List.of(group), List.of());
+    StorageNode.checkServices(null, replica, map);
+    StorageNode.checkServices(StorageNode.Service.METADATA, replica, map);
+    StorageNode.checkServices(StorageNode.Service.BLOBS, new NodeRef(2, "host:2"), map);
+    assertThatThrownBy(() -> StorageNode.checkServices(StorageNode.Service.BLOBS, replica, map))
+        .hasMessageContaining("only=blobs");
   }
 }
