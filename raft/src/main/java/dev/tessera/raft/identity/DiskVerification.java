@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A node that lost contact before a copy was taken accepts that copy, as does a new node. So the
  * quorum also needs evidence from <em>last contacts</em>, which were in contact when the disk
  * stored its generation: from one voter, or from a quorum of observers. A single coordinator can
- * share this node's machine and its backup, whereas a voter is in another zone. Thread-safe.
+ * share this node's machine and its backup, whereas a voter is in another zone.
+ *
+ * <p>The contacts of a {@link PartialRun} are evidence only for the groups that it had verified.
+ * Thread-safe.
  */
 public final class DiskVerification {
   private static final int STORAGE_OBSERVER_QUORUM = 2;
@@ -42,6 +46,12 @@ public final class DiskVerification {
   private final Set<Integer> lastContactIds;
   private final Set<String> acceptingLastContacts = new HashSet<>();
 
+  private final PartialRun previousRun;
+  private final Set<String> acceptingPartialRunContacts = new HashSet<>();
+
+  /** The groups of {@link #previousRun}, once its contacts and the observers accept the disk. */
+  private volatile Set<String> confirmedGroupNames = Set.of();
+
   /** The groups on disk whose voters are not known yet; null until the disk has been listed. */
   private @Nullable Set<String> unopenedGroupNames;
 
@@ -52,7 +62,11 @@ public final class DiskVerification {
   private boolean rolledBack;
 
   DiskVerification(
-      String ownAddress, List<String> coordinatorAddresses, Set<Integer> lastContactIds) {
+      String ownAddress,
+      List<String> coordinatorAddresses,
+      Set<Integer> lastContactIds,
+      PartialRun previousRun) {
+    this.previousRun = previousRun;
     this.lastContactIds = lastContactIds;
     this.ownAddress = ownAddress;
     this.coordinatorAddresses = Set.copyOf(coordinatorAddresses);
@@ -82,7 +96,7 @@ public final class DiskVerification {
   public synchronized void suspendGroup(String groupName) {
     if (unopenedGroupNames != null
         && !voterSetsByGroup.getOrDefault(groupName, Set.of()).stream()
-            .allMatch(this::isVerifiedForVoters)) {
+            .allMatch(voters -> isVerifiedForGroup(groupName, voters))) {
       unopenedGroupNames.add(groupName);
       voterSetsByGroup.remove(groupName);
     }
@@ -90,6 +104,14 @@ public final class DiskVerification {
 
   private List<NodeRef> listVoters() {
     return streamVoterSets().flatMap(Set::stream).toList();
+  }
+
+  private List<NodeRef> listVotersOfUnconfirmedGroups() {
+    return voterSetsByGroup.entrySet().stream()
+        .filter(group -> !confirmedGroupNames.contains(group.getKey()))
+        .flatMap(group -> group.getValue().stream())
+        .flatMap(Set::stream)
+        .toList();
   }
 
   private Stream<Set<NodeRef>> streamVoterSets() {
@@ -124,7 +146,14 @@ public final class DiskVerification {
   }
 
   /**
-   * Returns whether a replica with {@code voters} may take part in its group. A node with an empty
+   * Returns whether the replica of {@code groupName}, which stores {@code voters}, may take part.
+   */
+  public boolean isVerifiedForGroup(String groupName, Collection<NodeRef> voters) {
+    return confirmedGroupNames.contains(groupName) || isVerifiedForVoters(voters);
+  }
+
+  /**
+   * Returns whether a replica with {@code voters} may take part in any group. A node with an empty
    * or old disk accepts anything, so it counts for the voter whose address it has only after {@link
    * #recordObservedEnd}.
    */
@@ -145,7 +174,7 @@ public final class DiskVerification {
 
   /** Returns the sorted addresses of the voters for which a replica waits. */
   public List<String> getAwaitedAddresses() {
-    return verifiedForAllGroups ? List.of() : listAwaitedAddresses(listVoters());
+    return verifiedForAllGroups ? List.of() : listAwaitedAddresses(listVotersOfUnconfirmedGroups());
   }
 
   private List<String> listAwaitedAddresses(Collection<NodeRef> voters) {
@@ -167,9 +196,25 @@ public final class DiskVerification {
     return verifiedForAllGroups || (!listVoters().isEmpty() && isAcceptedByAllVoters());
   }
 
-  /** Returns whether some replica may take part in its group, and so can acknowledge writes. */
+  /**
+   * Returns whether some replica may take part in its group, and so can acknowledge writes. That
+   * includes one that started without voters, which a leader can add at any time.
+   */
   boolean isVerifiedForAnyGroup() {
-    return streamVoterSets().anyMatch(voters -> !voters.isEmpty() && isVerifiedForVoters(voters));
+    return voterSetsByGroup.keySet().stream().anyMatch(this::hasVerifiedReplica);
+  }
+
+  /** Returns the groups whose replicas, open or not, are known to be current. */
+  Set<String> listVerifiedGroupNames() {
+    return Stream.concat(
+            confirmedGroupNames.stream(),
+            voterSetsByGroup.keySet().stream().filter(this::hasVerifiedReplica))
+        .collect(Collectors.toSet());
+  }
+
+  private boolean hasVerifiedReplica(String groupName) {
+    return voterSetsByGroup.getOrDefault(groupName, Set.of()).stream()
+        .anyMatch(voters -> isVerifiedForGroup(groupName, voters));
   }
 
   /** Notes that this run created the node ID, which therefore has no earlier state to lose. */
@@ -197,6 +242,9 @@ public final class DiskVerification {
     boolean isLastContact = isIntact && lastContactIds.contains(nodeId);
     if (isLastContact) {
       acceptingLastContacts.add(address);
+    }
+    if (isIntact && previousRun.contactIds().contains(nodeId)) {
+      acceptingPartialRunContacts.add(address);
     }
     checkObservers();
     return isLastContact;
@@ -233,6 +281,9 @@ public final class DiskVerification {
   }
 
   private void checkObservers() {
+    if (isAcceptedByObservers() && hasContactEvidence(acceptingPartialRunContacts)) {
+      confirmedGroupNames = previousRun.verifiedGroupNames();
+    }
     if (isAcceptedByObservers() && hasEvidence()) {
       verifiedForAllGroups = true;
     }
@@ -245,14 +296,18 @@ public final class DiskVerification {
   private boolean isAcceptedByAllVoters() {
     return unopenedGroupNames != null
         && unopenedGroupNames.isEmpty()
-        && isVerifiedForVoters(listVoters());
+        && isVerifiedForVoters(listVotersOfUnconfirmedGroups());
   }
 
   private boolean hasEvidence() {
     return acceptedByOperator
         || isAcceptedByAllVoters()
-        || listVoters().stream().map(NodeRef::address).anyMatch(acceptingLastContacts::contains)
-        || hasObserverQuorum(acceptingLastContacts);
+        || hasContactEvidence(acceptingLastContacts);
+  }
+
+  private boolean hasContactEvidence(Set<String> contactAddresses) {
+    return listVoters().stream().map(NodeRef::address).anyMatch(contactAddresses::contains)
+        || hasObserverQuorum(contactAddresses);
   }
 
   private boolean hasObserverQuorum(Set<String> addresses) {

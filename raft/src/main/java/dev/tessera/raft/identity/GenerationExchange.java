@@ -259,6 +259,9 @@ final class GenerationExchange {
       ledger.recordLastContact(
           responder.sender(), report.sender().id(), report.progress().current());
     }
+    if (isResponderIntact) {
+      ledger.recordPartialRunContact(responder.sender(), report.sender().id(), report.progress());
+    }
     return ExchangeResult.ACCEPTED;
   }
 }

@@ -75,16 +75,18 @@ final class HistoryExchange {
 
   /**
    * Returns whether the {@link DisklessObserver} at {@code address} was in contact with the run
-   * that stored the generation at which this one started, and does not ask it again.
+   * that stored the generation at which this one started, and does not ask it again. It records
+   * only verified runs, so it is no evidence for a minor generation.
    */
   boolean hasSeenLastGeneration(String address, History history, Progress own) {
     readAddresses.add(address);
-    return history.replicas().stream()
-        .filter(entry -> entry.scope().equals(PeerLedger.VERIFIED_RUN_SCOPE))
-        .map(PeerLedger.Entry::observation)
-        .anyMatch(seen ->
-            seen.incarnation() != own.incarnation()
-                && seen.position().sequence() >= own.start().sequence() - 1);
+    return !AcceptedGenerations.hasMinorCount(own.start())
+        && history.replicas().stream()
+            .filter(entry -> entry.scope().equals(PeerLedger.VERIFIED_RUN_SCOPE))
+            .map(PeerLedger.Entry::observation)
+            .anyMatch(seen ->
+                seen.incarnation() != own.incarnation()
+                    && seen.position().sequence() >= own.start().sequence() - 1);
   }
 
   /** Returns what the other nodes have seen of this node's replica, by their IDs. */

@@ -182,7 +182,9 @@ public final class NodeIdentity implements AutoCloseable {
     address = ownAddress;
     Set<Integer> lastContactIds =
         ledger.findLastContactIds(state.nodeId(), state.progress().start());
-    verification = new DiskVerification(ownAddress, coordinatorAddresses, lastContactIds);
+    PartialRun previousRun = ledger.findPartialRun(state.nodeId(), state.progress().start());
+    verification =
+        new DiskVerification(ownAddress, coordinatorAddresses, lastContactIds, previousRun);
     GenerationExchange exchange =
         new GenerationExchange(
             this::createExchangeReport, ledger, getVerification(), server, scheduler, client);
@@ -506,6 +508,8 @@ public final class NodeIdentity implements AutoCloseable {
     receivers.addAll(addresses);
     if (isVerified) {
       storedObserverAddresses = selected;
+    } else if (previous.progress().current().isBelow(next)) {
+      ledger.recordVerifiedGroups(getSelf(), getVerification().listVerifiedGroupNames(), next);
     }
     try {
       storeIdentity(previous.nodeId(), next);

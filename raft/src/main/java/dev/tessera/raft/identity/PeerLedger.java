@@ -24,6 +24,12 @@ public final class PeerLedger {
    */
   private static final String LAST_CONTACT_SCOPE = "/last-contact";
 
+  /** Like {@link #LAST_CONTACT_SCOPE}, for each node that accepts a minor generation. */
+  private static final String PARTIAL_RUN_CONTACT_SCOPE = "/partial-run-contact";
+
+  /** Precedes the name of a verified group. The observation holds this node's ID and position. */
+  private static final String VERIFIED_GROUP_SCOPE_PREFIX = "/verified-group/";
+
   /** In a {@link DisklessObserver}, the scope of the last generation that a verified run stored. */
   static final String VERIFIED_RUN_SCOPE = "/verified-run";
 
@@ -63,15 +69,35 @@ public final class PeerLedger {
    * contacts. Some of its groups write, so it loses those that stop accepting its reports.
    */
   Set<Integer> findLastContactIds(int ownId, Position start) {
+    return AcceptedGenerations.hasMinorCount(start)
+        ? findMinorContactIds(LAST_CONTACT_SCOPE, ownId, start)
+        : findStoredContactsAt(start.sequence());
+  }
+
+  /**
+   * Returns what node {@code ownId} stored with the minor generation {@code start}. Call it before
+   * this run records anything.
+   */
+  PartialRun findPartialRun(int ownId, Position start) {
     if (!AcceptedGenerations.hasMinorCount(start)) {
-      return findStoredContactsAt(start.sequence());
+      return PartialRun.NONE;
     }
+    Set<String> groupNames =
+        entries.values().stream()
+            .filter(entry -> entry.scope().startsWith(VERIFIED_GROUP_SCOPE_PREFIX))
+            .filter(entry -> entry.observation().equals(new Observation(ownId, start)))
+            .map(entry -> entry.scope().substring(VERIFIED_GROUP_SCOPE_PREFIX.length()))
+            .collect(Collectors.toUnmodifiableSet());
+    return new PartialRun(groupNames, findMinorContactIds(PARTIAL_RUN_CONTACT_SCOPE, ownId, start));
+  }
+
+  private Set<Integer> findMinorContactIds(String scope, int ownId, Position start) {
     Set<Observation> recent =
         Set.of(
             new Observation(ownId, start),
             new Observation(ownId, new Position(start.sequence(), start.logIndex() - 1)));
     return entries.values().stream()
-        .filter(entry -> entry.scope().equals(LAST_CONTACT_SCOPE))
+        .filter(entry -> entry.scope().equals(scope))
         .filter(entry -> recent.contains(entry.observation()))
         .map(entry -> entry.node().id())
         .collect(Collectors.toSet());
@@ -79,9 +105,34 @@ public final class PeerLedger {
 
   /** Records that the last contact {@code node} has accepted {@code position} of {@code ownId}. */
   void recordLastContact(NodeRef node, int ownId, Position position) {
+    putOwnPosition(node, LAST_CONTACT_SCOPE, ownId, position);
+  }
+
+  /**
+   * Records that {@code node} has accepted {@code own}, if this run stored it as a minor
+   * generation.
+   */
+  void recordPartialRunContact(NodeRef node, int ownId, Progress own) {
+    if (AcceptedGenerations.hasMinorCount(own.current()) && own.start().isBelow(own.current())) {
+      putOwnPosition(node, PARTIAL_RUN_CONTACT_SCOPE, ownId, own.current());
+    }
+  }
+
+  /**
+   * Replaces the verified groups of {@code self} with those of the minor generation {@code
+   * position}.
+   */
+  void recordVerifiedGroups(NodeRef self, Set<String> groupNames, Position position) {
+    entries.keySet().removeIf(key -> key.scope().startsWith(VERIFIED_GROUP_SCOPE_PREFIX));
+    for (String groupName : groupNames) {
+      putOwnPosition(self, VERIFIED_GROUP_SCOPE_PREFIX + groupName, self.id(), position);
+    }
+  }
+
+  private void putOwnPosition(NodeRef node, String scope, int ownId, Position position) {
     entries.put(
-        new Key(node.id(), LAST_CONTACT_SCOPE),
-        new Entry(node, LAST_CONTACT_SCOPE, new Observation(ownId, position), position.sequence()));
+        new Key(node.id(), scope),
+        new Entry(node, scope, new Observation(ownId, position), position.sequence()));
   }
 
   /**
@@ -208,7 +259,10 @@ public final class PeerLedger {
   }
 
   private static boolean isReplicaEntry(Entry entry) {
-    return !entry.scope().equals(NODE_SCOPE) && !entry.scope().equals(LAST_CONTACT_SCOPE);
+    return !entry.scope().equals(NODE_SCOPE)
+        && !entry.scope().equals(LAST_CONTACT_SCOPE)
+        && !entry.scope().equals(PARTIAL_RUN_CONTACT_SCOPE)
+        && !entry.scope().startsWith(VERIFIED_GROUP_SCOPE_PREFIX);
   }
 
   /** Returns the addresses of the replicas whose nodes have reported since {@code generation}. */

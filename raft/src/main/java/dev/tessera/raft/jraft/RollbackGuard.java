@@ -66,7 +66,8 @@ final class RollbackGuard {
 
   boolean isDiskVerified() {
     List<NodeRef> voters = storedVoters;
-    boolean isAccepted = voters != null && identity.getVerification().isVerifiedForVoters(voters);
+    boolean isAccepted =
+        voters != null && identity.getVerification().isVerifiedForGroup(groupName, voters);
     if (isAcceptancePending()) {
       return false;
     }

@@ -11,7 +11,8 @@ class DiskVerificationTest {
   /** A complete verification advances the generation, and replaces the disk's last contacts. */
   @Test
   void isIncompleteUntilTheVotersOfEveryStoredGroupHaveAccepted() {
-    DiskVerification verification = new DiskVerification("self", List.of("coordinator"), Set.of());
+    DiskVerification verification =
+        new DiskVerification("self", List.of("coordinator"), Set.of(), PartialRun.NONE);
     verification.recordStoredGroups(List.of("first", "second"));
     verification.addVoters("first", List.of(new NodeRef(9, "self"), new NodeRef(1, "a")));
     verification.recordOpenedGroup("first");
@@ -30,7 +31,8 @@ class DiskVerificationTest {
 
   @Test
   void neitherAwaitsNorVerifiesASuspendedGroup() {
-    DiskVerification verification = new DiskVerification("self", List.of("coordinator"), Set.of());
+    DiskVerification verification =
+        new DiskVerification("self", List.of("coordinator"), Set.of(), PartialRun.NONE);
     List<NodeRef> lostVoters = List.of(new NodeRef(9, "self"), new NodeRef(2, "b"));
     verification.recordStoredGroups(List.of("kept", "lost"));
     verification.addVoters("kept", List.of(new NodeRef(9, "self"), new NodeRef(1, "a")));
