@@ -397,7 +397,8 @@ public final class NodeIdentity implements AutoCloseable {
   }
 
   /**
-   * Returns whether neither node has rolled back, and retires this one if it has. Does not block.
+   * Returns whether neither node has rolled back and this one's generation advances. Retires this
+   * one if it has rolled back. Does not block.
    */
   public boolean admitReport(NodeRef sender, DiskReport report) {
     Progress own = state.progress();
@@ -407,7 +408,8 @@ public final class NodeIdentity implements AutoCloseable {
     }
     return !retiring.get()
         && ledger.recordProgress(sender, PeerLedger.NODE_SCOPE, report.progress())
-        && requireNonNull(forkChecks).admitPeer(sender);
+        && requireNonNull(forkChecks).admitPeer(sender)
+        && !writeFailures.blocksReplicas();
   }
 
   /**

@@ -17,17 +17,28 @@ final class WriteFailureDetector {
 
   private final CompletableFuture<IOException> diskFailure = new CompletableFuture<>();
   private int failureCount;
+  private volatile boolean blocksReplicas;
 
   void recordSuccess() {
     failureCount = 0;
+    blocksReplicas = false;
   }
 
   void recordFailure(IOException failure, long usableBytes) {
+    blocksReplicas = usableBytes >= MIN_USABLE_BYTES && !ResourceExhaustion.isFullDisk(failure);
     boolean isExhausted = usableBytes < MIN_USABLE_BYTES || ResourceExhaustion.isCauseOf(failure);
     failureCount = isExhausted ? 0 : failureCount + 1;
     if (failureCount >= MAX_FAILURE_COUNT) {
       diskFailure.complete(failure);
     }
+  }
+
+  /**
+   * Returns whether the last generation was not stored although the disk has space. A copy of the
+   * disk would then pass as current after later writes. Callable from any thread.
+   */
+  boolean blocksReplicas() {
+    return blocksReplicas;
   }
 
   CompletableFuture<IOException> getDiskFailure() {
