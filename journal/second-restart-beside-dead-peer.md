@@ -14,7 +14,7 @@ Between the power losses, the group without the dead node was verified, so each 
 ## Fix
 
 Until a run is verified for all groups, it records which of its positions each last contact has accepted. The last contacts of a disk with a minor generation are those that accepted that position or the one before.
-Such a run can lose last contacts, but gains none.
+Such a run can lose last contacts, but gains none, [except for the groups that it has verified](closed-replicas-keep-disk-unverified.md).
 
 | Rejected | Why |
 |---|---|
