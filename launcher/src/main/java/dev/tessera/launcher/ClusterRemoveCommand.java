@@ -37,18 +37,26 @@ final class ClusterRemoveCommand implements Callable<Integer> {
             .filter(each -> each.name().equals(name))
             .findAny()
             .orElseThrow(() -> new CommandException("The cluster has no node named " + name));
+    boolean wasRunning;
     try (FileChannel _ = directory.acquireLock()) {
       ClusterLayout layout = directory.readLayout();
       checkRemovable(directory, layout, member);
-      ClusterStopCommand.stopMembers(directory, List.of(member));
+      wasRunning = ClusterStopCommand.stopMembers(directory, List.of(member)) > 0;
       directory.writeLayout(layout.withoutMember(member));
     }
     requireNonNull(spec)
         .commandLine()
         .getOut()
-        .println(
-            "Removed " + name + ". You can delete " + directory.getProcess(member).directory());
+        .println(formatResult(member.role(), directory.getProcess(member), wasRunning));
     return 0;
+  }
+
+  /** A storage node that is not running can count as drained without a handover of its blobs. */
+  static String formatResult(NodeInfo.Role role, NodeProcess process, boolean wasRunning) {
+    return role == NodeInfo.Role.STORAGE && !wasRunning
+        ? "Removed %s, which was not running. Unless it was drained while it ran, keep %s: it may hold the only copies of blobs."
+            .formatted(process.name(), process.directory())
+        : "Removed " + process.name() + ". You can delete " + process.directory();
   }
 
   private static void checkRemovable(

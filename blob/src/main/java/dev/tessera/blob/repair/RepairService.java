@@ -10,13 +10,17 @@ import dev.tessera.blob.store.SegmentChecker;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
 import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcServer;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Starts the threads and handlers that keep this node's replicas complete. */
 public final class RepairService {
@@ -39,6 +43,7 @@ public final class RepairService {
   private final SegmentChecker checker;
   private final VolumeHandover handover;
   private final MembershipFollower follower;
+  private final AtomicInteger maxReferencedVolumeId = new AtomicInteger();
 
   public RepairService(
       Peers peers,
@@ -125,7 +130,31 @@ public final class RepairService {
         new ArrayList<>(schedule.describeVolumes(store.getIndex(), checker.getUnverifiedCount()));
     reports.replaceAll(danglingReferences::extendReport);
     reports.addAll(handover.describeVolumes());
+    reports.addAll(describeLostVolumes(reports));
     return reports;
+  }
+
+  /**
+   * Returns the volumes outside {@code reports} that a resume may have lost: those with blobs here,
+   * and the highest referenced one that the map lacks. The coordinators create them again.
+   */
+  private List<VolumeReport> describeLostVolumes(List<VolumeReport> reports) {
+    ClusterMap map = peers.getMap();
+    if (!map.followsResume() || map.volumes().isEmpty()) {
+      return List.of();
+    }
+    Map<Integer, Long> liveBytesByVolumeId = new TreeMap<>();
+    int referencedId = maxReferencedVolumeId.get();
+    if (referencedId > map.volumes().getLast().id()) {
+      liveBytesByVolumeId.put(referencedId, 0L);
+    }
+    store.getIndex().listVolumes().stream()
+        .filter(state -> state.blobCount() > 0)
+        .forEach(state -> liveBytesByVolumeId.put(state.id(), state.liveBytes()));
+    reports.forEach(report -> liveBytesByVolumeId.remove(report.volumeId()));
+    return liveBytesByVolumeId.entrySet().stream()
+        .map(entry -> new VolumeReport(entry.getKey(), 0, entry.getValue(), List.of(), 0, 0))
+        .toList();
   }
 
   public int countCorruptBlobs() {
@@ -140,6 +169,8 @@ public final class RepairService {
    * tombstone is left to {@link DanglingReferences}.
    */
   public Set<Integer> checkReferences(List<BlobRef> referencedBlobs) {
+    maxReferencedVolumeId.accumulateAndGet(
+        referencedBlobs.stream().mapToInt(BlobRef::volumeId).max().orElse(0), Math::max);
     Set<Integer> volumeIds = schedule.collectSyncedVolumeIds();
     store
         .getCorruptRecords()

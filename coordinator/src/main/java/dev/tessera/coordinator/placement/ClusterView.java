@@ -148,6 +148,23 @@ public final class ClusterView {
     return witnessLoads.getOrDefault(groupId, 0.0);
   }
 
+  /**
+   * Returns by how much the highest reported volume ID exceeds the last one of a resumed map. The
+   * lost state had those volumes, and objects may reference them.
+   */
+  int countLostVolumes() {
+    if (!map.followsResume() || map.volumes().isEmpty()) {
+      return 0;
+    }
+    int maxReportedId =
+        nodes.values().stream()
+            .flatMap(node -> node.getVolumeReports().stream())
+            .mapToInt(BlobReport.VolumeReport::volumeId)
+            .max()
+            .orElse(0);
+    return Math.max(0, maxReportedId - map.volumes().getLast().id());
+  }
+
   List<VolumeView> getVolumes() {
     return volumes;
   }

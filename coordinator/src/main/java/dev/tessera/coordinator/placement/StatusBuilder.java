@@ -102,14 +102,15 @@ public final class StatusBuilder {
     List<VolumeView> changing = volumes.stream().filter(VolumeView::hasOutgoing).toList();
     List<VolumeView> moving =
         changing.stream().filter(volume -> !volume.isTargetComplete()).toList();
+    long degradedCount =
+        volumes.stream()
+            .filter(volume ->
+                volume.isDegraded()
+                    || view.hasPartition(volume.getVolume().replicas())
+                    || view.lacksZones(volume.getVolume().replicas()))
+            .count();
     return new VolumeSummary(
-        (int)
-            volumes.stream()
-                .filter(volume ->
-                    volume.isDegraded()
-                        || view.hasPartition(volume.getVolume().replicas())
-                        || view.lacksZones(volume.getVolume().replicas()))
-                .count(),
+        (int) Math.min(volumes.size(), degradedCount + view.countLostVolumes()),
         moving.size(),
         (int)
             volumes.stream()

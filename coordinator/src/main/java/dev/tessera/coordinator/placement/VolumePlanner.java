@@ -279,6 +279,10 @@ final class VolumePlanner {
     List<List<NodeRef>> replicaSets =
         new ArrayList<>(copyingData ? List.of() : cellVolumes.listMissingVolumes(missingCount));
     replicaSets.forEach(cell -> cell.forEach(node -> byCount.addLoad(node.id(), 1)));
+    if (NodePool.countReplicaSets(hosts) > 0) {
+      // Only for an ID in the map do former replicas hand over blobs, and new ones report losses.
+      missingCount = Math.max(missingCount, view.countLostVolumes());
+    }
     while (replicaSets.size() < Math.min(missingCount, MAX_NEW_VOLUMES)) {
       replicaSets.add(NodePool.toRefs(byCount.takeReplicaSet()));
     }

@@ -137,6 +137,12 @@ final class BlobCluster implements AutoCloseable {
     publishMap();
   }
 
+  /** Publishes a resume from a state that lacks {@code volumeId}. */
+  void publishResumeWithoutVolume(int volumeId) {
+    volumes.remove(volumeId);
+    publishResume();
+  }
+
   void setLive(int nodeId, boolean live) {
     if (live) {
       downNodeIds.remove(nodeId);

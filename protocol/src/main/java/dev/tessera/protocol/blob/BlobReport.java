@@ -21,6 +21,7 @@ public record BlobReport(
   /**
    * One volume of which the node is a replica, or with {@code membershipVersion} 0 a former replica
    * whose blobs the current ones have not all confirmed. It is -1 until the node has applied a map.
+   * It is also 0 for a stored or referenced volume that a resume has lost.
    *
    * @param unsyncedPeers the node IDs of the other replicas of {@code membershipVersion} that may
    *     hold acknowledged blobs which this node has not copied yet
