@@ -7,6 +7,7 @@ import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.Empty;
@@ -110,7 +111,8 @@ final class GarbageDrain {
     Map<Integer, List<BlobRef>> blobsByVolume =
         deletedBlobs.stream().collect(Collectors.groupingBy(BlobRef::volumeId));
     Map<NodeRef, List<BlobRef>> blobsByNode = new LinkedHashMap<>();
-    for (Volume volume : term.getNode().clusterMap().get().volumes()) {
+    ClusterMap map = term.getNode().clusterMap().get();
+    for (Volume volume : map.volumes()) {
       List<BlobRef> blobs = blobsByVolume.get(volume.id());
       if (blobs != null) {
         volume
@@ -120,6 +122,11 @@ final class GarbageDrain {
       }
     }
     Set<Integer> unacknowledgedVolumes = new TreeSet<>(blobsByVolume.keySet());
+    if (map.followsResume()) {
+      // A lost volume may never return. If it does, the orphan collection deletes these blobs.
+      unacknowledgedVolumes.retainAll(
+          map.volumes().stream().map(Volume::id).collect(Collectors.toSet()));
+    }
     List<CompletableFuture<?>> calls = new ArrayList<>();
     blobsByNode.forEach((node, blobs) ->
         calls.add(

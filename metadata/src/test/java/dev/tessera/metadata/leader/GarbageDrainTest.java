@@ -14,6 +14,7 @@ import dev.tessera.protocol.blob.BlobRpc.DeleteBlobs;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.GroupRestart;
+import dev.tessera.protocol.cluster.ResumedVersions;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
@@ -49,6 +50,9 @@ class GarbageDrainTest implements RpcClient {
   private GroupRestart restart;
   private long acceptanceNumber;
   private DeleteBlobs deletion;
+  private long mapVersion = 1;
+  private int volumeId = 1;
+  private boolean isTrimProposed;
 
   @ParameterizedTest
   @ValueSource(ints = {3, 256})
@@ -107,6 +111,19 @@ class GarbageDrainTest implements RpcClient {
     assertThat(deletion.acceptanceNumber()).isEqualTo(7);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsAVolumeThatTheMapLacksOnlyAfterAResume(boolean resumed) {
+    mapVersion += resumed ? ResumedVersions.RESUME_VERSION_GAP : 0;
+    volumeId = 2;
+    new GarbageDrain(createTerm(3)).start();
+    deleteObject();
+
+    advanceClocks(12_000);
+
+    assertThat(isTrimProposed).isEqualTo(resumed);
+  }
+
   private void deleteObject() {
     advanceClocks(1_000);
     group.write(new Mutation.PutObject(createKey("key"), createObject("etag", 1), Condition.NONE));
@@ -138,7 +155,11 @@ class GarbageDrainTest implements RpcClient {
                     id, REPLICAS, List.of(), REPLICAS, 0, restart, acceptanceNumber, List.of()))
             .toList();
     return new ClusterMap(
-        1, List.of(), groups, List.of(new Volume(1, 1, REPLICAS, true)), WireVersions.VERSION_3);
+        mapVersion,
+        List.of(),
+        groups,
+        List.of(new Volume(volumeId, 1, REPLICAS, true)),
+        WireVersions.VERSION_3);
   }
 
   private LeaderTerm createTerm(int groupCount) {
@@ -166,6 +187,10 @@ class GarbageDrainTest implements RpcClient {
             (_, method, _) ->
                 switch (method.getName()) {
                   case "awaitReadIndex" -> readIndex;
+                  case "propose" -> {
+                    isTrimProposed = true;
+                    yield new CompletableFuture<>();
+                  }
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
   }
