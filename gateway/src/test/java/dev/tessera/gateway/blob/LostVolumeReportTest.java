@@ -28,7 +28,8 @@ class LostVolumeReportTest extends BlobClusterFixture {
     node.stop();
     cluster.publishResumeWithoutVolume(2);
     node.start();
-    waitUntil(() -> node.isSynced(1));
+    waitUntil(() ->
+        node.getReport().volumes().stream().anyMatch(report -> report.membershipVersion() == 1));
 
     assertThat(listReportedVolumeIds(node)).containsExactly(1, 2);
   }
