@@ -78,8 +78,15 @@ def read_validating_date(client, target, first_date):
 
     wait_until(is_validated, 5, "304 for the Last-Modified of %s" % target)
     if len(dates) > 1:
+        assert target.get("VersionId", "null") == "null", "A read of a version ID returned dates=%s" % dates
+        assert dates == sorted(dates), "Last-Modified decreased: dates=%s" % dates
         log_message(target, "was not validated by first_date=%s, but by date=%s" % (first_date, dates[-1]))
     return dates[-1]
+
+
+def truncate_listing_dates(state):
+    """Returns a result of read_state as the old release shows it, whose version listings have no milliseconds."""
+    return *state[:3], {version_id: date.replace(microsecond=0) for version_id, date in state[3].items()}
 
 
 def add_machine_addresses():
@@ -292,16 +299,18 @@ class KeyModel:
                 raise
 
     def read_state(self, client):
-        """Returns the key's stored versions, its uploads with the digests of their parts, and its timestamps."""
+        """Returns the key's stored versions, its uploads with the digests of their parts, its timestamps, and the dates in its listing."""
         query = {"Bucket": self.target["Bucket"], "Prefix": self.target["Key"]}
         if self.is_plain:
             entries = [dict(entry, VersionId="null", IsLatest=True) for entry in client.list_objects_v2(**query).get("Contents", [])]
         else:
             page = client.list_object_versions(**query)
             entries = page.get("Versions", []) + page.get("DeleteMarkers", [])
-        versions, timestamps = [], {}
+        versions, timestamps, listing_dates = [], {}, {}
         for entry in entries:
             version = dict(id=entry["VersionId"], digest=None, metadata="", tag="", has_hold=False, mode=None, is_latest=entry["IsLatest"])
+            # Only 4826e5d shows milliseconds in ListObjectsV2.
+            listing_dates[entry["VersionId"]] = entry["LastModified"].replace(microsecond=0) if self.is_plain else entry["LastModified"]
             if "ETag" in entry:
                 target = self.target if self.is_plain else dict(self.target, VersionId=entry["VersionId"])
                 response = client.get_object(**target)
@@ -313,7 +322,7 @@ class KeyModel:
             versions.append(version)
         uploads = {upload["UploadId"]: [part["ETag"].strip('"') for part in client.list_parts(UploadId=upload["UploadId"], **self.target).get("Parts", [])]
                    for upload in client.list_multipart_uploads(**query).get("Uploads", [])}
-        return versions, uploads, timestamps
+        return versions, uploads, timestamps, listing_dates
 
     def matches_state(self, versions, uploads):
         known_ids = {version["id"] for version in self.versions}
@@ -401,7 +410,7 @@ class ModelLoad:
                 return
             if not any(model and model.matches_state(*state[:2]) for model in (self.models[item], self.alternative_models.get(item))):
                 report_violation(label, item, "actual=%s" % (state[:2],), "expected=%s" % self.models[item].versions)
-            elif self.previous_states.get(item, state) != state:
+            elif self.previous_states.get(item, state) not in (state, truncate_listing_dates(state)):
                 report_violation(label, item, "actual=%s" % (state,), "previous=%s" % (self.previous_states[item],))
             self.previous_states[item] = state
 
