@@ -77,6 +77,9 @@ final class InboundTransport implements AutoCloseable {
       return reply.envelope;
     }
     Message request = envelope.payload().parseMessage();
+    if (request instanceof RequestVoteRequest vote && vote.getPreVote()) {
+      node.pendingVotes.recordPreVote(envelope.sender().address());
+    }
     Runnable dispatch = () -> dispatchRequest(request, reply);
     try {
       if (request instanceof AppendEntriesRequest append) {

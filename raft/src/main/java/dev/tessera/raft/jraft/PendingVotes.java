@@ -19,8 +19,10 @@ final class PendingVotes {
 
   private final FailureDetector detector;
   private final Set<String> addresses = new HashSet<>();
+  private final Set<String> failedAddresses = new HashSet<>();
   private long term;
   private boolean hasRejection;
+  private boolean hasReconnectedVoter;
 
   PendingVotes(FailureDetector detector) {
     this.detector = detector;
@@ -36,7 +38,9 @@ final class PendingVotes {
     if (requestTerm != term) {
       term = requestTerm;
       addresses.clear();
+      failedAddresses.clear();
       hasRejection = false;
+      hasReconnectedVoter = false;
     }
     addresses.add(address);
   }
@@ -46,7 +50,19 @@ final class PendingVotes {
     if (requestTerm == term) {
       addresses.remove(address);
       hasRejection |= response instanceof RequestVoteResponse vote && !vote.getGranted();
+      if (!(response instanceof RequestVoteResponse)) {
+        failedAddresses.add(address);
+      }
     }
+  }
+
+  /**
+   * Ends the wait if the vote request to {@code senderAddress} has failed, because JRaft repeats it
+   * only in the next term. A suspected sender is ignored: that request would fail too.
+   */
+  synchronized void recordPreVote(String senderAddress) {
+    hasReconnectedVoter |=
+        failedAddresses.contains(senderAddress) && !detector.isSuspected(senderAddress);
   }
 
   /**
@@ -56,6 +72,7 @@ final class PendingVotes {
   synchronized boolean isAwaitingVotes(long candidateTerm) {
     return candidateTerm == term
         && !hasRejection
+        && !hasReconnectedVoter
         && addresses.stream().anyMatch(address -> !detector.isSuspected(address));
   }
 }

@@ -51,6 +51,34 @@ class PendingVotesTest {
     assertThat(votes.isAwaitingVotes(TERM + 2)).isFalse();
   }
 
+  @Test
+  void preVoteAfterAFailedRequestEndsOnlyTheWaitOfItsTerm() {
+    votes.recordResult(TERM, "first", null);
+    assertThat(votes.isAwaitingVotes(TERM)).isTrue();
+    votes.recordPreVote("first");
+    assertThat(votes.isAwaitingVotes(TERM)).isFalse();
+
+    votes.recordRequest(TERM + 1, "first");
+    votes.recordPreVote("first");
+    assertThat(votes.isAwaitingVotes(TERM + 1)).isTrue();
+  }
+
+  @Test
+  void ignoresPreVotesOfVotersWhoseRequestHasNotFailed() {
+    votes.recordResult(TERM, "first", createResponse(true));
+    votes.recordPreVote("first");
+    votes.recordPreVote("second");
+    assertThat(votes.isAwaitingVotes(TERM)).isTrue();
+  }
+
+  @Test
+  void ignoresPreVotesOfSuspectedVoters() {
+    suspectedAddresses.add("first");
+    votes.recordResult(TERM, "first", null);
+    votes.recordPreVote("first");
+    assertThat(votes.isAwaitingVotes(TERM)).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 2400", "2, 4800", "6, 76800", "4000000000, 76800"})
   void doublesTheTimeoutWithEachTermWithoutAnEntry(long termGap, long expectedMillis) {
