@@ -25,7 +25,8 @@ The election timeout, the leader's quorum check and all messages are unchanged.
 
 These are real processes on an overloaded machine. Each election took one or two terms. Two coordinators with a delay of 450 ms elected a leader in 3.9 s, and none in 25 s before.
 
-**Cost.** If a voter's disk hangs while its process responds, and the request to the other voter fails, the next attempt starts after the request's timeout instead of 0.6 s.
+**Cost.** If a voter's disk hangs while its process responds, and the request to the other voter fails, the next attempt starts after the request's timeout instead of 0.6 s,
+or when [the other voter returns](candidate-ignores-returned-voter.md).
 
 **Tests.** `SlowElectionTest` and `PendingVotesTest`. The simulation's Raft has no vote timer.
 
