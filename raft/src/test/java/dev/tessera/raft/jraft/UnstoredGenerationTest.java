@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The identity file of a node cannot be replaced, while its log can be written. */
 class UnstoredGenerationTest {
   private static final Duration SEVERAL_GENERATION_PERIODS = Duration.ofSeconds(5);
+  private static final int COMMIT_ATTEMPT_COUNT = 15;
 
   @TempDir Path directory;
 
@@ -55,13 +56,23 @@ class UnstoredGenerationTest {
       Thread.sleep(SEVERAL_GENERATION_PERIODS);
       group.getOthers(leader).getLast().stop();
 
-      boolean hasCommitted =
-          group.nodes.stream().anyMatch(node -> node.isLeader() && TestGroup.canCommit(node));
+      boolean hasCommitted = tryCommit(group);
       FileUtils.deleteDirectory(obstacle.toFile());
 
       assertThat(hasCommitted).as("a commit without a new generation").isFalse();
       waitUntil(() -> TestGroup.canCommit(group.awaitLeader()));
     }
+  }
+
+  /** Makes several attempts, because an election may be in progress. */
+  private static boolean tryCommit(TestGroup group) throws InterruptedException {
+    for (int count = 0; count < COMMIT_ATTEMPT_COUNT; count++) {
+      if (group.nodes.stream().anyMatch(node -> node.isLeader() && TestGroup.canCommit(node))) {
+        return true;
+      }
+      Thread.sleep(Duration.ofSeconds(1));
+    }
+    return false;
   }
 
   /** Returns a nonempty directory at the path of the identity's temporary file. */
