@@ -9,7 +9,7 @@ so it drops `tier`, `content-type`, `cache-control` and `md5chksum`, and rewrite
 
 **Fix.** The recipe keeps the date of its last complete pass in a file. It also compares the user metadata of both ends, from the headers that rclone logs, because its listings show the merged set.
 A comparison with the AWS CLI would start two programs for every object.
-A model that tested this check found that rclone exits with 0 after a failed HEAD, and that virtual hosts shifted the keys. It now fails on a logged error, and forces path style.
+A model that tested this check found that rclone exits with 0 after a failed HEAD, and that virtual hosts shifted the keys. It now fails on a logged error, except the 404 for a key that rclone cannot copy. It reads the addressing style from the listing's request, because some providers ignore `--s3-force-path-style`.
 
 **Open.** No option of rclone 1.60 that we know separates those names, so such objects need a copy by hand. The check skips `btime`: rclone sets it anew in every copy, so each backup of a migrated object would fail.
 
