@@ -327,6 +327,18 @@ class LostResponseTest extends GatewayFixture {
   }
 
   @Test
+  void deletesNoLaterObjectByAnEntryWhoseVersionTheCallHasDeleted() throws IOException {
+    getOutcome(sign("PUT", "/photos?versioning", VERSIONING.formatted("Enabled")));
+    put("key", "first");
+    String batch = createBatch(createVersionElement(), "<ETag>*</ETag>");
+    assertThat(sendAttempt(1, "POST", "/photos?delete", batch)).isEqualTo("200 NoSuchKey");
+    put("key", "later");
+
+    assertThat(sendAttempt(2, "POST", "/photos?delete", batch)).isEqualTo(UNKNOWN);
+    assertThat(getText("key")).isEqualTo("later");
+  }
+
+  @Test
   void evaluatesTheConditionsOfARetryWhoseFirstAttemptWasLost() throws IOException {
     put("key", "content");
     String batch = createBatch("<ETag>other</ETag>", createEtagElement());

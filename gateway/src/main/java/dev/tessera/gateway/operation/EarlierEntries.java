@@ -10,39 +10,69 @@ import dev.tessera.rpc.Futures;
 import dev.tessera.s3.Names;
 import dev.tessera.s3.xml.XmlElement;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds the entries of a DeleteObjects that an earlier attempt of its SDK call has applied. */
 record EarlierEntries(Store store) {
   /**
-   * Returns the {@link CallTarget#ofObject objects} that several of {@code entries} name, and that
-   * an earlier attempt has deleted. A condition that failed for that reason has left no row.
+   * Returns the {@link CallTarget#ofObject objects} that an earlier attempt has deleted, of the
+   * keys that several of {@code entries} name. A condition that failed for that reason has left no
+   * row.
    */
   CompletableFuture<Set<CallTarget>> findDeletedObjects(Request request, List<XmlElement> entries) {
     if (!Invocations.isRetry(request) && !store.buckets().mayBeRepeated(request)) {
       return completedFuture(Set.of());
     }
-    List<CompletableFuture<Optional<CallTarget>>> checks =
-        entries.stream().collect(groupingBy(CallTarget::ofObject)).values().stream()
-            .filter(group -> group.size() > 1)
-            .filter(group -> group.stream().anyMatch(entry -> entry.findText("ETag") != null))
-            .flatMap(EarlierEntries::selectValidEntries)
-            .map(entry ->
-                isApplied(request, entry)
-                    .thenApply(isApplied ->
-                        Optional.of(CallTarget.ofObject(entry)).filter(_ -> isApplied)))
-            .toList();
-    return Futures.collectAll(checks)
-        .thenApply(objects -> objects.stream().flatMap(Optional::stream).collect(toSet()));
+    return Futures.collectAll(
+            selectValidEntries(entries)
+                .collect(groupingBy(entry -> entry.getText("Key")))
+                .values()
+                .stream()
+                .filter(group ->
+                    group.size() > 1 && group.stream().anyMatch(EarlierEntries::hasCondition))
+                .map(group -> findDeletedObjectsOfKey(request, group))
+                .toList())
+        .thenApply(objects -> objects.stream().flatMap(Set::stream).collect(toSet()));
   }
 
   /** Fails with {@link CallAppliedException} if an earlier attempt has applied any entry. */
   CompletableFuture<?> checkEntries(Request request, List<XmlElement> entries) {
     return Futures.collectAll(
         selectValidEntries(entries).map(entry -> checkEntry(request, entry)).toList());
+  }
+
+  private CompletableFuture<Set<CallTarget>> findDeletedObjectsOfKey(
+      Request request, List<XmlElement> entries) {
+    return Futures.collectAll(entries.stream().map(entry -> isApplied(request, entry)).toList())
+        .thenApply(results -> {
+          Set<CallTarget> deleted =
+              IntStream.range(0, entries.size())
+                  .filter(results::get)
+                  .mapToObj(index -> CallTarget.ofObject(entries.get(index)))
+                  .collect(toSet());
+          // Such an entry may have failed because another version was deleted, or not have arrived.
+          if (entries.stream().anyMatch(entry -> hasCondition(entry) && mayAlias(entry, deleted))) {
+            throw new CallAppliedException();
+          }
+          return deleted;
+        });
+  }
+
+  private static boolean hasCondition(XmlElement entry) {
+    return entry.findText("ETag") != null;
+  }
+
+  /** Returns whether {@code entry} may name one of its key's {@code objects} in another way. */
+  private static boolean mayAlias(XmlElement entry, Set<CallTarget> objects) {
+    if (objects.isEmpty() || objects.contains(CallTarget.ofObject(entry))) {
+      return false;
+    }
+    String versionId = entry.findText("VersionId");
+    return versionId == null
+        || (versionId.equals("null") && objects.contains(CallTarget.ofKey(entry.getText("Key"))));
   }
 
   private CompletableFuture<Boolean> isApplied(Request request, XmlElement entry) {
