@@ -3,7 +3,6 @@ package dev.tessera.coordinator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.protocol.cluster.Bucket;
-import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.CommitMark;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
@@ -130,16 +129,14 @@ final class StateRecovery {
     if (complete) {
       return "The new coordinator leader is executing deferred revocations.";
     } else if (foreignState != null) {
-      return describeForeignState(foreignState);
+      // Without a storage quorum, the copy may name coordinators that were decommissioned since.
+      return foreignState.runningAddresses().isEmpty() && !isQuorumCompared()
+          ? "%s The newest copy so far may be outdated, and belongs to the coordinators at addresses=%s."
+              .formatted(describeMissingQuorum(), foreignState.addresses())
+          : describeForeignState(foreignState);
     }
-    ClusterMap map = machine.getState().map();
-    if (!map.groups().isEmpty()) {
-      List<String> missingAddresses =
-          StorageQuorum.of(map).listAddresses().stream()
-              .filter(address -> !comparedAddresses.contains(address))
-              .toList();
-      return "The coordinators wait to compare their state with the storage nodes at addresses=%s, which are down or have no copy. Start those nodes. If their copies are lost, run 'tessera state resume'."
-          .formatted(missingAddresses);
+    if (!machine.getState().map().groups().isEmpty()) {
+      return describeMissingQuorum();
     }
     return !addressesWithGroups.isEmpty()
         ? "The storage nodes at addresses=%s have data, but no running node has the cluster state. Start the others, or run 'tessera state restore'."
@@ -148,8 +145,21 @@ final class StateRecovery {
             .formatted(expectedStorageCount);
   }
 
+  private boolean isQuorumCompared() {
+    return StorageQuorum.of(getNewestState().map()).isReachedBy(comparedAddresses);
+  }
+
+  private String describeMissingQuorum() {
+    List<String> missingAddresses =
+        StorageQuorum.of(getNewestState().map()).listAddresses().stream()
+            .filter(address -> !comparedAddresses.contains(address))
+            .toList();
+    return "The coordinators wait to compare their state with the storage nodes at addresses=%s, which are down or have no copy. Start those nodes. If their copies are lost, run 'tessera state resume'."
+        .formatted(missingAddresses);
+  }
+
   private static String describeForeignState(ForeignState foreign) {
-    return "These coordinators do not serve, because the cluster state belongs to the coordinators at addresses=%s. %s"
+    return "These coordinators do not serve, because the cluster state belongs to the coordinators at addresses=%s. %s Exception: if those and these are one group that is being rebuilt, and those have no leader, stop all of them, empty their data directories, and start them with one --coordinators list that names all of them."
         .formatted(
             foreign.addresses(),
             foreign.runningAddresses().isEmpty()
@@ -178,7 +188,7 @@ final class StateRecovery {
 
   /**
    * Treats {@code snapshot} as one more copy. Throws {@code OVERLOADED} until it is the newest
-   * known state, and {@code INVALID} if it must not replace that.
+   * known state, and {@code INVALID} if it must not replace that, or cannot be committed.
    */
   void restoreBackup(StateDelta snapshot) {
     ClusterState state = getNewestState();
@@ -199,6 +209,16 @@ final class StateRecovery {
       throw new RpcException(RpcException.Code.OVERLOADED, "The backup is not committed yet");
     }
     checkNoForeignCoordinatorRuns();
+    if (foreignState != null) {
+      throw Edit.createRejection(
+          """
+          The backup is not saved, because it belongs to the coordinators at addresses=%s. \
+          This leader has it in memory until the next election, and only a forced resume saves it. \
+          Run 'tessera state resume', and use --force only if that shows stateVersion=%d or later. \
+          Otherwise repeat this command.\
+          """
+              .formatted(foreignState.addresses(), snapshot.version()));
+    }
   }
 
   private void checkNoForeignCoordinatorRuns() {
@@ -227,6 +247,7 @@ final class StateRecovery {
           Restore any newer backup first. To continue with this state, repeat the command with --force.\
           """
                   .formatted(state.version(), state.buckets().size(), state.accessKeys().size())
+              + (isQuorumCompared() ? "" : " " + describeMissingQuorum())
               + (foreignState == null
                   ? ""
                   : " First make sure that the coordinators at addresses=%s are stopped permanently, not only cut off: a gateway that still follows them would honor deleted keys."
@@ -286,14 +307,15 @@ final class StateRecovery {
     if (newest.version() > state.version()) {
       // The next round reads the quorum of that state, which may have a newer one still.
       return adoptUnlessForeign(ClusterState.EMPTY.apply(newest)).thenApply(_ -> false);
-    } else if (hasForeignState()) {
-      return adoptUnlessForeign(state).thenApply(_ -> false);
     }
     comparedAddresses =
         copies.stream()
             .filter(copy -> copy.delta().version() > 0)
             .map(Copy::address)
             .collect(Collectors.toSet());
+    if (hasForeignState()) {
+      return adoptUnlessForeign(state).thenApply(_ -> false);
+    }
     CommitMark highestMark =
         copies.stream().map(Copy::mark).max(Comparator.naturalOrder()).orElse(CommitMark.NONE);
     if (newerCopyAddress != null) {

@@ -135,11 +135,43 @@ class SecondGroupTest {
     moveCoordinators();
     STORAGE_ADDRESSES.forEach(cluster::killNode);
     startEmptyGroup(NEW_ADDRESSES);
-    network.await(newAdmin.restoreState(backup));
+    assertThatThrownBy(() -> network.await(newAdmin.restoreState(backup)))
+        .hasMessageContaining("The backup is not saved");
     STORAGE_ADDRESSES.forEach(cluster::startNode);
     network.await(newAdmin.resumeWithoutQuorum(true));
 
     assertThat(network.await(newAdmin.fetchState()).buckets()).containsOnlyKeys("before");
+  }
+
+  @Test
+  void outdatedForeignCopyDoesNotHideTheMissingStorageNodes() {
+    cluster.killNode("storage3");
+    moveCoordinators();
+    List.of("storage1", "storage2").forEach(cluster::killNode);
+    startEmptyGroup(NEW_ADDRESSES);
+    restartNode("storage3");
+    network.runFor(5_000);
+
+    assertThatThrownBy(() -> network.await(newAdmin.getStatus()))
+        .hasMessageContaining("storage nodes at addresses=[storage1, storage2]")
+        .hasMessageNotContaining("stop these");
+    assertThatThrownBy(() -> network.await(newAdmin.resumeWithoutQuorum(false)))
+        .hasMessageContaining("storage nodes at addresses=[storage1, storage2]");
+  }
+
+  @Test
+  void refusedRebuildAfterGrowthNamesStepsThatRecover() {
+    NEW_ADDRESSES.forEach(cluster::startNode);
+    network.waitUntil(20_000, () -> firstGroup.getVoters().size() == 6);
+    NEW_ADDRESSES.forEach(cluster::killNode);
+    startEmptyGroup(ADDRESSES);
+    assertThatThrownBy(() -> network.await(cluster.admin.getStatus()))
+        .hasMessageContaining("one --coordinators list that names all of them");
+
+    ADDRESSES.forEach(cluster::killNode);
+    startEmptyGroup(Stream.concat(ADDRESSES.stream(), NEW_ADDRESSES.stream()).toList());
+
+    assertServesAllNodes(cluster.admin);
   }
 
   @Test
