@@ -44,7 +44,8 @@ These were rejected by reasoning.
 
 ## Tests
 
-`SecondGroupTest`. Nine of its cases fail without the fix, three guard the recoveries, and two are expected to fail, for the first two items above.
+`SecondGroupTest`. The rule caused three regressions, which have their own cases: a [forgotten restore](restore-forgotten-at-election.md), a [hidden missing quorum](foreign-state-hides-missing-quorum.md) and a [refused rebuild](rebuild-refused-after-growth.md).
+Of the others, nine fail without the fix, three guard the recoveries, and two are expected to fail, for the first two items above.
 
 ## Cost
 

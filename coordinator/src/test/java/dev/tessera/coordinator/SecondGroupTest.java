@@ -144,6 +144,30 @@ class SecondGroupTest {
   }
 
   @Test
+  @ExpectedFailure("A forced resume is not bound to the version that its dry run showed")
+  void electionBeforeForcedResumeDoesNotSelectAnOlderCopy() {
+    cluster.killNode("storage3");
+    network.await(createBucket(cluster.admin, "after"));
+    StateDelta backup = network.await(cluster.admin.fetchState()).toSnapshot();
+    moveCoordinators();
+    List.of("storage1", "storage2").forEach(cluster::killNode);
+    startEmptyGroup(NEW_ADDRESSES);
+    restartNode("storage3");
+    network.runFor(5_000);
+    var _ = newAdmin.restoreState(backup);
+    network.runFor(5_000);
+    cluster.killNode(cluster.raft.getLeader().address());
+    network.runFor(10_000);
+    List.of("storage1", "storage2").forEach(cluster::startNode);
+    boolean isRefused =
+        network.await(newAdmin.resumeWithoutQuorum(true).handle((_, failure) -> failure != null));
+
+    assertThat(isRefused || network.await(newAdmin.fetchState()).buckets().containsKey("after"))
+        .as("the resume is refused, or has the backup's bucket")
+        .isTrue();
+  }
+
+  @Test
   void outdatedForeignCopyDoesNotHideTheMissingStorageNodes() {
     cluster.killNode("storage3");
     moveCoordinators();
