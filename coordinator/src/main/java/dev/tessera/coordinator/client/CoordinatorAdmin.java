@@ -44,7 +44,7 @@ public final class CoordinatorAdmin {
       String actor) {
     this.actor = actor;
     this.scheduler = scheduler;
-    this.connection = new CoordinatorConnection(scheduler, client, random, addresses);
+    this.connection = new CoordinatorConnection(scheduler, client, random, addresses, () -> 0);
   }
 
   /** Adds {@code key}. It has no effect if a key with the same ID and secret exists. */

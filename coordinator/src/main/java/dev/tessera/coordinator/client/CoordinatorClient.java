@@ -94,8 +94,14 @@ public final class CoordinatorClient {
     this.prober = new PeerProber(client.getFailureDetector(), self);
     this.wallClock = wallClock;
     this.self = self;
-    this.connection = new CoordinatorConnection(scheduler, client, random, coordinatorAddresses);
     this.local = new LocalState(scheduler);
+    this.connection =
+        new CoordinatorConnection(
+            scheduler,
+            client,
+            random,
+            coordinatorAddresses,
+            () -> local.getNewestVersion().clusterId());
     this.sync =
         new StateSync(scheduler, connection, local, new StorageQuorumSync(client, random, local));
     this.startMillis = scheduler.getMillis();

@@ -6,7 +6,10 @@ import dev.tessera.protocol.cluster.Command;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandRequest;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
+import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
+import dev.tessera.protocol.cluster.CoordinatorRpc.SyncRequest;
 import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.rpc.FailFastClient;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcClient;
@@ -15,17 +18,31 @@ import dev.tessera.rpc.RpcException.Code;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.Scheduler;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Calls the coordinator leader. A <i>round</i> tries each address once, starting with the last
- * known leader's. Confined to a scheduler.
+ * known leader's, and skips a leader with another cluster ID. Confined to a scheduler.
  */
 final class CoordinatorConnection {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorConnection.class);
+
+  /** The leader compares the cluster ID in these requests with its own. */
+  private static final Set<Integer> METHOD_IDS_WITH_CLUSTER_ID =
+      Set.of(
+          CoordinatorRpc.HEARTBEAT.id(),
+          CoordinatorRpc.SYNC.id(),
+          CoordinatorRpc.READ_COMMITTED_KEYS.id());
+
   private static final long FIRST_ATTEMPT_TIMEOUT_MILLIS = 1_000;
 
   /** The delay between rounds doubles within these bounds. Jitter adds up to as much again. */
@@ -37,17 +54,25 @@ final class CoordinatorConnection {
   private final RpcClient client;
   private final RandomGenerator random;
   private final List<String> configuredAddresses;
+  private final LongSupplier clusterIdSupplier;
+  private final Set<String> loggedForeignAddresses = new HashSet<>();
   private List<String> addresses;
   private String leaderAddress;
 
+  /** While {@code clusterIdSupplier} returns 0, the leader of any cluster is accepted. */
   CoordinatorConnection(
-      Scheduler scheduler, RpcClient client, RandomGenerator random, List<String> addresses) {
+      Scheduler scheduler,
+      RpcClient client,
+      RandomGenerator random,
+      List<String> addresses,
+      LongSupplier clusterIdSupplier) {
     if (addresses.isEmpty()) {
       throw new IllegalArgumentException("The list of coordinator addresses is empty");
     }
     this.scheduler = scheduler;
     this.client = FailFastClient.wrapClient(scheduler, client);
     this.random = random;
+    this.clusterIdSupplier = clusterIdSupplier;
     this.configuredAddresses = List.copyOf(addresses);
     this.addresses = configuredAddresses;
     this.leaderAddress = addresses.getFirst();
@@ -118,17 +143,49 @@ final class CoordinatorConnection {
 
     CompletableFuture<R> sendAttempt() {
       String address = leaderAddress;
-      long timeoutMillis =
-          Math.clamp(deadlineMillis - scheduler.getMillis(), 1, attemptTimeoutMillis);
       Futures.onComplete(
-          client.call(address, method, request, timeoutMillis),
+          verifyClusterId(address).thenCompose(_ -> sendRequest(address, method, request)),
           result::complete,
           failure -> handleFailure(address, failure));
       return result;
     }
 
+    /** Precedes a request that has no cluster ID. The maximum version selects an empty delta. */
+    private CompletableFuture<?> verifyClusterId(String address) {
+      long clusterId = clusterIdSupplier.getAsLong();
+      return clusterId == 0 || METHOD_IDS_WITH_CLUSTER_ID.contains(method.id())
+          ? CompletableFuture.completedFuture(null)
+          : sendRequest(
+              address,
+              CoordinatorRpc.SYNC,
+              new SyncRequest(new StateVersion(clusterId, Long.MAX_VALUE), false));
+    }
+
+    private <A, B> CompletableFuture<B> sendRequest(
+        String address, RpcMethod<A, B> sentMethod, A sentRequest) {
+      long timeoutMillis =
+          Math.clamp(deadlineMillis - scheduler.getMillis(), 1, attemptTimeoutMillis);
+      return client
+          .call(address, sentMethod, sentRequest, timeoutMillis)
+          .thenApply(response -> {
+            // The leader of a new cluster has clusterId=0 until its first change, and rejects no
+            // caller.
+            long clusterId = clusterIdSupplier.getAsLong();
+            if (clusterId != 0
+                && response instanceof StateDelta delta
+                && delta.clusterId() != clusterId) {
+              throw CoordinatorRpc.createClusterMismatch(clusterId, delta.clusterId());
+            }
+            return response;
+          });
+    }
+
     private void handleFailure(String address, Throwable failure) {
-      if (RpcException.hasCode(failure, Code.INVALID)
+      if (CoordinatorRpc.isClusterMismatch(Futures.unwrap(failure))) {
+        if (loggedForeignAddresses.add(address)) {
+          LOG.warn("Skipping the coordinator at address={}: {}", address, failure.getMessage());
+        }
+      } else if (RpcException.hasCode(failure, Code.INVALID)
           || RpcException.hasCode(failure, Code.ABORTED)) {
         result.completeExceptionally(failure);
         return;

@@ -76,7 +76,23 @@ public final class CoordinatorRpc {
 
   private static final String LEADER_HINT = "This coordinator does not lead; leaderAddress=";
 
+  /** Callers match this prefix, also in responses of earlier releases. */
+  private static final String CLUSTER_MISMATCH_PREFIX = "The caller belongs to clusterId=";
+
   private CoordinatorRpc() {}
+
+  /** Returns the failure of a call between nodes of different clusters. */
+  public static RpcException createClusterMismatch(long callerClusterId, long serverClusterId) {
+    return new RpcException(
+        RpcException.Code.INVALID,
+        CLUSTER_MISMATCH_PREFIX
+            + "%x, and this node to clusterId=%x".formatted(callerClusterId, serverClusterId));
+  }
+
+  /** Returns whether {@code failure} is from {@link #createClusterMismatch}. */
+  public static boolean isClusterMismatch(Throwable failure) {
+    return String.valueOf(failure.getMessage()).startsWith(CLUSTER_MISMATCH_PREFIX);
+  }
 
   /** Returns a follower's response, which names {@code leader} if that is known. */
   public static RpcException createNotLeaderException(@Nullable NodeRef leader) {
@@ -130,10 +146,7 @@ public final class CoordinatorRpc {
     /** Throws {@code INVALID} if this version and {@code state} belong to different clusters. */
     public void checkSameCluster(ClusterState state) {
       if (clusterId != 0 && state.clusterId() != 0 && clusterId != state.clusterId()) {
-        throw new RpcException(
-            RpcException.Code.INVALID,
-            "The caller belongs to clusterId=%x, and this node to clusterId=%x"
-                .formatted(clusterId, state.clusterId()));
+        throw createClusterMismatch(clusterId, state.clusterId());
       }
     }
   }
