@@ -20,7 +20,7 @@ It also refuses any other delta without its ID. No message changes, so this appl
 
 ## Test
 
-`ForeignClusterTest`. All five cases failed before the fix.
+`ForeignClusterTest`. All five cases failed before the fix. On real processes, the steps above lost both buckets in two of two runs before it, and none in one run with it.
 
 ## Cost
 
