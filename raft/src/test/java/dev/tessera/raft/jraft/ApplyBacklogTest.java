@@ -71,7 +71,8 @@ class ApplyBacklogTest {
     group.writeKeys(1, 16);
     waitUntil(() -> firstEntryStall.getNumberOfDependents() > 0);
     group.getOthers(leader).getLast().stop();
-    group.writeKeys(BACKLOG_ENTRY_COUNT - 2, ENTRY_BYTES);
+    // Repeated proposals after an election would exceed the backlog that the follower accepts.
+    group.commitEntries(BACKLOG_ENTRY_COUNT - 2, ENTRY_BYTES);
     group.writeKeys(1, 16);
 
     lagging.state.applyPermits = new Semaphore(BACKLOG_ENTRY_COUNT / 2);

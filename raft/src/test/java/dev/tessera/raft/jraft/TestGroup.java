@@ -103,19 +103,41 @@ final class TestGroup implements AutoCloseable {
   void writeKeys(int count, int entryBytes) {
     int expectedCount = acknowledgedKeys.size() + count;
     waitUntil(() -> {
-      TestNode leader = awaitLeader();
-      Map<String, CompletableFuture<Long>> results = new HashMap<>();
-      while (results.size() < Math.min(20, expectedCount - acknowledgedKeys.size())) {
-        String key = "key-%012d".formatted(nextKey++);
-        byte[] entry = Arrays.copyOf(key.getBytes(UTF_8), entryBytes);
-        results.put(key, leader.replica.propose(entry, leader.state.leaderTerm));
-      }
-      results.forEach((key, result) -> {
-        if (hasSucceeded(result)) {
-          acknowledgedKeys.add(key);
-        }
-      });
+      proposeKeys(awaitLeader(), expectedCount - acknowledgedKeys.size(), entryBytes);
       return acknowledgedKeys.size() == expectedCount;
+    });
+  }
+
+  /** Like {@link #writeKeys}, but a failed proposal that commits in a later term counts too. */
+  void commitEntries(int count, int entryBytes) {
+    long expectedCount = awaitCurrentLeader().state.entryCount + count;
+    waitUntil(() -> {
+      TestNode leader = awaitCurrentLeader();
+      long missingCount = expectedCount - leader.state.entryCount;
+      proposeKeys(leader, missingCount, entryBytes);
+      return missingCount <= 0;
+    });
+  }
+
+  /** Returns a leader that has applied the entries of all earlier terms. */
+  private TestNode awaitCurrentLeader() {
+    return await()
+        .atMost(TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .until(this::awaitLeader, leader -> hasSucceeded(leader.replica.awaitReadIndex()));
+  }
+
+  private void proposeKeys(TestNode leader, long maxCount, int entryBytes) {
+    Map<String, CompletableFuture<Long>> results = new HashMap<>();
+    while (results.size() < Math.min(20, maxCount)) {
+      String key = "key-%012d".formatted(nextKey++);
+      byte[] entry = Arrays.copyOf(key.getBytes(UTF_8), entryBytes);
+      results.put(key, leader.replica.propose(entry, leader.state.leaderTerm));
+    }
+    results.forEach((key, result) -> {
+      if (hasSucceeded(result)) {
+        acknowledgedKeys.add(key);
+      }
     });
   }
 
