@@ -69,7 +69,9 @@ final class GroupPlanner {
     if (view.isComplete()) {
       List.copyOf(groups.values()).forEach(this::replaceFullReplica);
       Cells cells = new Cells(hosts, groups.values());
-      createGroups(cells, computeTargetCount(groupsPerReplicaSet * cells.listCells().size()));
+      int slotCount = groupsPerReplicaSet * cells.listCells().size();
+      int targetCount = computeTargetCount(slotCount);
+      createGroups(targetCount > slotCount ? selectExtraGroupCells(cells) : cells, targetCount);
       // A node outside the cells must take its share too, and one that is down keeps its cell.
       if (cells.containsAllHosts() && groups.values().stream().allMatch(this::isOnHosts)) {
         cells.assignGroups(groups.values()).forEach(this::moveReplicaToCell);
@@ -93,6 +95,17 @@ final class GroupPlanner {
             && view.getMap().followsResume()
             && !findLostGroupHolders().isEmpty();
     return Math.min(MAX_GROUP_COUNT, Math.max(slotCount, hasLostGroups ? groups.size() + 1 : 0));
+  }
+
+  /**
+   * Returns the cells of the hosts without a lost replica, or {@code allCells} if they form none.
+   * Such a replica can keep its disk unverified, which then waits for all voters of a new group.
+   */
+  private Cells selectExtraGroupCells(Cells allCells) {
+    List<ObservedNode> preferredHosts =
+        hosts.stream().filter(host -> host.report().lostGroupIds().isEmpty()).toList();
+    Cells cells = new Cells(preferredHosts, groups.values());
+    return cells.listCells().isEmpty() ? allCells : cells;
   }
 
   private void createGroups(Cells cells, int targetCount) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeHealth;
+import dev.tessera.protocol.cluster.NodeInfo.Role;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
@@ -78,6 +79,39 @@ class ResumedPlacementTest extends PlannerFixture {
     assertThat(listAddedGroupIds(cluster.getMap()))
         .hasSize(1)
         .doesNotContainAnyElementsOf(listAddedGroupIds(lostMap));
+  }
+
+  @Test
+  void extraGroupHasNoInitialVoterWithALostReplica() {
+    cluster.resumeWithMap(backup);
+    List.of(4, 5, 6).forEach(nodeId -> cluster.setHealth(nodeId, NodeHealth.DOWN));
+    int addedNodeId = cluster.addNode(Role.STORAGE, "zone3");
+    cluster.runUntilSteady();
+    addLostReplica(1, listAddedGroupIds(lostMap).getFirst());
+    cluster.runStep();
+
+    assertThat(listAddedGroups(cluster.getMap()))
+        .singleElement()
+        .satisfies(group ->
+            assertThat(group.initialVoters())
+                .extracting(NodeRef::id)
+                .containsExactlyInAnyOrder(2, 3, addedNodeId));
+  }
+
+  @Test
+  @ExpectedFailure(
+      "An unverified disk waits for all initial voters, and only a leader replaces one")
+  void newGroupOnAnUnverifiedDiskGetsALeaderAfterTheLossOfAnInitialVoter() {
+    cluster.resumeWithMap(backup);
+    cluster.storage.unverifiedNodeIds.add(4);
+    cluster.runStep();
+    cluster.setHealth(6, NodeHealth.SUPERSEDED);
+    cluster.addNode(Role.STORAGE, "zone2");
+    cluster.runUntilSteady();
+
+    ClusterView view = cluster.buildView();
+    assertThat(listAddedGroupIds(cluster.getMap()))
+        .allMatch(groupId -> view.findLeaderReport(groupId) != null);
   }
 
   @Test

@@ -33,6 +33,10 @@ public final class StorageModel {
   public final Map<Integer, VolumeReport> handoverReports = new HashMap<>();
   public boolean keepsVoters;
   final Set<Integer> groupIdsWithoutRanges = new HashSet<>();
+
+  /** These nodes take no part in a group of which they and a failed node are initial voters. */
+  final Set<Integer> unverifiedNodeIds = new HashSet<>();
+
   long term = 1;
   final Map<Integer, Long> volumeBytes = new HashMap<>();
   final Map<Integer, Set<Integer>> holders = new HashMap<>();
@@ -106,7 +110,16 @@ public final class StorageModel {
   private void followGroup(GroupPlacement group, Predicate<Integer> isLive) {
     List<NodeRef> current =
         voters.computeIfAbsent(group.id(), _ -> new ArrayList<>(group.initialVoters()));
-    List<NodeRef> live = current.stream().filter(voter -> isLive.test(voter.id())).toList();
+    List<NodeRef> initial = group.initialVoters();
+    boolean lacksInitialVoter = !initial.stream().map(NodeRef::id).allMatch(isLive);
+    List<NodeRef> live =
+        current.stream()
+            .filter(voter -> isLive.test(voter.id()))
+            .filter(voter ->
+                !(lacksInitialVoter
+                    && initial.contains(voter)
+                    && unverifiedNodeIds.contains(voter.id())))
+            .toList();
     if (2 * live.size() <= current.size()) {
       return;
     }
