@@ -46,5 +46,12 @@ For a group with a blocked snapshot, the scan reads one replica twice instead of
 
 - If the cluster has had a group restart, an accepted disk or a forced resume, and the sender has restarted without a majority since, the cycle remains. `BlockedSnapshotTest.deletesBlobsBesideARestartedSenderAfterARecovery` is the expected failure.
   Start the group's third node, or give the full node more disk space.
+- Two more forms were found by a model that tested this fix on real processes. Each left groups without a leader in 2 of 2 runs, until the stopped node returned after about a minute. **No fix was attempted for either**, for lack of time to test one.
+  - The full node was paused instead of restarted. It kept 584 MiB of deleted blobs. By reading, only an index comparison shows it a peer's tombstones, and one follows a start, a membership change or a missed write, but not a missed deletion. The code before the fix for abandoned tombstones fails too.
+    `FullNodeDeadlockTest.deletesBlobsWithoutARestart` is the expected failure. Restart the full node, or start the group's third node.
+    Untried: compare the index with all peers when a snapshot becomes blocked.
+  - Two full nodes of one zone, in a cluster of four, have blocked snapshots of different groups. Each kept about 440 MiB of deleted blobs, because a scan waives the majority only for the groups that are blocked on its own node. This is a regression of the fix for abandoned tombstones: the code before it served after 17 s.
+    `FullNodeDeadlockTest.deletesBlobsIfTwoNodesHaveBlockedSnapshots` is the expected failure. Start the groups' third node, or give one of the full nodes more disk space.
+    Untried: report the blocked snapshot's sender and term in `GroupStatus`, so that every node's scan has that evidence.
 - An unconfirmed lead, from reading: a restarted sender can still show a range that it has since moved to another group. If that group accepts a disk, as the cluster's first recovery and before the map shows it, the scan could miss a revived object of that range.
 - A replica that has [stopped because its disk has no free block](reads-on-full-disks.md#what-remains) requests no snapshot, so its node still waits for a majority.

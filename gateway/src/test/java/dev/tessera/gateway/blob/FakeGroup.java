@@ -31,14 +31,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** The one metadata group of a test. It has its references in the second of two pages. */
+/** A metadata group of a test. Its references are in the page that starts at {@link #BOUNDARY}. */
 final class FakeGroup {
-  private static final ObjectKey BOUNDARY = ObjectKey.of(1, "m");
+  static final ObjectKey BOUNDARY = ObjectKey.of(1, "m");
 
   static final int RESTART_EPOCH = 1 + GroupRestart.SKIPPED_EPOCH_COUNT;
 
   private final BlobCluster cluster;
   private final BlobCluster.Client client;
+  private final int groupId;
+  private final KeyRange ownedRange;
   private final List<NodeRef> nodes = new ArrayList<>();
   private volatile int epoch = 1;
 
@@ -74,17 +76,40 @@ final class FakeGroup {
   }
 
   FakeGroup(BlobCluster cluster, BlobCluster.Client client, int replicaCount) throws IOException {
+    this(cluster, client, replicaCount, 1, KeyRange.ALL);
+  }
+
+  /** Replaces the group {@code groupId} in the map, and keeps the other groups. */
+  FakeGroup(
+      BlobCluster cluster,
+      BlobCluster.Client client,
+      int replicaCount,
+      int groupId,
+      KeyRange ownedRange)
+      throws IOException {
+    this.groupId = groupId;
+    this.ownedRange = ownedRange;
     this.cluster = cluster;
     this.client = client;
     List<NettyRpcServer> servers = new ArrayList<>();
     for (int index = 0; index < replicaCount; index++) {
       servers.add(cluster.listen("127.0.0.1:0"));
-      nodes.add(new NodeRef(99 + index, servers.getLast().getAddress()));
+      nodes.add(new NodeRef(99 * groupId + index, servers.getLast().getAddress()));
     }
     for (int index = 0; index < replicaCount; index++) {
       serveReplica(servers.get(index), /* isLeader= */ index == 0);
     }
-    cluster.setGroups(List.of(new GroupPlacement(1, nodes, List.of(KeyRange.ALL), nodes, 0)));
+    List<GroupPlacement> placements = new ArrayList<>(cluster.getMap().groups());
+    placements.removeIf(placement -> placement.id() == groupId);
+    placements.add(new GroupPlacement(groupId, nodes, List.of(ownedRange), nodes, 0));
+    cluster.setGroups(List.copyOf(placements));
+  }
+
+  /** Makes {@code node} the third voter, without room for the first replica's snapshot. */
+  void blockSnapshotOn(FaultyNode node) {
+    unresponsiveVoters = List.of(node.ref);
+    followersCaughtUp = false;
+    node.blockedSnapshots = (id, _) -> id == groupId ? nodes.getFirst().address() : null;
   }
 
   private void serveReplica(NettyRpcServer server, boolean isLeader) {
@@ -98,12 +123,12 @@ final class FakeGroup {
                   false,
                   1,
                   nodes.getFirst(),
-                  List.of(new OwnedRange(KeyRange.ALL, 0)),
+                  List.of(new OwnedRange(ownedRange, 0)),
                   new WitnessIdentity(nodes.getFirst(), 0),
                   Stream.concat(nodes.stream(), unresponsiveVoters.stream()).toList());
           GroupStatus status =
               new GroupStatus(
-                  1,
+                  groupId,
                   record,
                   0,
                   0,
