@@ -11,6 +11,7 @@ Found by reading, in a search for other causes of a [frozen generation](frozen-g
 **Tests.** `UnstoredGenerationTest`.
 
 **Cost.** The node acts as if it were cut off from its groups, for at least a second. A group with two such nodes is unavailable.
+With the descriptors of all three storage nodes exhausted for 15 s, requests waited about 15 s, against 0.2 s on 4699ad66. With only the leader's, writes waited 3.3 s. That was one run each.
 
 ## What remains
 
