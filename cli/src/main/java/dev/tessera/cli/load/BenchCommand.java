@@ -108,7 +108,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     CommandSpec command = requireNonNull(spec);
-    BenchSettings settings = workload.createSettings(duration, scenario.createSettings());
+    List<BenchSettings> settings = workload.createSettings(duration, scenario.createSettings());
     if (stateFile != null && !Files.isWritable(stateFile.toAbsolutePath().resolveSibling("."))) {
       throw new ParameterException(
           command.commandLine(),
@@ -116,7 +116,10 @@ public final class BenchCommand implements Callable<Integer> {
     }
     TargetEnvironment environment = TargetEnvironment.read(dataDirectory);
     Target target =
-        environment.createTarget(workload.getBucket()).withLeastBusyPreference(prefersLeastBusy);
+        environment
+            .createTarget(workload.getBucket())
+            .withLeastBusyPreference(prefersLeastBusy)
+            .withSdkHeaders(workload.sendsSdkHeaders);
     if (caFile != null) {
       target = target.withHttps(caFile);
     }
@@ -141,13 +144,13 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private int runSession(Session session, BenchSettings settings) throws IOException {
+  private int runSession(Session session, List<BenchSettings> settings) throws IOException {
     if (stateFile != null && Files.exists(stateFile)) {
       session.loadState(stateFile);
     }
     BenchReport report =
         session.runSteps(() -> {
-          new Scenarios(session, settings).runScenario();
+          settings.forEach(step -> new Scenarios(session, step).runScenario());
           if (!skipsVerification) {
             session.verifyDataSets();
           }

@@ -154,7 +154,12 @@ public final class ChaosCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    BenchSettings settings = workload.createSettings(Duration.ZERO, scenario.createSettings());
+    if (workload.rates.size() > 1) {
+      throw new ParameterException(
+          requireNonNull(spec).commandLine(), "chaos takes only one --rate");
+    }
+    BenchSettings settings =
+        workload.createSettings(Duration.ZERO, scenario.createSettings()).getFirst();
     if (!settings.scenario().kind().isContinuous()) {
       throw new ParameterException(
           requireNonNull(spec).commandLine(),
@@ -259,7 +264,9 @@ public final class ChaosCommand implements Callable<Integer> {
         skipsHistory ? null : new History(outputDirectory.resolve("history.jsonl"))) {
       Session session =
           new Session(
-              TargetEnvironment.read(cluster.directory()).createTarget(workload.getBucket()),
+              TargetEnvironment.read(cluster.directory())
+                  .createTarget(workload.getBucket())
+                  .withSdkHeaders(workload.sendsSdkHeaders),
               List.of(),
               workload.getThreadCount(),
               workload.seed,

@@ -33,8 +33,10 @@ final class WorkloadOptions {
   @Option(
       names = "--rate",
       paramLabel = "N",
-      description = "Requests per second, open loop; 0 runs a closed loop.")
-  double rate;
+      split = ",",
+      description =
+          "Requests per second, open loop; 0 runs a closed loop. With several values, bench runs a warm-up and a measured phase for each.")
+  List<Double> rates = List.of(0.0);
 
   @Option(
       names = "--connections",
@@ -149,6 +151,16 @@ final class WorkloadOptions {
   int maxAttempts = 5;
 
   @Option(
+      names = "--sdk-headers",
+      paramLabel = "true|false",
+      arity = "0..1",
+      fallbackValue = "true",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Send an invocation ID and an attempt number, as the AWS SDKs do. Default: bench true, chaos false.")
+  boolean sendsSdkHeaders = true;
+
+  @Option(
       names = "--bucket",
       paramLabel = "NAME",
       description = "Bucket, created if missing. Default: bench, or bench-versioned.")
@@ -168,7 +180,8 @@ final class WorkloadOptions {
   /** Returns defaults with few keys, so that each is rewritten during a fault, and many retries. */
   static WorkloadOptions createChaosDefaults() {
     WorkloadOptions options = new WorkloadOptions();
-    options.rate = 5000;
+    options.rates = List.of(5000.0);
+    options.sendsSdkHeaders = false;
     options.threads = 2;
     options.objectCount = 3000;
     options.maxLiveBytes = 30L << 20;
@@ -186,7 +199,7 @@ final class WorkloadOptions {
     return requireNonNullElse(threads, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4));
   }
 
-  private int computeMainThreadCount(SizeDistribution distribution) {
+  private int computeMainThreadCount(double rate, SizeDistribution distribution) {
     if (threads != null || rate == 0) {
       return getThreadCount();
     }
@@ -197,8 +210,23 @@ final class WorkloadOptions {
         Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
   }
 
-  /** Throws {@link IllegalArgumentException} if a value is out of range. */
-  BenchSettings createSettings(Duration duration, BenchSettings.ScenarioSettings scenario) {
+  /**
+   * Returns the settings of each rate.
+   *
+   * @throws IllegalArgumentException if a value is out of range
+   */
+  List<BenchSettings> createSettings(Duration duration, BenchSettings.ScenarioSettings scenario) {
+    if (rates.size() > 1 && !scenario.kind().isContinuous()) {
+      throw new IllegalArgumentException("this --scenario takes only one --rate");
+    }
+    String root =
+        requireNonNullElse(
+            prefix, "run-" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt()));
+    return rates.stream().map(rate -> createSettings(root, rate, duration, scenario)).toList();
+  }
+
+  private BenchSettings createSettings(
+      String root, double rate, Duration duration, BenchSettings.ScenarioSettings scenario) {
     if (isVersioned && !scenario.kind().isContinuous()) {
       throw new IllegalArgumentException(
           "--versioned needs --scenario main, viral, hot-object or photos");
@@ -210,9 +238,6 @@ final class WorkloadOptions {
     int[] bytes = sizes.stream().mapToInt(size -> Math.clamp(size, 0, Integer.MAX_VALUE)).toArray();
     SizeDistribution distribution =
         new SizeDistribution(bytes[0], bytes[bytes.length / 2], bytes[bytes.length - 1], sizeSigma);
-    String root =
-        requireNonNullElse(
-            prefix, "run-" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt()));
     return new BenchSettings(
         new DataSetSpec(
             root.endsWith("/") ? root : root + "/",
@@ -227,7 +252,7 @@ final class WorkloadOptions {
             keyShape),
         new Workload(Mix.parse(mix), skew, recency, readBack, listPageSize, missing),
         new Pace(
-            computeMainThreadCount(distribution),
+            computeMainThreadCount(rate, distribution),
             requireNonNullElse(
                 connections, rate == 0 ? CLOSED_LOOP_CONNECTIONS : OPEN_LOOP_CONNECTIONS),
             rate),

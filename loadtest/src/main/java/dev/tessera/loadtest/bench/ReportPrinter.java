@@ -33,11 +33,37 @@ public final class ReportPrinter {
       }
       printFindings(phase.findings());
     }
+    printSummary(report);
     output.printf(Locale.ROOT, "%nViolations: %,d%n", report.violations());
     if (report.error() != null) {
       output.println("Incomplete: " + report.error());
     }
     output.flush();
+  }
+
+  /** Prints one line for each load phase. Its numbers have no separators, for scripts. */
+  private void printSummary(BenchReport report) {
+    String separator = System.lineSeparator();
+    for (PhaseReport phase : report.phases()) {
+      if (phase.name().equals(Session.LOAD_PHASE)) {
+        TrafficReport traffic = phase.traffic().getFirst();
+        Double efficiency = phase.requestsPerServerCpuSecond();
+        output.printf(
+            Locale.ROOT,
+            "%s%s: %.0f requests/s, %sread p99 %.2f ms, write p99 %.2f ms%n",
+            separator,
+            traffic.offeredRate() == 0
+                ? "Closed loop"
+                : String.format(Locale.ROOT, "At %.0f/s", traffic.offeredRate()),
+            phase.requestsPerSecond(),
+            efficiency == null
+                ? ""
+                : String.format(Locale.ROOT, "%.1f us of server CPU, ", 1e6 / efficiency),
+            traffic.reads().p99Millis(),
+            traffic.writes().p99Millis());
+        separator = "";
+      }
+    }
   }
 
   private void printMeasuredPhase(PhaseReport phase) {

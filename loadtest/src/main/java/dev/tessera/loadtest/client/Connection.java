@@ -41,7 +41,7 @@ final class Connection extends ByteToMessageDecoder {
     exchange = newExchange;
     lastActivityNanos = newExchange.attemptStartNanos;
     if (channel != null) {
-      writeRequest(channel, newExchange.call);
+      writeRequest(channel, newExchange);
     }
   }
 
@@ -50,7 +50,7 @@ final class Connection extends ByteToMessageDecoder {
     if (exchange == null) {
       connectedChannel.close(); // The attempt timed out first.
     } else {
-      writeRequest(connectedChannel, exchange.call);
+      writeRequest(connectedChannel, exchange);
     }
   }
 
@@ -74,10 +74,10 @@ final class Connection extends ByteToMessageDecoder {
     }
   }
 
-  private void writeRequest(Channel output, Call call) {
-    HttpRequest request = call.createRequest();
-    parser = new ResponseParser(call, request.method().equals("HEAD"));
-    ByteBuf buffer = client.encodeRequest(request, endpointIndex, output.alloc());
+  private void writeRequest(Channel output, Exchange current) {
+    HttpRequest request = current.call.createRequest();
+    parser = new ResponseParser(current.call, request.method().equals("HEAD"));
+    ByteBuf buffer = client.encodeRequest(request, current, output.alloc());
     isSendingBody = request.payload().length() > client.getChunkBytes();
     if (isSendingBody) {
       writeChunk(output, buffer, request.payload(), client.getChunkBytes());

@@ -1,14 +1,23 @@
 package dev.tessera.loadtest.client;
 
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /** The retry state of a {@link Call}. */
 final class Exchange {
   final Call call;
   final CallListener listener;
+
+  /** Null if the client sends no SDK headers. */
+  final @Nullable UUID invocationId;
+
   int attemptCount;
   int endpointIndex;
   long attemptStartNanos;
 
-  Exchange(Call call, CallListener listener, int excludedEndpointIndex) {
+  Exchange(
+      Call call, CallListener listener, @Nullable UUID invocationId, int excludedEndpointIndex) {
+    this.invocationId = invocationId;
     this.call = call;
     this.listener = listener;
     this.endpointIndex = excludedEndpointIndex;

@@ -15,12 +15,16 @@ import javax.crypto.spec.SecretKeySpec;
 final class RequestSigner {
   private static final DateTimeFormatter TIMESTAMP_FORMAT =
       DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
+  private static final String SDK_HEADERS = "amz-sdk-invocation-id;amz-sdk-request;";
   private static final String SIGNED_HEADERS = "host;x-amz-content-sha256;x-amz-date";
   private static final String SIGNED_HEADERS_WITH_CHECKSUM =
       "host;x-amz-checksum-crc32;x-amz-content-sha256;x-amz-date;x-amz-sdk-checksum-algorithm";
 
   private final Target target;
   private final String bucketPath;
+  private final String attemptSuffix;
+  private final AsciiBuilder invocationId = new AsciiBuilder();
+  private final AsciiBuilder attempt = new AsciiBuilder();
   private final MessageDigest sha256 = Digests.createDigest("SHA-256");
   private final AsciiBuilder path = new AsciiBuilder();
   private final AsciiBuilder text = new AsciiBuilder();
@@ -30,7 +34,8 @@ final class RequestSigner {
   private String authorizationStart = "";
   private Mac mac = createMac(new byte[1]);
 
-  RequestSigner(Target target) {
+  RequestSigner(Target target, int maxAttempts) {
+    this.attemptSuffix = "; max=" + maxAttempts;
     this.target = target;
     this.bucketPath = "/" + target.bucket();
   }
@@ -39,9 +44,15 @@ final class RequestSigner {
    * Returns the request line and the headers, with the empty line that ends them. The result is
    * valid until the next call.
    */
-  AsciiBuilder formatHead(HttpRequest request, String host, long nowEpochSecond) {
+  AsciiBuilder formatHead(
+      HttpRequest request, Exchange exchange, String host, long nowEpochSecond) {
     if (nowEpochSecond != epochSecond) {
       deriveSigningKey(nowEpochSecond);
+    }
+    invocationId.clear();
+    if (exchange.invocationId != null) {
+      invocationId.append(exchange.invocationId.toString());
+      attempt.clear().append("attempt=" + exchange.attemptCount).append(attemptSuffix);
     }
     path.clear().append(bucketPath);
     if (!request.key().isEmpty()) {
@@ -55,8 +66,8 @@ final class RequestSigner {
     }
     text.append(" HTTP/1.1\r\n");
     appendSignedHeaders(host, payload, ": ", "\r\n");
-    text.append(authorizationStart)
-        .append(getSignedHeaderNames(payload))
+    text.append(authorizationStart);
+    appendSignedHeaderNames(payload)
         .append(", Signature=")
         .appendHex(signature)
         .append("\r\nAccept-Encoding: identity\r\nUser-Agent: tessera-bench\r\n");
@@ -71,18 +82,24 @@ final class RequestSigner {
     text.clear().append(request.method()).append("\n").append(path).append("\n");
     text.append(request.query()).append("\n");
     appendSignedHeaders(host, payload, ":", "\n");
-    text.append("\n").append(getSignedHeaderNames(payload)).append("\n").append(payload.sha256());
+    text.append("\n");
+    appendSignedHeaderNames(payload).append("\n").append(payload.sha256());
     sha256.update(text.getBytes(), 0, text.getLength());
     text.clear().append(stringToSignStart).appendHex(sha256.digest());
     mac.update(text.getBytes(), 0, text.getLength());
     return mac.doFinal();
   }
 
-  private static String getSignedHeaderNames(Payload payload) {
-    return payload.crc32() == null ? SIGNED_HEADERS : SIGNED_HEADERS_WITH_CHECKSUM;
+  private AsciiBuilder appendSignedHeaderNames(Payload payload) {
+    return text.append(invocationId.getLength() == 0 ? "" : SDK_HEADERS)
+        .append(payload.crc32() == null ? SIGNED_HEADERS : SIGNED_HEADERS_WITH_CHECKSUM);
   }
 
   private void appendSignedHeaders(String host, Payload payload, String colon, String newline) {
+    if (invocationId.getLength() > 0) {
+      text.append("amz-sdk-invocation-id").append(colon).append(invocationId).append(newline);
+      text.append("amz-sdk-request").append(colon).append(attempt).append(newline);
+    }
     text.append("host").append(colon).append(host).append(newline);
     if (payload.crc32() != null) {
       text.append("x-amz-checksum-crc32").append(colon).append(payload.crc32()).append(newline);

@@ -16,12 +16,15 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.traffic.ChannelTrafficShapingHandler;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.random.RandomGeneratorFactory;
 
 /**
  * Sends each call to a random endpoint, and retries it on another one. Like a load balancer, it
@@ -60,6 +63,11 @@ public final class S3Client implements CallSender {
   private final Target target;
   private final RetryPolicy retryPolicy;
   private final RandomGenerator random;
+
+  /** Not derived from the run's seed: another run or generator must not repeat these IDs. */
+  private final RandomGenerator invocationRandom =
+      RandomGeneratorFactory.of("L64X128MixRandom").create(new SecureRandom().generateSeed(32));
+
   private final RequestSigner signer;
   private final List<Endpoint> endpoints;
   private final ReusingReadAllocator readAllocator = new ReusingReadAllocator();
@@ -97,7 +105,7 @@ public final class S3Client implements CallSender {
     this.target = target;
     this.retryPolicy = retryPolicy;
     this.random = random;
-    this.signer = new RequestSigner(target);
+    this.signer = new RequestSigner(target, retryPolicy.maxAttempts());
     this.endpoints =
         target.endpoints().stream()
             .map(address ->
@@ -109,7 +117,12 @@ public final class S3Client implements CallSender {
 
   @Override
   public void sendCall(Call call, int excludedEndpointIndex, CallListener listener) {
-    Exchange exchange = new Exchange(call, listener, excludedEndpointIndex);
+    Exchange exchange =
+        new Exchange(
+            call,
+            listener,
+            target.sendsSdkHeaders() ? drawInvocationId() : null,
+            excludedEndpointIndex);
     if (isThrottled()) {
       eventLoop.schedule(
           () -> startAttempt(exchange),
@@ -126,6 +139,13 @@ public final class S3Client implements CallSender {
       isCancelled = true;
       List.copyOf(connections).forEach(connection -> connection.abort("cancelled"));
     }
+  }
+
+  /** Returns a UUID of version 4. */
+  private UUID drawInvocationId() {
+    return new UUID(
+        (invocationRandom.nextLong() & ~0xF000L) | 0x4000,
+        (invocationRandom.nextLong() >>> 2) | Long.MIN_VALUE);
   }
 
   boolean isThrottled() {
@@ -233,10 +253,13 @@ public final class S3Client implements CallSender {
   }
 
   /** Returns the head of {@code request}, and the first chunk of its body. */
-  ByteBuf encodeRequest(HttpRequest request, int endpointIndex, ByteBufAllocator allocator) {
+  ByteBuf encodeRequest(HttpRequest request, Exchange exchange, ByteBufAllocator allocator) {
     AsciiBuilder head =
         signer.formatHead(
-            request, endpoints.get(endpointIndex).host, System.currentTimeMillis() / 1000);
+            request,
+            exchange,
+            endpoints.get(exchange.endpointIndex).host,
+            System.currentTimeMillis() / 1000);
     int bodyBytes = Math.min(request.payload().length(), getChunkBytes());
     ByteBuf buffer = writeBuffer.acquireBuffer(allocator, head.getLength() + bodyBytes);
     buffer.writeBytes(head.getBytes(), 0, head.getLength());

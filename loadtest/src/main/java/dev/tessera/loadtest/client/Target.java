@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tlsContext null for plain HTTP
  * @param prefersLeastBusy whether a request goes to an endpoint with the fewest attempts in flight
+ * @param sendsSdkHeaders whether each attempt has an invocation ID and an attempt number
  */
 public record Target(
     List<InetSocketAddress> endpoints,
@@ -22,14 +23,15 @@ public record Target(
     String secretAccessKey,
     String bucket,
     @Nullable SslContext tlsContext,
-    boolean prefersLeastBusy) {
+    boolean prefersLeastBusy,
+    boolean sendsSdkHeaders) {
   public Target(
       List<InetSocketAddress> endpoints,
       String region,
       String accessKeyId,
       String secretAccessKey,
       String bucket) {
-    this(endpoints, region, accessKeyId, secretAccessKey, bucket, null, false);
+    this(endpoints, region, accessKeyId, secretAccessKey, bucket, null, false, false);
   }
 
   public Target {
@@ -47,11 +49,38 @@ public record Target(
             .endpointIdentificationAlgorithm("HTTPS")
             .build();
     return new Target(
-        endpoints, region, accessKeyId, secretAccessKey, bucket, context, prefersLeastBusy);
+        endpoints,
+        region,
+        accessKeyId,
+        secretAccessKey,
+        bucket,
+        context,
+        prefersLeastBusy,
+        sendsSdkHeaders);
   }
 
   public Target withLeastBusyPreference(boolean enabled) {
-    return new Target(endpoints, region, accessKeyId, secretAccessKey, bucket, tlsContext, enabled);
+    return new Target(
+        endpoints,
+        region,
+        accessKeyId,
+        secretAccessKey,
+        bucket,
+        tlsContext,
+        enabled,
+        sendsSdkHeaders);
+  }
+
+  public Target withSdkHeaders(boolean enabled) {
+    return new Target(
+        endpoints,
+        region,
+        accessKeyId,
+        secretAccessKey,
+        bucket,
+        tlsContext,
+        prefersLeastBusy,
+        enabled);
   }
 
   @Override

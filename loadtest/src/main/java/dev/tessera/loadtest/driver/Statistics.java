@@ -5,6 +5,7 @@ import dev.tessera.loadtest.workload.WriteOverlap;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.HdrHistogram.Histogram;
 
 /** Counts and latencies of a period. Not thread-safe. */
@@ -43,8 +44,16 @@ final class Statistics {
   }
 
   OperationStatistics sumOperations() {
+    return sumOperations(_ -> true);
+  }
+
+  OperationStatistics sumOperations(Predicate<Operation> filter) {
     OperationStatistics sum = new OperationStatistics();
-    operations.values().forEach(sum::add);
+    operations.forEach((operation, statistics) -> {
+      if (filter.test(operation)) {
+        sum.add(statistics);
+      }
+    });
     return sum;
   }
 

@@ -1,5 +1,6 @@
 package dev.tessera.loadtest.driver;
 
+import dev.tessera.loadtest.workload.Operation;
 import dev.tessera.loadtest.workload.WriteOverlap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +33,8 @@ public record TrafficReport(
     long responses503,
     Map<String, Long> failedAttempts,
     Map<String, OperationReport> operations,
+    OperationReport reads,
+    OperationReport writes,
     List<Sample> timeline) {
 
   /** Percentiles cover the requests that succeeded. */
@@ -121,6 +124,8 @@ public record TrafficReport(
         statistics.count503s(),
         statistics.failedAttempts,
         operations,
+        OperationReport.of(statistics.sumOperations(Operation::isRead), seconds),
+        OperationReport.of(statistics.sumOperations(operation -> !operation.isRead()), seconds),
         List.copyOf(timeline));
   }
 

@@ -37,7 +37,7 @@ public enum Operation {
     };
   }
 
-  boolean isRead() {
+  public boolean isRead() {
     return getRequestClass() != RequestClass.WRITE;
   }
 }
