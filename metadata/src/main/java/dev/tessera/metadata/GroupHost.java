@@ -2,8 +2,8 @@ package dev.tessera.metadata;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tessera.metadata.leader.NodeContext;
-import dev.tessera.metadata.leader.ReplicaRpc;
+import dev.tessera.metadata.leader.term.NodeContext;
+import dev.tessera.metadata.leader.term.ReplicaRpc;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;

@@ -4,10 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.leader.GroupLeader;
-import dev.tessera.metadata.leader.HandoverBackoff;
-import dev.tessera.metadata.leader.LeaderTerm;
-import dev.tessera.metadata.leader.NodeContext;
-import dev.tessera.metadata.leader.ReplicaRpc;
+import dev.tessera.metadata.leader.epoch.HandoverBackoff;
+import dev.tessera.metadata.leader.term.LeaderTerm;
+import dev.tessera.metadata.leader.term.NodeContext;
+import dev.tessera.metadata.leader.term.ReplicaRpc;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.metadata.state.GroupStateMachine;

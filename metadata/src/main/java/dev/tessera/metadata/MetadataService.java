@@ -2,14 +2,14 @@ package dev.tessera.metadata;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tessera.metadata.leader.EpochChange;
 import dev.tessera.metadata.leader.GroupLeader;
-import dev.tessera.metadata.leader.MoveRpc;
-import dev.tessera.metadata.leader.NodeContext;
-import dev.tessera.metadata.leader.ReplicaRpc;
+import dev.tessera.metadata.leader.epoch.EpochChange;
+import dev.tessera.metadata.leader.move.MoveRpc;
+import dev.tessera.metadata.leader.term.NodeContext;
+import dev.tessera.metadata.leader.term.ReplicaRpc;
 import dev.tessera.metadata.state.GroupCommand;
-import dev.tessera.metadata.state.QueryEvaluator;
 import dev.tessera.metadata.state.RangeRows;
+import dev.tessera.metadata.state.query.QueryEvaluator;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc;

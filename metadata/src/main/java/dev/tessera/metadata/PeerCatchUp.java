@@ -1,6 +1,6 @@
 package dev.tessera.metadata;
 
-import dev.tessera.metadata.leader.NodeContext;
+import dev.tessera.metadata.leader.term.NodeContext;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.GroupSurvey;
 import dev.tessera.rpc.Empty;

@@ -2,11 +2,11 @@ package dev.tessera.metadata;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tessera.metadata.leader.NodeContext;
-import dev.tessera.metadata.leader.RestartRpc;
-import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
+import dev.tessera.metadata.leader.term.NodeContext;
+import dev.tessera.metadata.leader.term.RestartRpc;
+import dev.tessera.metadata.leader.term.RestartRpc.ReplicaState;
 import dev.tessera.metadata.state.GroupState;
-import dev.tessera.metadata.state.SettingsRows;
+import dev.tessera.metadata.state.row.SettingsRows;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.raft.LogRecovery;

@@ -3,12 +3,12 @@ package dev.tessera.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.disk.InMemoryKeyValueStore;
-import dev.tessera.metadata.leader.NodeContext;
+import dev.tessera.metadata.leader.term.NodeContext;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
-import dev.tessera.metadata.state.ObjectRowCache;
 import dev.tessera.metadata.state.RangeChange;
-import dev.tessera.metadata.state.ReadLimits;
+import dev.tessera.metadata.state.cache.ObjectRowCache;
+import dev.tessera.metadata.state.query.ReadLimits;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.ClusterMap;

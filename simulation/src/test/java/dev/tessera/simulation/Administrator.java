@@ -2,7 +2,7 @@ package dev.tessera.simulation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tessera.metadata.leader.MoveRpc;
+import dev.tessera.metadata.leader.move.MoveRpc;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;

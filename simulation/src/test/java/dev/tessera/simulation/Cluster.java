@@ -1,6 +1,6 @@
 package dev.tessera.simulation;
 
-import dev.tessera.metadata.state.ReadLimits;
+import dev.tessera.metadata.state.query.ReadLimits;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.ClusterMap;

@@ -3,7 +3,7 @@ package dev.tessera.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.gateway.metadata.WriteSource;
-import dev.tessera.metadata.leader.MoveRpc;
+import dev.tessera.metadata.leader.move.MoveRpc;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.gateway.metadata.Requester;
-import dev.tessera.metadata.leader.MoveRpc;
+import dev.tessera.metadata.leader.move.MoveRpc;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.object.Content;

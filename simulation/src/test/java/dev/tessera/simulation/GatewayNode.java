@@ -1,9 +1,9 @@
 package dev.tessera.simulation;
 
-import dev.tessera.gateway.metadata.GroupDirectory;
-import dev.tessera.gateway.metadata.MetadataCache;
 import dev.tessera.gateway.metadata.MetadataClient;
-import dev.tessera.gateway.metadata.ValidatingMetadataClient;
+import dev.tessera.gateway.metadata.client.ValidatingMetadataClient;
+import dev.tessera.gateway.metadata.directory.GroupDirectory;
+import dev.tessera.gateway.metadata.read.MetadataCache;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;

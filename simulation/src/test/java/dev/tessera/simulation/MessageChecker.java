@@ -1,6 +1,6 @@
 package dev.tessera.simulation;
 
-import dev.tessera.metadata.leader.MoveRpc;
+import dev.tessera.metadata.leader.move.MoveRpc;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;

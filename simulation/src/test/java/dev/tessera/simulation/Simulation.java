@@ -1,7 +1,7 @@
 package dev.tessera.simulation;
 
-import dev.tessera.metadata.leader.MoveRpc;
-import dev.tessera.metadata.leader.ReplicaRpc;
+import dev.tessera.metadata.leader.move.MoveRpc;
+import dev.tessera.metadata.leader.term.ReplicaRpc;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.MetadataRpc;

@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.metadata.GroupHost;
 import dev.tessera.metadata.MetadataService;
-import dev.tessera.metadata.leader.NodeContext;
+import dev.tessera.metadata.leader.term.NodeContext;
 import dev.tessera.metadata.state.ApplyResult;
-import dev.tessera.metadata.state.ObjectRowCache;
+import dev.tessera.metadata.state.cache.ObjectRowCache;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.raft.RaftHost;
 import dev.tessera.raft.RaftReplica;

@@ -2,8 +2,8 @@ package dev.tessera.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tessera.metadata.leader.RestartRanges;
-import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
+import dev.tessera.metadata.leader.recovery.RestartRanges;
+import dev.tessera.metadata.leader.term.RestartRpc.ReplicaState;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.cluster.Command.RestartGroups;
 import dev.tessera.protocol.cluster.GroupPlacement;

@@ -4,7 +4,7 @@ import static dev.tessera.protocol.cluster.GroupRestart.SKIPPED_EPOCH_COUNT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessera.command.CommandException;
-import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
+import dev.tessera.metadata.leader.term.RestartRpc.ReplicaState;
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.cluster.Command.RestartGroups;
 import dev.tessera.protocol.cluster.GroupPlacement;

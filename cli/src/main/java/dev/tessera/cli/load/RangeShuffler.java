@@ -7,7 +7,7 @@ import dev.tessera.launcher.ClusterDirectory;
 import dev.tessera.launcher.ClusterProbe;
 import dev.tessera.loadtest.bench.Session;
 import dev.tessera.loadtest.driver.PhaseRunner;
-import dev.tessera.metadata.leader.MoveRpc;
+import dev.tessera.metadata.leader.move.MoveRpc;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.EpochRecord;

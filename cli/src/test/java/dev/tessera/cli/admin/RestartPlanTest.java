@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tessera.metadata.leader.RestartRanges;
-import dev.tessera.metadata.leader.RestartRpc.ReplicaState;
+import dev.tessera.metadata.leader.recovery.RestartRanges;
+import dev.tessera.metadata.leader.term.RestartRpc.ReplicaState;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.cluster.GroupPlacement;

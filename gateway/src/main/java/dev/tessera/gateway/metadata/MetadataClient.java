@@ -1,5 +1,7 @@
 package dev.tessera.gateway.metadata;
 
+import dev.tessera.gateway.metadata.directory.DateLimits;
+import dev.tessera.gateway.metadata.directory.WriteDeadline;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;

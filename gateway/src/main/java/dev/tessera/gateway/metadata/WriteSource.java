@@ -1,5 +1,6 @@
 package dev.tessera.gateway.metadata;
 
+import dev.tessera.gateway.metadata.directory.WriteDeadline;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ public record WriteSource(
     @Nullable ClientConnection connection,
     @Nullable Invocation invocation) {
   /** For a mutation whose effect does not depend on when it applies. */
-  static WriteSource withoutClient(WriteDeadline deadline) {
+  public static WriteSource withoutClient(WriteDeadline deadline) {
     return new WriteSource(deadline, ClientConnection.ALWAYS_OPEN, null);
   }
 }

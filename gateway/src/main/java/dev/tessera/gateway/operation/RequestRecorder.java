@@ -1,5 +1,6 @@
 package dev.tessera.gateway.operation;
 
+import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.s3.Operation;
 import dev.tessera.s3.PercentEncoding;
 import dev.tessera.s3.S3Request;

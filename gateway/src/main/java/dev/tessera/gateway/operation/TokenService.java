@@ -4,6 +4,9 @@ import static dev.tessera.gateway.session.Session.MAX_DURATION_SECONDS;
 import static dev.tessera.gateway.session.Session.SESSION_NAME;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.tessera.gateway.operation.request.Authenticator;
+import dev.tessera.gateway.operation.request.Failures;
+import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.session.PolicyParser;
 import dev.tessera.gateway.session.Session;
 import dev.tessera.gateway.session.SessionPolicy;

@@ -4,11 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.cache.BlobCache;
 import dev.tessera.gateway.blob.ReplicatedBlobClient;
-import dev.tessera.gateway.metadata.GroupDirectory;
-import dev.tessera.gateway.metadata.MetadataCache;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.Requester;
-import dev.tessera.gateway.metadata.ValidatingMetadataClient;
+import dev.tessera.gateway.metadata.client.ValidatingMetadataClient;
+import dev.tessera.gateway.metadata.directory.GroupDirectory;
+import dev.tessera.gateway.metadata.read.MetadataCache;
 import dev.tessera.gateway.operation.Backends;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;

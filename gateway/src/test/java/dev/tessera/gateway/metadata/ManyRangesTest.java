@@ -2,6 +2,8 @@ package dev.tessera.gateway.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.gateway.metadata.client.ValidatingMetadataClient;
+import dev.tessera.gateway.metadata.read.MetadataCache;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.BucketSettings;
@@ -95,7 +97,7 @@ class ManyRangesTest extends MockGroup {
   }
 
   @Override
-  EpochRecord getRecord() {
+  public EpochRecord getRecord() {
     return new EpochRecord(
         1,
         false,
@@ -107,7 +109,7 @@ class ManyRangesTest extends MockGroup {
   }
 
   @Override
-  void handleRequest(Object request, CompletableFuture<Object> response) {
+  public void handleRequest(Object request, CompletableFuture<Object> response) {
     Object result =
         switch (request) {
           case MetadataRpc.ReadRequest read ->

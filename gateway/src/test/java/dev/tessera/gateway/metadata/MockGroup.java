@@ -2,6 +2,10 @@ package dev.tessera.gateway.metadata;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.gateway.metadata.directory.GroupCalls;
+import dev.tessera.gateway.metadata.directory.GroupDirectory;
+import dev.tessera.gateway.metadata.read.MetadataCache;
+import dev.tessera.gateway.metadata.read.ValidatedReads;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.ClusterMap;
@@ -25,9 +29,9 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 
 /** One group that owns every key, in virtual time. Subclasses serve the reads and writes. */
-abstract class MockGroup implements RpcClient {
+public abstract class MockGroup implements RpcClient {
   private static final NodeRef REPLICA = new NodeRef(1, "replica");
-  static final EpochRecord RECORD =
+  public static final EpochRecord RECORD =
       new EpochRecord(
           1,
           false,
@@ -43,29 +47,29 @@ abstract class MockGroup implements RpcClient {
           List.of(new GroupPlacement(1, List.of(REPLICA), List.of(), List.of(REPLICA), 0)),
           List.of());
 
-  final VirtualScheduler scheduler = new VirtualScheduler();
-  final GroupDirectory directory =
+  public final VirtualScheduler scheduler = new VirtualScheduler();
+  public final GroupDirectory directory =
       new GroupDirectory(scheduler, this, () -> MAP, () -> completedFuture(Empty.INSTANCE));
-  final GroupCalls calls = new GroupCalls(scheduler, this, directory);
+  public final GroupCalls calls = new GroupCalls(scheduler, this, directory);
 
   /** The timeout of the last call that was passed to {@link #handleRequest}. */
-  long lastTimeoutMillis;
+  public long lastTimeoutMillis;
 
-  RpcMethod<?, ?> lastMethod;
-  int confirmationCount;
+  public RpcMethod<?, ?> lastMethod;
+  public int confirmationCount;
 
   @BeforeEach
-  void startDirectory() {
+  public void startDirectory() {
     directory.start();
     scheduler.advanceClock(10);
   }
 
-  EpochRecord getRecord() {
+  public EpochRecord getRecord() {
     return RECORD;
   }
 
   /** Arranges the completion of {@code response}. */
-  abstract void handleRequest(Object request, CompletableFuture<Object> response);
+  public abstract void handleRequest(Object request, CompletableFuture<Object> response);
 
   @Override
   @SuppressWarnings("unchecked")
@@ -99,7 +103,7 @@ abstract class MockGroup implements RpcClient {
   }
 
   /** Returns a read path to this group, with a cold cache. */
-  final ValidatedReads createReads(MeterRegistry metrics) {
+  public final ValidatedReads createReads(MeterRegistry metrics) {
     return new ValidatedReads(
         calls,
         new MetadataCache(8 << 20, Arena.ofAuto(), metrics),

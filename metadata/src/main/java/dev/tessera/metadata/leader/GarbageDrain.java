@@ -2,6 +2,7 @@ package dev.tessera.metadata.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.state.GarbageQueue;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;

@@ -2,6 +2,11 @@ package dev.tessera.metadata.state;
 
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
+import dev.tessera.metadata.state.row.BucketFence;
+import dev.tessera.metadata.state.row.MeteredView;
+import dev.tessera.metadata.state.row.RowKeys;
+import dev.tessera.metadata.state.row.ValueBuffer;
+import dev.tessera.metadata.state.row.VersionRows;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
+import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.ChangeRecord;
 import dev.tessera.protocol.metadata.MetadataRpc.ChangeLogPage;

@@ -1,5 +1,6 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.metadata.state.row.VersionRows;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.protocol.metadata.Condition;

@@ -2,6 +2,7 @@ package dev.tessera.metadata.state;
 
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
+import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import java.nio.ByteBuffer;
@@ -11,7 +12,7 @@ import java.nio.ByteBuffer;
  * that also bounds their total, to about 50 MiB. Every upload is rejected then, so rejections have
  * their own token bucket, and cannot exhaust that of deletions.
  */
-final class FullDiskCallBudget {
+public final class FullDiskCallBudget {
   private static final long BYTES_PER_MILLI = 8;
   private static final long MAX_BURST_BYTES = 512 << 10;
   private static final long MAX_REJECTION_BURST_BYTES = 16 << 20;

@@ -1,5 +1,6 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.metadata.state.row.SettingsRows;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.protocol.metadata.WriteRequest;

@@ -1,6 +1,7 @@
 package dev.tessera.metadata.state;
 
 import dev.tessera.disk.KeyValueView;
+import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.rpc.Codec;
 import org.jspecify.annotations.Nullable;

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
+import dev.tessera.metadata.state.row.RowKeys;
+import dev.tessera.metadata.state.row.ValueBuffer;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.EpochRecord;

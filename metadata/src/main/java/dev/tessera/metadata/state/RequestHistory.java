@@ -2,6 +2,7 @@ package dev.tessera.metadata.state;
 
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
+import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;

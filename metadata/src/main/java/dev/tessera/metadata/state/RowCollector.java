@@ -2,7 +2,8 @@ package dev.tessera.metadata.state;
 
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.state.RangeRows.Row;
-import dev.tessera.metadata.state.RowKeys.RowRange;
+import dev.tessera.metadata.state.row.RowKeys;
+import dev.tessera.metadata.state.row.RowKeys.RowRange;
 import dev.tessera.protocol.KeyRange;
 import java.util.ArrayList;
 import java.util.List;

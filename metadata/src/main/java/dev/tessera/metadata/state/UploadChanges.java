@@ -2,6 +2,10 @@ package dev.tessera.metadata.state;
 
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
+import dev.tessera.metadata.state.row.PendingRows;
+import dev.tessera.metadata.state.row.RowCodecs;
+import dev.tessera.metadata.state.row.RowKeys;
+import dev.tessera.metadata.state.row.ValueBuffer;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.Upload;

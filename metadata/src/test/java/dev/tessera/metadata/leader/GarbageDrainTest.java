@@ -5,11 +5,13 @@ import static dev.tessera.metadata.state.TestGroup.createObject;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.metadata.leader.term.LeaderTerm;
+import dev.tessera.metadata.leader.term.NodeContext;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
-import dev.tessera.metadata.state.ObjectRowCache;
-import dev.tessera.metadata.state.ReadLimits;
 import dev.tessera.metadata.state.TestGroup;
+import dev.tessera.metadata.state.cache.ObjectRowCache;
+import dev.tessera.metadata.state.query.ReadLimits;
 import dev.tessera.protocol.blob.BlobRpc.DeleteBlobs;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;

@@ -5,10 +5,14 @@ import static dev.tessera.metadata.state.TestGroup.createObject;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.metadata.leader.expiry.VersionExpiry;
+import dev.tessera.metadata.leader.term.LeaderTerm;
+import dev.tessera.metadata.leader.term.NodeContext;
+import dev.tessera.metadata.leader.term.ReplicaRpc;
 import dev.tessera.metadata.state.GroupCommand;
-import dev.tessera.metadata.state.ObjectRowCache;
-import dev.tessera.metadata.state.ReadLimits;
 import dev.tessera.metadata.state.TestGroup;
+import dev.tessera.metadata.state.cache.ObjectRowCache;
+import dev.tessera.metadata.state.query.ReadLimits;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.metadata.BucketSettings.Versioning;
 import dev.tessera.protocol.metadata.Condition;

@@ -5,6 +5,7 @@ import static dev.tessera.metadata.state.TestGroup.createObject;
 import static dev.tessera.metadata.state.TestGroup.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;

@@ -4,6 +4,7 @@ import static dev.tessera.metadata.state.TestGroup.createKey;
 import static dev.tessera.metadata.state.TestGroup.createObject;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.metadata.BucketSettings.Versioning;
 import dev.tessera.protocol.metadata.Condition;

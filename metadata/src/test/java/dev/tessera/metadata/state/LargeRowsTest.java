@@ -6,6 +6,9 @@ import static dev.tessera.metadata.state.TestGroup.createPut;
 import static dev.tessera.metadata.state.TestGroup.createUpload;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.metadata.state.query.QueryEvaluator;
+import dev.tessera.metadata.state.query.ReadLimits;
+import dev.tessera.metadata.state.row.BucketFence;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;

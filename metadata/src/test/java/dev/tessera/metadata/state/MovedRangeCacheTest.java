@@ -4,6 +4,8 @@ import static dev.tessera.metadata.state.TestGroup.createKey;
 import static dev.tessera.metadata.state.TestGroup.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.metadata.state.row.BucketFence;
+import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;

@@ -16,6 +16,7 @@ import static dev.tessera.protocol.metadata.MutationStatus.OK;
 import static dev.tessera.protocol.metadata.MutationStatus.PRECONDITION_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;

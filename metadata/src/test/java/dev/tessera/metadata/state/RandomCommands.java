@@ -3,6 +3,10 @@ package dev.tessera.metadata.state;
 import static dev.tessera.metadata.state.TestGroup.createKey;
 
 import dev.tessera.disk.KeyValueView;
+import dev.tessera.metadata.state.row.BucketFence;
+import dev.tessera.metadata.state.row.RowKeys;
+import dev.tessera.metadata.state.row.SettingsRows;
+import dev.tessera.metadata.state.row.VersionCursor;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.BucketSettings;

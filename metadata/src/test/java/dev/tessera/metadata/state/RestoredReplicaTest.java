@@ -3,6 +3,7 @@ package dev.tessera.metadata.state;
 import static dev.tessera.metadata.state.TestGroup.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;

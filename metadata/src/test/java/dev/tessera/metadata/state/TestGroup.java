@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessera.disk.InMemoryKeyValueStore;
 import dev.tessera.disk.KeyValueStore;
 import dev.tessera.disk.KeyValueView;
+import dev.tessera.metadata.state.cache.ObjectRowCache;
+import dev.tessera.metadata.state.query.QueryEvaluator;
+import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
@@ -53,11 +56,11 @@ public final class TestGroup implements GroupStateMachine.Listener {
     this(KeyRange.ALL);
   }
 
-  TestGroup(KeyValueStore store) {
+  public TestGroup(KeyValueStore store) {
     this(store, KeyRange.ALL);
   }
 
-  TestGroup(KeyRange... ranges) {
+  public TestGroup(KeyRange... ranges) {
     this(new InMemoryKeyValueStore(), ranges);
   }
 
@@ -85,7 +88,7 @@ public final class TestGroup implements GroupStateMachine.Listener {
         null);
   }
 
-  static Mutation createPut(String name, String etag, long... blobIds) {
+  public static Mutation createPut(String name, String etag, long... blobIds) {
     return new Mutation.PutObject(createKey(name), createObject(etag, blobIds), Condition.NONE);
   }
 
@@ -94,7 +97,7 @@ public final class TestGroup implements GroupStateMachine.Listener {
         createKey(name), new UploadRecord(uploadId, 0, List.of(), List.of(), null, null));
   }
 
-  static Mutation createPart(String name, String uploadId, int number, long blobId) {
+  public static Mutation createPart(String name, String uploadId, int number, long blobId) {
     return new Mutation.PutPart(
         createKey(name),
         uploadId,
@@ -127,7 +130,7 @@ public final class TestGroup implements GroupStateMachine.Listener {
     return machine.readCache((view, _) -> view.get(RowKeys.getObjectRow(key))) != null;
   }
 
-  GroupState getState() {
+  public GroupState getState() {
     return machine.getState();
   }
 
@@ -243,7 +246,7 @@ public final class TestGroup implements GroupStateMachine.Listener {
             .toList();
   }
 
-  QueryResult evaluate(Query query) {
+  public QueryResult evaluate(Query query) {
     QueryResult expected = createReader(query).apply(store, getState());
     assertThat(machine.readSnapshot(createReader(query)))
         .usingRecursiveComparison()

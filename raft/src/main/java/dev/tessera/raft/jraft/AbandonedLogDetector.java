@@ -8,6 +8,8 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.protobuf.Message;
 import dev.tessera.disk.CorruptDataException;
 import dev.tessera.raft.AcceptanceTerms;
+import dev.tessera.raft.jraft.storage.ReplicaDisk;
+import dev.tessera.raft.jraft.storage.ReplicaFailure;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,6 +2,7 @@ package dev.tessera.raft.jraft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import dev.tessera.raft.jraft.storage.DiskHealth;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,7 @@
 package dev.tessera.raft.jraft;
 
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
+import dev.tessera.raft.jraft.support.Threads;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 

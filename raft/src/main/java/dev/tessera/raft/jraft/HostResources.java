@@ -2,6 +2,7 @@ package dev.tessera.raft.jraft;
 
 import dev.tessera.disk.store.StoreOptions;
 import dev.tessera.raft.identity.NodeIdentity;
+import dev.tessera.raft.jraft.storage.DiskHealth;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;

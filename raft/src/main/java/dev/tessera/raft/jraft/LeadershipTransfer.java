@@ -1,6 +1,7 @@
 package dev.tessera.raft.jraft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import dev.tessera.raft.jraft.support.PeerIds;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;

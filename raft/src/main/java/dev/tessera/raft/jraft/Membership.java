@@ -5,6 +5,8 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import dev.tessera.disk.log.SegmentLog;
+import dev.tessera.raft.jraft.support.PeerIds;
+import dev.tessera.raft.jraft.support.Statuses;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;

@@ -2,6 +2,7 @@ package dev.tessera.raft.jraft;
 
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
+import dev.tessera.raft.jraft.support.Statuses;
 import java.util.concurrent.CompletableFuture;
 
 /** Carries the result of an entry from the state machine to the proposer. */

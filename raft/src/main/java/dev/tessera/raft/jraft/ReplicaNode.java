@@ -14,6 +14,8 @@ import com.alipay.sofa.jraft.rpc.RpcResponseClosure;
 import com.google.protobuf.Message;
 import dev.tessera.disk.store.RocksDbStore;
 import dev.tessera.raft.LeaderMonitor;
+import dev.tessera.raft.jraft.storage.ReplicaDisk;
+import dev.tessera.raft.jraft.support.TimerFactory;
 
 /** A JRaft node whose lock an event loop can try without waiting. */
 final class ReplicaNode extends NodeImpl implements LeaderMonitor.Replica {

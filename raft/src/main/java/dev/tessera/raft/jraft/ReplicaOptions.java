@@ -9,6 +9,12 @@ import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import dev.tessera.disk.store.RocksDbStore;
 import dev.tessera.raft.LeaderMonitor;
+import dev.tessera.raft.jraft.storage.ReplicaDisk;
+import dev.tessera.raft.jraft.storage.ReplicaFailure;
+import dev.tessera.raft.jraft.storage.SegmentLogStorage;
+import dev.tessera.raft.jraft.storage.VerifyingSnapshotStorage;
+import dev.tessera.raft.jraft.storage.VoteStorage;
+import dev.tessera.raft.jraft.support.PeerIds;
 import java.time.Duration;
 
 /** The JRaft settings of one replica. */

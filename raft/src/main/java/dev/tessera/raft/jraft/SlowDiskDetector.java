@@ -1,5 +1,6 @@
 package dev.tessera.raft.jraft;
 
+import dev.tessera.raft.jraft.storage.DiskHealth;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,8 @@ package dev.tessera.raft.jraft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.tessera.disk.log.SegmentLog;
+import dev.tessera.raft.jraft.storage.DiskHealth;
+import dev.tessera.raft.jraft.storage.VerifyingSnapshotStorage;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -2,6 +2,7 @@ package dev.tessera.raft.jraft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.raft.jraft.storage.DiskHealth;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import dev.tessera.raft.jraft.support.PeerIds;
 import dev.tessera.rpc.Empty;
 import java.io.IOException;
 import java.nio.file.Path;

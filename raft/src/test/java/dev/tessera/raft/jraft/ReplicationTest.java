@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.tessera.disk.DurableFiles;
+import dev.tessera.raft.jraft.support.PeerIds;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

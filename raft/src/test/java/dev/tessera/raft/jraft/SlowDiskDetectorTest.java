@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import dev.tessera.raft.jraft.storage.DiskHealth;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

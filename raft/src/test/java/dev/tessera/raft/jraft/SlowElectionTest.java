@@ -4,6 +4,7 @@ import static dev.tessera.raft.jraft.TestGroup.waitUntil;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.util.introspection.FieldSupport.EXTRACTION;
 
+import dev.tessera.raft.jraft.storage.ReplicaDisk;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

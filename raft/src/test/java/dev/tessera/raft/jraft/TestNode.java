@@ -13,6 +13,8 @@ import dev.tessera.raft.identity.NodeIdentity;
 import dev.tessera.raft.identity.Observation;
 import dev.tessera.raft.identity.Position;
 import dev.tessera.raft.identity.Progress;
+import dev.tessera.raft.jraft.storage.DiskHealth;
+import dev.tessera.raft.jraft.support.PeerIds;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.HeartbeatDetector;
 import dev.tessera.rpc.NodeRef;

@@ -1,6 +1,0 @@
-package dev.tessera.gateway.metadata;
-
-import dev.tessera.protocol.metadata.QueryResult;
-
-/** The result of a query, and a version of its group at which that result is known to hold. */
-record CacheEntry(long asOf, QueryResult result) {}

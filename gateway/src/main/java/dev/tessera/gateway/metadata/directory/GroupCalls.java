@@ -1,0 +1,169 @@
+package dev.tessera.gateway.metadata.directory;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.gateway.hedge.HedgePolicy;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.Scheduler;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * One event loop's calls to groups and witnesses. A slow call makes the directory look for a new
+ * epoch, and fails as soon as there is one, so a paused node delays requests no longer than its
+ * replacement takes.
+ */
+public final class GroupCalls {
+  /** Below the time that a failover takes, and above the latency of a write under load. */
+  private static final long SLOW_CALL_MILLIS = HedgePolicy.WRITE_HEDGE_MILLIS / 2;
+
+  private record Call(
+      int groupId,
+      Predicate<EpochRecord> isCurrent,
+      long startMillis,
+      CompletableFuture<?> result) {}
+
+  private final Scheduler scheduler;
+  private final RpcClient rpc;
+  private final GroupDirectory directory;
+  private final HedgePolicy validationPolicy;
+  private final HedgePolicy refillPolicy;
+  private final List<Call> calls = new ArrayList<>();
+  private List<Runnable> retries = new ArrayList<>();
+
+  public GroupCalls(Scheduler scheduler, RpcClient rpc, GroupDirectory directory) {
+    this.scheduler = scheduler;
+    this.rpc = rpc;
+    this.directory = directory;
+    this.validationPolicy = createPolicy(HedgePolicy.READ_HEDGE_MILLIS);
+    this.refillPolicy = createPolicy(HedgePolicy.READ_HEDGE_MILLIS);
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public GroupDirectory getDirectory() {
+    return directory;
+  }
+
+  public EpochRecord getRecord(int groupId) {
+    return directory.getTable().getRecord(groupId);
+  }
+
+  public long getStarvationMarginMillis() {
+    return rpc.getFailureDetector().getStarvationMarginMillis();
+  }
+
+  public HedgePolicy getValidationPolicy() {
+    return validationPolicy;
+  }
+
+  public HedgePolicy getRefillPolicy() {
+    return refillPolicy;
+  }
+
+  public HedgePolicy createPolicy(long minHedgeMillis) {
+    return new HedgePolicy(scheduler, rpc.getFailureDetector(), minHedgeMillis);
+  }
+
+  /** Returns the nodes to try: {@code target} unless it is suspected, then relays to it. */
+  public HedgePolicy.Candidates selectPaths(NodeRef target, List<NodeRef> relays) {
+    List<NodeRef> nodes = new ArrayList<>(relays);
+    nodes.remove(target);
+    nodes.addFirst(target);
+    nodes.sort(Comparator.comparing(node -> rpc.getFailureDetector().isSuspected(node.address())));
+    return new HedgePolicy.Candidates(nodes, 2);
+  }
+
+  /** Calls {@code node} with a request that is obsolete once {@code epoch} has a successor. */
+  public <Q, R> CompletableFuture<R> callInEpoch(
+      int groupId, int epoch, NodeRef node, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+    return callWhile(
+        groupId, latest -> latest.epoch() == epoch, node, method, request, timeoutMillis);
+  }
+
+  /** Calls {@code node} with a request that is obsolete once another term has opened an epoch. */
+  public <Q, R> CompletableFuture<R> callInTerm(
+      int groupId, EpochRecord record, NodeRef node, RpcMethod<Q, R> method, Q request) {
+    return callWhile(
+        groupId,
+        latest -> latest.term() == record.term(),
+        node,
+        method,
+        request,
+        HedgePolicy.CALL_TIMEOUT_MILLIS);
+  }
+
+  /**
+   * Refreshes the route of {@code groupId}, and runs {@code retry} shortly, with the other retries.
+   */
+  public void retryLater(int groupId, Runnable retry) {
+    directory.requestRefresh(groupId);
+    if (retries.isEmpty()) {
+      scheduler.schedule(
+          HedgePolicy.TICK_MILLIS,
+          () -> {
+            List<Runnable> due = retries;
+            retries = new ArrayList<>();
+            due.forEach(Runnable::run);
+          });
+    }
+    retries.add(retry);
+  }
+
+  public static RpcException createTimeoutException(ObjectKey key) {
+    return new RpcException(
+        RpcException.Code.UNAVAILABLE,
+        "The metadata group of key=" + key + " did not respond in time");
+  }
+
+  private <Q, R> CompletableFuture<R> callWhile(
+      int groupId,
+      Predicate<EpochRecord> isCurrent,
+      NodeRef node,
+      RpcMethod<Q, R> method,
+      Q request,
+      long timeoutMillis) {
+    if (!isCurrent.test(getRecord(groupId))) {
+      return failedFuture(createObsoleteException(groupId));
+    }
+    // A copy, so that an obsolete call's outcome still reaches the failure detector.
+    CompletableFuture<R> result = rpc.call(node.address(), method, request, timeoutMillis).copy();
+    if (calls.isEmpty()) {
+      scheduler.schedule(HedgePolicy.TICK_MILLIS, this::checkRoutes);
+    }
+    calls.add(new Call(groupId, isCurrent, scheduler.getMillis(), result));
+    return result;
+  }
+
+  private void checkRoutes() {
+    for (Call call : List.copyOf(calls)) {
+      if (call.result().isDone()) {
+        continue;
+      }
+      if (!call.isCurrent().test(getRecord(call.groupId()))) {
+        call.result().completeExceptionally(createObsoleteException(call.groupId()));
+      } else if (scheduler.getMillis() - call.startMillis() >= SLOW_CALL_MILLIS) {
+        directory.requestRefresh(call.groupId());
+      }
+    }
+    calls.removeIf(call -> call.result().isDone());
+    if (!calls.isEmpty()) {
+      scheduler.schedule(HedgePolicy.TICK_MILLIS, this::checkRoutes);
+    }
+  }
+
+  private static RpcException createObsoleteException(int groupId) {
+    return new RpcException(
+        RpcException.Code.UNAVAILABLE, "groupId=" + groupId + " has a later epoch");
+  }
+}

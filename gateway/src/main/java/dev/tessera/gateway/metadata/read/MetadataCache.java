@@ -1,0 +1,164 @@
+package dev.tessera.gateway.metadata.read;
+
+import dev.tessera.cache.RingCache;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.Query;
+import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.rpc.Codec;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Objects, 404s and LIST pages, shared by the event loops of a gateway. Nothing invalidates an
+ * entry: each use is validated by the witness.
+ */
+public final class MetadataCache {
+  private static final Codec<Query> QUERY_CODEC = Codec.of(Query.class);
+  private static final int OBJECT_BYTES_PER_INDEX_SLOT = 256;
+  private static final int PAGE_BYTES_PER_INDEX_SLOT = 1024;
+
+  // A value is asOf, the renewed version, the group ID, and the result. That of an absent object is
+  // empty, and that of
+  // a page starts with the length of its end key. The derived codec would triple the time of
+  // decoding a hit, and double its allocation (journal/gateway-cpu.md).
+  private static final int AS_OF_OFFSET = 0;
+  private static final int RENEWED_VERSION_OFFSET = Long.BYTES;
+  private static final int GROUP_ID_OFFSET = RENEWED_VERSION_OFFSET + Long.BYTES;
+  private static final int RESULT_OFFSET = GROUP_ID_OFFSET + Integer.BYTES;
+
+  private final RingCache objects;
+
+  /** Pages are large and often replaced, so they would evict the objects. */
+  private final RingCache pages;
+
+  private final ResultBudget resultBudget = new ResultBudget(Runtime.getRuntime().maxMemory() / 8);
+  private final Counter hits;
+  private final Counter misses;
+
+  /** Creates a cache that allocates up to {@code maxBytes} from {@code arena}. */
+  public MetadataCache(long maxBytes, Arena arena, MeterRegistry metrics) {
+    this.objects = new RingCache(maxBytes / 4 * 3, OBJECT_BYTES_PER_INDEX_SLOT, arena);
+    this.pages = new RingCache(maxBytes / 4, PAGE_BYTES_PER_INDEX_SLOT, arena);
+    this.hits = metrics.counter("tessera.cache.hits");
+    this.misses = metrics.counter("tessera.cache.misses");
+    Gauge.builder("tessera.cache.bytes", objects::getAllocatedBytes)
+        .tag("cache", "objects")
+        .register(metrics);
+    Gauge.builder("tessera.cache.bytes", pages::getAllocatedBytes)
+        .tag("cache", "pages")
+        .register(metrics);
+  }
+
+  /**
+   * Returns the {@code key} of {@code query} for the lookups. That of a listing costs an encoding.
+   */
+  static byte[] createKey(Query query) {
+    return query instanceof Query.GetObject(ObjectKey key)
+        ? key.bytes()
+        : QUERY_CODEC.encode(query);
+  }
+
+  /** Returns whether {@code query} probably has an entry, valid or not. */
+  boolean isProbablyPresent(Query query, byte[] key) {
+    return getRing(query).isProbablyPresent(key);
+  }
+
+  /**
+   * Returns the entry of {@code query}, if it was read from {@code groupId} at or after both {@code
+   * minVersion} and {@code floor}. It is then renewed at {@code renewalVersion}.
+   *
+   * <p>A renewal rests on a witness's response, so it never makes an entry valid, or a wrong table
+   * would outlive its witness. It tells the audit up to which version a witness has vouched for the
+   * entry.
+   */
+  @Nullable CacheEntry findValidEntry(
+      Query query, byte[] key, int groupId, long minVersion, long floor, long renewalVersion) {
+    return getRing(query)
+        .read(
+            key,
+            value -> {
+              long renewedVersion = value.getLong(RENEWED_VERSION_OFFSET);
+              if (value.getInt(GROUP_ID_OFFSET) != groupId
+                  || value.getLong(AS_OF_OFFSET) < Math.max(minVersion, floor)) {
+                return null;
+              }
+              if (renewedVersion < renewalVersion) {
+                value.putLong(RENEWED_VERSION_OFFSET, renewalVersion);
+              }
+              return new CacheEntry(
+                  Math.max(renewedVersion, renewalVersion),
+                  readResult(query, value.position(RESULT_OFFSET)));
+            });
+  }
+
+  public void putEntry(Query query, int groupId, CacheEntry entry) {
+    if (isCacheable(entry.result())) {
+      ByteBuffer value = encodeResult(entry.result());
+      getRing(query)
+          .put(
+              createKey(query),
+              value
+                  .putLong(AS_OF_OFFSET, entry.asOf())
+                  .putLong(RENEWED_VERSION_OFFSET, entry.asOf())
+                  .putInt(GROUP_ID_OFFSET, groupId)
+                  .rewind());
+    }
+  }
+
+  /** Returns the budget of the results that reads hold outside this cache. */
+  ResultBudget getResultBudget() {
+    return resultBudget;
+  }
+
+  void countRead(boolean hit) {
+    (hit ? hits : misses).increment();
+  }
+
+  static boolean isCacheable(QueryResult result) {
+    return result instanceof QueryResult.FoundObject
+        || result instanceof QueryResult.Absent
+        || result instanceof QueryResult.ObjectSegment;
+  }
+
+  /** Returns a value with an unset header. */
+  private static ByteBuffer encodeResult(QueryResult result) {
+    return switch (result) {
+      case QueryResult.Absent _ -> allocateValue(0);
+      case QueryResult.FoundObject(byte[] object) -> allocateValue(object.length).put(object);
+      case QueryResult.ObjectSegment(byte[] page, ObjectKey end) ->
+          allocateValue(Integer.BYTES + end.bytes().length + page.length)
+              .putInt(end.bytes().length)
+              .put(end.bytes())
+              .put(page);
+      default -> throw new IllegalArgumentException("result=" + result + " is not cacheable");
+    };
+  }
+
+  private static ByteBuffer allocateValue(int resultLength) {
+    return ByteBuffer.allocate(RESULT_OFFSET + resultLength).position(RESULT_OFFSET);
+  }
+
+  private static QueryResult readResult(Query query, ByteBuffer input) {
+    if (query instanceof Query.ListObjects) {
+      ObjectKey end = new ObjectKey(readBytes(input, input.getInt()));
+      return new QueryResult.ObjectSegment(readBytes(input, input.remaining()), end);
+    }
+    return input.hasRemaining()
+        ? new QueryResult.FoundObject(readBytes(input, input.remaining()))
+        : new QueryResult.Absent();
+  }
+
+  private static byte[] readBytes(ByteBuffer input, int length) {
+    byte[] bytes = new byte[length];
+    input.get(bytes);
+    return bytes;
+  }
+
+  private RingCache getRing(Query query) {
+    return query instanceof Query.GetObject ? objects : pages;
+  }
+}

@@ -1,0 +1,51 @@
+package dev.tessera.gateway.metadata.read;
+
+import dev.tessera.protocol.metadata.Query;
+import dev.tessera.rpc.BatchPacer;
+import dev.tessera.rpc.BatchQueue;
+import dev.tessera.rpc.Scheduler;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The readers that wait for a request to a replica. Point reads never wait behind listings. */
+final class QueryQueue<T> {
+  private static final BatchQueue.Policy POLICY =
+      new BatchQueue.Policy(2, 2, 256, BatchPacer.Pacing.READS);
+  private static final int SCAN_WEIGHT = 8;
+
+  private final Function<T, Query> getQuery;
+  private final BatchQueue<T> pointReads;
+  private final BatchQueue<T> listings;
+
+  QueryQueue(
+      Scheduler scheduler,
+      Function<T, Query> getQuery,
+      Function<List<T>, CompletableFuture<?>> sender) {
+    this.getQuery = getQuery;
+    pointReads =
+        new BatchQueue<>(
+            scheduler,
+            POLICY,
+            reader -> getQuery.apply(reader) instanceof Query.GetObject ? 1 : SCAN_WEIGHT,
+            sender);
+    listings = new BatchQueue<>(scheduler, POLICY, _ -> SCAN_WEIGHT, sender);
+  }
+
+  void add(T reader) {
+    selectQueue(reader).add(reader);
+  }
+
+  /** Puts {@code readers}, which a response has not served, before all others. */
+  void requeue(List<T> readers) {
+    readers.reversed().forEach(reader -> selectQueue(reader).addFirst(reader));
+  }
+
+  private BatchQueue<T> selectQueue(T reader) {
+    return switch (getQuery.apply(reader)) {
+      case Query.GetUpload get when get.includeParts() -> listings;
+      case Query.Point _, Query.GetSettings _ -> pointReads;
+      case Query.Scan _ -> listings;
+    };
+  }
+}

@@ -1,0 +1,281 @@
+package dev.tessera.gateway.operation.object;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tessera.gateway.operation.attribute.Checksums;
+import dev.tessera.gateway.operation.attribute.StoredHeaders;
+import dev.tessera.gateway.operation.attribute.Tagging;
+import dev.tessera.gateway.operation.attribute.WriteConditions;
+import dev.tessera.gateway.operation.object.ObjectWrites.NewObject;
+import dev.tessera.gateway.operation.request.Authorizer;
+import dev.tessera.gateway.operation.request.Failures;
+import dev.tessera.gateway.operation.request.LockDocuments;
+import dev.tessera.gateway.operation.request.Request;
+import dev.tessera.gateway.operation.request.Store;
+import dev.tessera.gateway.operation.request.VersionHeaders;
+import dev.tessera.gateway.transfer.ContentReader;
+import dev.tessera.gateway.transfer.ContentWriter.Limits;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.cluster.Action;
+import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.metadata.ResponseDetails;
+import dev.tessera.protocol.object.ObjectLock;
+import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.protocol.object.ObjectSummary;
+import dev.tessera.protocol.object.VersionId;
+import dev.tessera.protocol.object.VersionInfo;
+import dev.tessera.rpc.WireVersions;
+import dev.tessera.s3.AmzHeaders;
+import dev.tessera.s3.ByteRange;
+import dev.tessera.s3.Names;
+import dev.tessera.s3.PercentEncoding;
+import dev.tessera.s3.Preconditions;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Request;
+import dev.tessera.s3.payload.ByteSource;
+import dev.tessera.s3.payload.ChecksumAlgorithm;
+import dev.tessera.s3.payload.DeclaredChecksum;
+import dev.tessera.s3.payload.PayloadDigests;
+import dev.tessera.s3.server.S3Response;
+import dev.tessera.s3.xml.XmlWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** CopyObject and UploadPartCopy. A copy has its own blobs, so no blob ever has two owners. */
+public record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) {
+  private record Source(String bucket, String name, @Nullable VersionId versionId) {}
+
+  public CompletableFuture<S3Response> copyObject(Request request) {
+    S3Request head = request.head;
+    Source source = parseSource(request);
+    boolean replacesHeaders = isReplaced(head, "x-amz-metadata-directive");
+    boolean replacesTags = isReplaced(head, "x-amz-tagging-directive");
+    ChecksumAlgorithm requestedAlgorithm = DeclaredChecksum.findRequestedAlgorithm(head);
+    boolean inPlace = source.bucket.equals(head.bucket()) && source.name.equals(head.key());
+    ObjectLock lock = LockDocuments.parseHeaders(head, store);
+    Condition requestedCondition = WriteConditions.parseCondition(head);
+    if (inPlace
+        && source.versionId == null
+        && !replacesHeaders
+        && !replacesTags
+        && requestedAlgorithm == null
+        && !head.headers().contains("x-amz-storage-class")) {
+      throw S3Error.INVALID_REQUEST.withMessage(
+          "A copy of an object to itself must replace its metadata, tags, checksum or storage class.");
+    }
+    return withSourceObject(
+        request,
+        source,
+        object -> {
+          if (!replacesTags && !object.tags().isEmpty()) {
+            request.checkAuthorization(() ->
+                Authorizer.authorizeTagCopy(
+                    request, source.bucket, source.name, source.versionId != null));
+          }
+          NewObject target =
+              new NewObject(
+                  head.key(),
+                  replacesHeaders ? StoredHeaders.extractHeaders(head) : object.headers(),
+                  replacesTags ? Tagging.parseHeader(head) : object.tags(),
+                  inPlace
+                      ? addSourceCondition(requestedCondition, source, object)
+                      : requestedCondition,
+                  lock);
+          ChecksumAlgorithm algorithm =
+              requestedAlgorithm == null && object.checksum() != null
+                  ? Checksums.getAlgorithm(object.checksum())
+                  : requestedAlgorithm;
+          return withSourceBytes(
+                  request,
+                  object,
+                  new ByteRange(0, object.summary().size()),
+                  bytes ->
+                      objectWrites.writeObject(
+                          request,
+                          target,
+                          bytes,
+                          PayloadDigests.createUnchecked(algorithm),
+                          Limits.ofInlineThreshold(Store.MAX_INLINE_BYTES)))
+              .thenApply(copy ->
+                  VersionHeaders.setNewVersion(
+                      S3Response.ofXml(
+                          Checksums.writeValueAndType(
+                              createResult(request, "CopyObjectResult", copy.summary()),
+                              copy.checksum())),
+                      copy));
+        });
+  }
+
+  public CompletableFuture<S3Response> copyPart(Request request) {
+    Source source = parseSource(request);
+    String rangeHeader = request.head.getHeader("x-amz-copy-source-range");
+    return withSourceObject(
+        request,
+        source,
+        object -> {
+          long size = object.summary().size();
+          ByteRange range =
+              rangeHeader == null
+                  ? new ByteRange(0, size)
+                  : ByteRange.parseCopyRange(rangeHeader, size);
+          return withSourceBytes(
+                  request,
+                  object,
+                  range,
+                  bytes -> uploads.writePart(request, bytes, PayloadDigests::createUnchecked))
+              .thenApply(part ->
+                  S3Response.ofXml(
+                      Checksums.writeValue(
+                          createResult(request, "CopyPartResult", part.summary()),
+                          part.checksum())));
+        });
+  }
+
+  /** A copy onto the key of its source must not undo a write that commits while it reads. */
+  private Condition addSourceCondition(Condition condition, Source source, ObjectRecord object) {
+    VersionInfo version = object.getVersion();
+    // No write without a version ID changes or replaces such a version.
+    boolean isRestore = !version.isLatest() && !version.id().isNull();
+    if (isRestore && !store.metadata().allowsWireVersion(WireVersions.VERSION_3)) {
+      return condition;
+    }
+    store.requireWireVersion(WireVersions.VERSION_3, "A copy of an object to itself");
+    return condition.withSource(Condition.Source.of(source.versionId, object));
+  }
+
+  private CompletableFuture<S3Response> withSourceObject(
+      Request request, Source source, Function<ObjectRecord, CompletableFuture<S3Response>> write) {
+    return store
+        .bodies()
+        .readEmptyBody(request)
+        .thenCompose(_ ->
+            ObjectReads.retryOnMissingBlob(() ->
+                store
+                    .objects()
+                    .getObject(request, source.bucket, source.name, source.versionId)
+                    .exceptionallyCompose(failure ->
+                        failedFuture(
+                            Failures.hasError(failure, S3Error.METHOD_NOT_ALLOWED)
+                                ? S3Error.INVALID_REQUEST.withMessage(
+                                    "The source of a copy must not be a delete marker.")
+                                : failure))
+                    .thenCompose(object -> {
+                      if (!store
+                          .objects()
+                          .checkModified(
+                              request, Preconditions.ofCopySource(request.head), object)) {
+                        throw Preconditions.createFailure();
+                      }
+                      // The response must not keep the blob references of the whole source.
+                      request.copySourceVersionId =
+                          object.version() == null ? null : object.version().id();
+                      return write
+                          .apply(object)
+                          .thenApply(response -> setSourceVersion(request, response));
+                    })));
+  }
+
+  private static S3Response setSourceVersion(Request request, S3Response response) {
+    VersionId id =
+        request.earlierResponse == null
+            ? request.copySourceVersionId
+            : request.earlierResponse.sourceVersionId();
+    return id == null ? response : response.setHeader("x-amz-copy-source-version-id", id.format());
+  }
+
+  private <T> CompletableFuture<T> withSourceBytes(
+      Request request,
+      ObjectRecord object,
+      ByteRange range,
+      Function<ByteSource, CompletableFuture<T>> write) {
+    ContentReader reader = new ContentReader(store.transfers().blobs(), object.content(), range);
+    Runnable releaseBlobs = reader.retainBlobs();
+    ByteSource bytes =
+        range.length() > BlobRef.MAX_LENGTH ? new LongCopySource(store, request, reader) : reader;
+    return completedFuture(bytes)
+        .thenCompose(write)
+        .whenComplete((result, failure) -> releaseBlobs.run());
+  }
+
+  /**
+   * A long copy can outlast the deadline of its arrival. Its source takes the role of the request
+   * body: the copy stops if the client disconnects, and the deadline starts at the last byte.
+   */
+  private record LongCopySource(Store store, Request request, ContentReader reader)
+      implements ByteSource {
+    @Override
+    public long getLength() {
+      return reader.getLength();
+    }
+
+    @Override
+    public boolean isFinished() {
+      return reader.isFinished();
+    }
+
+    @Override
+    public CompletableFuture<ByteBuf> read(int maxBytes) {
+      if (!request.isWaiting()) {
+        return failedFuture(
+            S3Error.REQUEST_TIMEOUT.withMessage("The connection closed during the copy."));
+      }
+      CompletableFuture<ByteBuf> block = reader.read(maxBytes);
+      if (reader.isFinished()) {
+        request.deadline = store.metadata().createDeadline();
+      }
+      return block;
+    }
+  }
+
+  private static XmlWriter createResult(Request request, String root, ObjectSummary summary) {
+    ResponseDetails earlier = request.earlierResponse;
+    return new XmlWriter(root)
+        .writeLastModified(
+            earlier == null ? summary.lastModifiedMillis() : earlier.lastModifiedMillis())
+        .writeEtag(summary.etag());
+  }
+
+  private static Source parseSource(Request request) {
+    String header = request.head.headers().get(AmzHeaders.COPY_SOURCE, "");
+    int query = header.lastIndexOf("?versionId=");
+    VersionId versionId =
+        query < 0
+            ? null
+            : VersionHeaders.parseVersionId(header.substring(header.indexOf('=', query) + 1));
+    String path = decodeSource(request.head, query < 0 ? header : header.substring(0, query));
+    String[] parts = path.substring(path.startsWith("/") ? 1 : 0).split("/", 2);
+    if (parts.length < 2 || !Names.isValidBucket(parts[0]) || parts[1].isEmpty()) {
+      throw S3Error.INVALID_ARGUMENT.withMessage(
+          "x-amz-copy-source must have the form bucket/key.");
+    }
+    Action action = query < 0 ? Action.GET_OBJECT : Action.GET_OBJECT_VERSION;
+    request.checkAuthorization(
+        () -> Authorizer.requireAction(request, action, parts[0], Names.checkKeyLength(parts[1])));
+    return new Source(parts[0], parts[1], versionId);
+  }
+
+  /**
+   * Clients such as s5cmd encode a space as +, and Amazon S3 reads it so. A client that writes a
+   * space in another way means a plus, as MinIO's for JavaScript always does.
+   */
+  private static String decodeSource(S3Request head, String encoded) {
+    return encoded.contains("%20")
+            || encoded.contains(" ")
+            || head.headers().get(HttpHeaderNames.USER_AGENT, "").contains("minio-js/")
+        ? PercentEncoding.decodePath(encoded)
+        : PercentEncoding.decodeQueryComponent(encoded);
+  }
+
+  private static boolean isReplaced(S3Request head, String directive) {
+    return switch (head.headers().get(directive, "COPY")) {
+      case "COPY" -> false;
+      case "REPLACE" -> true;
+      default ->
+          throw S3Error.INVALID_ARGUMENT.withMessage(directive + " must be COPY or REPLACE.");
+    };
+  }
+}

@@ -1,0 +1,151 @@
+package dev.tessera.gateway.operation.request;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.gateway.session.SessionTokens;
+import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.metadata.WriteRequest.Invocation;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.s3.AmzHeaders;
+import dev.tessera.s3.QueryParameter;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Request;
+import dev.tessera.s3.auth.LegacySignature;
+import dev.tessera.s3.auth.PayloadSigning;
+import dev.tessera.s3.auth.SignatureClaim;
+import dev.tessera.s3.auth.SignatureVerifier;
+import dev.tessera.s3.browser.PostPolicy;
+import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the access key of a request and verifies the request's signature. */
+public final class Authenticator {
+  private static final String TOKEN_NAME = AmzHeaders.SECURITY_TOKEN.toString();
+
+  private final SignatureVerifier verifier = new SignatureVerifier();
+  private final SignatureVerifier stsVerifier = new SignatureVerifier("sts");
+  private final SessionTokens tokens = new SessionTokens();
+  private final Function<String, @Nullable AccessKey> accessKeys;
+  private final Supplier<CompletableFuture<?>> refreshAccessKeys;
+
+  public Authenticator(
+      Function<String, @Nullable AccessKey> accessKeys,
+      Supplier<CompletableFuture<?>> refreshAccessKeys) {
+    this.accessKeys = accessKeys;
+    this.refreshAccessKeys = refreshAccessKeys;
+  }
+
+  /** Completes once {@code request} has its access key and its body has the signed framing. */
+  public CompletableFuture<?> authenticateRequest(Request request) {
+    long nowSeconds = System.currentTimeMillis() / 1000;
+    String legacyId = request.head.getParameter(LegacySignature.ACCESS_KEY_PARAMETER);
+    if (legacyId != null) {
+      String token = findSessionToken(legacyId, request.head);
+      return findSigningKey(legacyId, token)
+          .thenAccept(key -> {
+            request.head =
+                LegacySignature.verifyUrl(
+                    request.head, getSecret(key, legacyId, token), nowSeconds);
+            acceptSignature(request, key, token, PayloadSigning.ofLegacyRequest(request.head));
+          });
+    }
+    return verifyClaim(request, verifier, verifier.parseClaim(request.head, nowSeconds));
+  }
+
+  /** Like {@link #authenticateRequest}, for an STS request whose {@code body} has been read. */
+  public CompletableFuture<?> authenticateStsRequest(Request request, byte[] body) {
+    SignatureClaim claim = stsVerifier.parseClaim(request.head, System.currentTimeMillis() / 1000);
+    return verifyClaim(request, stsVerifier, claim.withPayload(body));
+  }
+
+  /** Verifies the signed policy among the {@code fields} of a POST form, and returns it. */
+  public CompletableFuture<PostPolicy> authenticateForm(
+      Request request, Map<String, String> fields) {
+    String id = PostPolicy.getAccessKeyId(fields);
+    String token = SessionTokens.isTemporaryId(id) ? fields.get(TOKEN_NAME) : null;
+    return findSigningKey(id, token)
+        .thenApply(key -> {
+          PostPolicy policy =
+              PostPolicy.verifyForm(fields, getSecret(key, id, token), Instant.now());
+          acceptSignature(request, key, token, PayloadSigning.UNSIGNED);
+          return policy;
+        });
+  }
+
+  private CompletableFuture<?> verifyClaim(
+      Request request, SignatureVerifier claimVerifier, SignatureClaim claim) {
+    String token = findSessionToken(claim.getAccessKeyId(), request.head);
+    return findSigningKey(claim.getAccessKeyId(), token)
+        .thenAccept(key -> {
+          String secret = getSecret(key, claim.getAccessKeyId(), token);
+          acceptSignature(
+              request, key, token, claimVerifier.verifyClaim(request.head, claim, secret));
+        });
+  }
+
+  private static @Nullable String findSessionToken(String id, S3Request head) {
+    if (!SessionTokens.isTemporaryId(id)) {
+      return null;
+    }
+    for (QueryParameter parameter : head.query()) {
+      if (parameter.name().equalsIgnoreCase(TOKEN_NAME)) {
+        return parameter.value();
+      }
+    }
+    return head.getHeader(AmzHeaders.SECURITY_TOKEN);
+  }
+
+  /** Returns the key with that {@code id}, or the one from which {@code token} was derived. */
+  private CompletableFuture<AccessKey> findSigningKey(String id, @Nullable String token) {
+    return findKey(token == null ? id : SessionTokens.getParentKeyId(token));
+  }
+
+  private String getSecret(AccessKey key, String id, @Nullable String token) {
+    return token == null ? key.secret() : tokens.deriveSecret(key, id, token);
+  }
+
+  private static void acceptSignature(
+      Request request, AccessKey key, @Nullable String token, PayloadSigning signing) {
+    if (token != null) {
+      request.session = SessionTokens.decodeSession(token);
+      long nowSeconds = System.currentTimeMillis() / 1000;
+      request.session.checkTerms(nowSeconds);
+      long expiredSeconds = nowSeconds - request.session.expirationSeconds();
+      if (expiredSeconds >= 0 && expiredSeconds <= Invocation.RETENTION_MILLIS / 1000) {
+        request.hasExpiredSession = true;
+        assignKey(request, key, signing);
+      }
+      request.session.checkExpiration(nowSeconds);
+    }
+    assignKey(request, key, signing);
+  }
+
+  private static void assignKey(Request request, AccessKey key, PayloadSigning signing) {
+    request.accessKey = key;
+    request.signing = signing;
+    request.exchange.getBody().setSigning(signing);
+  }
+
+  /** Returns a key. One that was just created, or an outdated key set, waits for a refresh. */
+  CompletableFuture<AccessKey> findKey(String id) {
+    AccessKey key;
+    try {
+      key = accessKeys.apply(id);
+    } catch (RpcException e) {
+      key = null;
+    }
+    return key != null ? completedFuture(key) : refreshAccessKeys.get().thenApply(_ -> getKey(id));
+  }
+
+  private AccessKey getKey(String id) {
+    AccessKey key = accessKeys.apply(id);
+    if (key == null) {
+      throw S3Error.INVALID_ACCESS_KEY_ID.withMessage("The access key ID does not exist.");
+    }
+    return key;
+  }
+}

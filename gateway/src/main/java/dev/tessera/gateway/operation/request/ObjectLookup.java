@@ -1,0 +1,76 @@
+package dev.tessera.gateway.operation.request;
+
+import dev.tessera.gateway.admission.Admission;
+import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.gateway.metadata.VersionClient;
+import dev.tessera.gateway.metadata.directory.DateLimits;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.object.LostDates;
+import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.protocol.object.VersionId;
+import dev.tessera.s3.Preconditions;
+import dev.tessera.s3.S3Request;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the record of an object or of one of its versions. */
+public record ObjectLookup(MetadataClient metadata, BucketResolver buckets, Admission admission) {
+  /** Returns the object or the version that the request's URI names. */
+  public CompletableFuture<ObjectRecord> getObject(Request request) {
+    S3Request head = request.head;
+    Supplier<CompletableFuture<ObjectRecord>> read =
+        () -> getObject(request, head.bucket(), head.key(), VersionHeaders.findVersionId(head));
+    // A write is shed only by its own admission, because SlowDown promises that it did not apply.
+    return head.method().equals(HttpMethod.GET) || head.method().equals(HttpMethod.HEAD)
+        ? admission.runRead(read)
+        : read.get();
+  }
+
+  /**
+   * Returns version {@code id}, or the current object if that is null, with the modification time
+   * that its {@code Last-Modified} shows. Never returns a delete marker.
+   */
+  public CompletableFuture<ObjectRecord> getObject(
+      Request request, String bucketName, String name, @Nullable VersionId id) {
+    return buckets.withBucket(
+        bucketName,
+        bucket -> {
+          ObjectKey key = ObjectKey.of(bucket.id(), name);
+          DateLimits limits = metadata.getDateLimits();
+          CompletableFuture<Optional<ObjectRecord>> read =
+              id == null
+                  ? metadata.getObject(key, request)
+                  : new VersionClient(metadata).getVersion(key, id, request);
+          return read.thenApply(found -> {
+            // Any other ID than null has only ever named one content.
+            request.lostDates =
+                id == null || id.isNull()
+                    ? LostDates.selectForKey(metadata.getLostDates(), key)
+                    : List.of();
+            return selectDate(
+                LostDates.markConflict(request.lostDates, VersionHeaders.requireObject(found, id)),
+                key,
+                limits);
+          });
+        });
+  }
+
+  /** Returns false if the client's copy of {@code object} is current. Throws if a match fails. */
+  public boolean checkModified(Request request, Preconditions preconditions, ObjectRecord object) {
+    return preconditions.checkModified(
+        object.summary().etag(),
+        object.getChangedMillis(),
+        dateSeconds ->
+            request.lostDates.stream().anyMatch(lost -> lost.containsSecond(dateSeconds)));
+  }
+
+  private static ObjectRecord selectDate(ObjectRecord object, ObjectKey key, DateLimits limits) {
+    return object.replacedMillis() == 0
+        ? object
+        : object.withLastModified(object.getDateRange().selectMillis(limits.getLimitMillis(key)));
+  }
+}

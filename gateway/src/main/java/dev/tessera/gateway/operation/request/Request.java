@@ -1,0 +1,160 @@
+package dev.tessera.gateway.operation.request;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.gateway.metadata.ClientConnection;
+import dev.tessera.gateway.metadata.Requester;
+import dev.tessera.gateway.metadata.WriteSource;
+import dev.tessera.gateway.metadata.directory.WriteDeadline;
+import dev.tessera.gateway.session.Session;
+import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.metadata.ResponseDetails;
+import dev.tessera.protocol.metadata.WriteRequest.Invocation;
+import dev.tessera.protocol.object.LostDates;
+import dev.tessera.protocol.object.VersionId;
+import dev.tessera.s3.Operation;
+import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Request;
+import dev.tessera.s3.auth.PayloadSigning;
+import dev.tessera.s3.server.Exchange;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one request, filled in as it is parsed and authenticated. */
+public final class Request implements Requester, ClientConnection {
+  public final Exchange exchange;
+  public S3Request head;
+  public @Nullable Operation operation;
+  public @Nullable AccessKey accessKey;
+
+  /** Set if temporary credentials signed the request. {@link #accessKey} is then their parent. */
+  public @Nullable Session session;
+
+  /**
+   * Set if authentication failed because {@link #session} had expired, but so recently that an
+   * earlier attempt may have a call row. {@link #accessKey} then serves only to find that row.
+   */
+  public boolean hasExpiredSession;
+
+  public PayloadSigning signing = PayloadSigning.UNSIGNED;
+
+  /** Set when the last byte of a request that may write has been read. */
+  public @Nullable WriteDeadline deadline;
+
+  /** Limits the stamps of this request's mutations, which attempt checks do not have. */
+  ClientConnection mutationConnection = this;
+
+  /** Set by the first key of a DeleteObjects that checks its bucket's former IDs. */
+  @Nullable BatchMarkers batchMarkers;
+
+  /** An earlier proof does not count, because the leader cannot order this request by it. */
+  long minProofNanos = NO_PROOF;
+
+  /** Set once the request's bucket change has succeeded. */
+  boolean hasChangedBucket;
+
+  /** The version that a copy has read, or null if its source has none. */
+  public @Nullable VersionId copySourceVersionId;
+
+  /** The lost dates of the object that the request has read last. */
+  List<LostDates> lostDates = List.of();
+
+  /** Set if an earlier attempt of the SDK call has applied, and its response differs. */
+  public @Nullable ResponseDetails earlierResponse;
+
+  /** Set by {@link CallRenewal} once the row of an earlier attempt may have expired. */
+  boolean hasExceededDuration;
+
+  /** Completes when the operation has ended, with or without success. */
+  public final CompletableFuture<Boolean> responseReady = new CompletableFuture<>();
+
+  private final Authenticator authenticator;
+  private final List<Runnable> authorizationChecks = new ArrayList<>(2);
+
+  public Request(Exchange exchange, S3Request head, Authenticator authenticator) {
+    this.authenticator = authenticator;
+    this.exchange = exchange;
+    this.head = head;
+  }
+
+  @Override
+  public boolean isWaiting() {
+    return exchange.isConnected();
+  }
+
+  @Override
+  public long pollProofNanos() {
+    long proofNanos = exchange.pollProofNanos();
+    return proofNanos < minProofNanos ? Math.min(proofNanos, NO_PROOF) : proofNanos;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> probeClient() {
+    // The redirect is the proof of the repeated request.
+    if (exchange.needsRedirectForProof()) {
+      return CompletableFuture.failedFuture(
+          S3Error.TEMPORARY_REDIRECT
+              .withMessage("Repeat the request.")
+              // The dot segment keeps a target that starts with two slashes from naming a host.
+              .addHeader("Location", "/." + exchange.getRequest().uri()));
+    }
+    return exchange.probeClient();
+  }
+
+  WriteSource createWriteSource(
+      @Nullable ClientConnection connection, @Nullable Invocation invocation) {
+    return new WriteSource(requireNonNull(deadline), connection, invocation);
+  }
+
+  /** Runs {@code check}, which throws to deny, now and in each {@link #recheckAuthorization}. */
+  public void checkAuthorization(Runnable check) {
+    check.run();
+    authorizationChecks.add(check);
+  }
+
+  /** Fails unless the access key, in its current state, still allows this request. */
+  public CompletableFuture<?> recheckAuthorization() {
+    AccessKey previous = getAccessKey();
+    return authenticator
+        .findKey(previous.id())
+        .thenAccept(current -> {
+          if (!current.secret().equals(previous.secret())) {
+            throw S3Error.ACCESS_DENIED.withMessage("The secret key changed during the request.");
+          }
+          if (hasExceededDuration) {
+            throw S3Error.REQUEST_TIMEOUT.withMessage("The request took longer than 4 minutes.");
+          }
+          checkSessionExpiration();
+          accessKey = current;
+          authorizationChecks.forEach(Runnable::run);
+        });
+  }
+
+  private void checkSessionExpiration() {
+    if (session != null) {
+      session.checkExpiration(System.currentTimeMillis() / 1000);
+    }
+  }
+
+  String describeCaller() {
+    return "accessKeyId="
+        + getAccessKey().id()
+        + (session == null ? "" : " session=" + session.name());
+  }
+
+  /** Returns the caller and its address, for the audit log. */
+  String describeActor() {
+    return describeCaller()
+        + " client="
+        + (exchange.getRemoteAddress() instanceof InetSocketAddress address
+            ? address.getHostString()
+            : "-");
+  }
+
+  public AccessKey getAccessKey() {
+    return requireNonNull(accessKey);
+  }
+}

@@ -1,0 +1,116 @@
+package dev.tessera.metadata.leader.move;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.metadata.balance.LoadMeter;
+import dev.tessera.metadata.balance.MovePlanner;
+import dev.tessera.metadata.balance.PlannedMove;
+import dev.tessera.metadata.balance.RangeSelector;
+import dev.tessera.metadata.leader.term.LeaderTerm;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.GroupStatus;
+import dev.tessera.protocol.metadata.GroupSurvey;
+import dev.tessera.protocol.metadata.OwnedRange;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+
+/**
+ * A leader's part in balancing. The leader of the first group plans the moves of all groups, and
+ * the leader of each source selects the range and moves it. Safety needs neither one planner nor
+ * current reports: the state machines reject a move that conflicts with another.
+ */
+public final class RangeBalancer {
+  private static final long DESCRIBE_TIMEOUT_MILLIS = 500;
+
+  /** A longer move continues, and its groups report that they are moving. */
+  private static final long MOVE_TIMEOUT_MILLIS = 30_000;
+
+  private final LeaderTerm term;
+  private final RangeMover mover;
+  private final LoadMeter load;
+  private final MovePlanner planner = new MovePlanner();
+
+  public RangeBalancer(LeaderTerm term, RangeMover mover, LoadMeter load) {
+    this.term = term;
+    this.mover = mover;
+    this.load = load;
+  }
+
+  /** Completes when this round's moves have been requested. */
+  public CompletableFuture<?> planMoves() {
+    List<GroupPlacement> groups = term.getNode().clusterMap().get().groups();
+    if (groups.size() < 2 || groups.getFirst().id() != term.getGroupId()) {
+      return completedFuture(Empty.INSTANCE);
+    }
+    return GroupSurvey.describeGroups(
+            term::call,
+            groups.stream().flatMap(group -> group.replicas().stream()),
+            DESCRIBE_TIMEOUT_MILLIS)
+        .thenAccept(statuses -> {
+          Map<Integer, GroupStatus> leaders = selectLeaders(statuses);
+          for (PlannedMove move :
+              planner.planMoves(groups, leaders, findHealthyGroupIds(groups, statuses))) {
+            requestMove(move, Objects.requireNonNull(leaders.get(move.sourceGroupId())));
+          }
+        });
+  }
+
+  /** On the source: completes when a range has moved, or none is suitable. */
+  public CompletableFuture<MoveRpc.BalanceResponse> runMove(PlannedMove move) {
+    List<KeyRange> ranges =
+        term.getState().record().ranges().stream().map(OwnedRange::range).toList();
+    return term.readStore(
+            store -> new RangeSelector(move, load.getDistribution(), store).selectRange(ranges))
+        .thenCompose(range ->
+            range.isEmpty()
+                ? completedFuture(false)
+                : mover.moveRange(range.get(), move.destinationGroupId()).thenApply(_ -> true))
+        .thenApply(MoveRpc.BalanceResponse::new);
+  }
+
+  private void requestMove(PlannedMove move, GroupStatus source) {
+    Futures.onComplete(
+        term.call(source.record().leader().address(), MoveRpc.BALANCE, move, MOVE_TIMEOUT_MILLIS),
+        response -> planner.finishMove(move, response.moved()),
+        failure -> {
+          planner.finishMove(move, false);
+          term.logFailure("The range balancing", failure);
+        });
+  }
+
+  /** Returns the groups whose replicas all responded, and have caught up. */
+  private static Set<Integer> findHealthyGroupIds(
+      List<GroupPlacement> groups, List<GroupStatus> statuses) {
+    Map<Integer, Long> replicaCounts =
+        statuses.stream()
+            .filter(GroupStatus::confirming)
+            .collect(Collectors.groupingBy(GroupStatus::groupId, Collectors.counting()));
+    return groups.stream()
+        .filter(group -> replicaCounts.getOrDefault(group.id(), 0L) >= group.replicas().size())
+        .map(GroupPlacement::id)
+        .collect(Collectors.toSet());
+  }
+
+  private static Map<Integer, GroupStatus> selectLeaders(List<GroupStatus> statuses) {
+    Map<Integer, GroupStatus> leaders = new TreeMap<>();
+    for (GroupStatus status : statuses) {
+      if (status.leading()) {
+        leaders.merge(
+            status.groupId(),
+            status,
+            BinaryOperator.maxBy(Comparator.comparingInt(report -> report.record().epoch())));
+      }
+    }
+    return leaders;
+  }
+}

@@ -1,0 +1,72 @@
+package dev.tessera.metadata.leader.term;
+
+import dev.tessera.metadata.state.cache.ObjectRowCache;
+import dev.tessera.metadata.state.query.ReadLimits;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.raft.AcceptanceTerms;
+import dev.tessera.rpc.FailFastClient;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.WireVersions;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.InstantSource;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the metadata groups of one node need from their process.
+ *
+ * @param scheduler runs the leaders of all groups
+ * @param rpc a client on {@code scheduler}; the accessor returns it as a {@link FailFastClient}
+ * @param readExecutor runs reads of the store, which may block; its queue is bounded
+ * @param wallClock one vote on the time of retention, expiry and the gateways' timestamps
+ * @param random used on {@code scheduler} only
+ */
+public record NodeContext(
+    NodeRef self,
+    Scheduler scheduler,
+    RpcClient rpc,
+    Executor readExecutor,
+    ObjectRowCache rowCache,
+    ReadLimits readLimits,
+    Supplier<ClusterMap> clusterMap,
+    InstantSource wallClock,
+    RandomGenerator random,
+    MeterRegistry metrics) {
+  public NodeContext {
+    rpc = FailFastClient.wrapClient(scheduler, rpc);
+  }
+
+  /**
+   * Returns the coordinator's placement of a group, or null if the local map does not have it yet.
+   */
+  public @Nullable GroupPlacement findPlacement(int groupId) {
+    return clusterMap.get().groups().stream()
+        .filter(group -> group.id() == groupId)
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Returns the limits that the cluster's wire version allows. */
+  public ReadLimits getReadLimits() {
+    return clusterMap.get().allowsWireVersion(WireVersions.VERSION_3)
+        ? readLimits
+        : ReadLimits.NONE;
+  }
+
+  /**
+   * Returns whether an operator has accepted a voter's disk between the opening of {@code record}
+   * and the Raft {@code term}. Other groups, gateways and returning replicas may then know of
+   * entries that the log lacks. Always false before wire version 3.
+   */
+  public boolean followsAcceptance(long term, EpochRecord record) {
+    return record.epoch() > 0
+        && AcceptanceTerms.followsAcceptance(term, record.term())
+        && clusterMap.get().allowsWireVersion(WireVersions.VERSION_3);
+  }
+}

@@ -1,0 +1,216 @@
+package dev.tessera.metadata.leader.write;
+
+import dev.tessera.metadata.leader.term.LeaderTerm;
+import dev.tessera.metadata.leader.write.WriteQueue.PendingWrite;
+import dev.tessera.metadata.state.ApplyResult;
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.protocol.Versions;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.witness.WitnessRpc;
+import dev.tessera.protocol.witness.WitnessRpc.AdvanceRequest;
+import dev.tessera.rpc.BatchPacer;
+import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.WireVersions;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders the writes of one epoch. A batch gets the next version, advances the witness, and is
+ * proposed only after the witness has acknowledged, so whatever commits is already witnessed. One
+ * advance is in flight at a time, which rules out gaps. Any failure ends the epoch, because a
+ * marker whose batch never commits would block its readers.
+ */
+public final class WritePipeline {
+  /** Batches grow while these are in flight, so the cost per write falls as the load rises. */
+  private static final int MAX_BATCHES_IN_FLIGHT = 2;
+
+  /**
+   * Full batches cannot grow, so more of them must cover the latency of the witness and of Raft.
+   */
+  private static final int MAX_FULL_BATCHES_IN_FLIGHT = 4;
+
+  /** A Raft entry costs as much CPU as dozens of writes, so a busy group spaces its entries out. */
+  private static final int BUSY_BATCH_MUTATION_COUNT = 16;
+
+  private static final long BUSY_INTERVAL_MILLIS = 3;
+
+  /** Collects the single writes of many gateways (journal/fan-out.md). */
+  private static final long DEFERRED_TICK_MILLIS = 10;
+
+  private static final long HEARTBEAT_PERIOD_MILLIS = 50;
+
+  /** Receives the events of a pipeline. */
+  public interface Listener {
+    void onWitnessFailure(String reason);
+
+    void onEpochExhausted(String reason);
+
+    /**
+     * Called when the proposal of {@code requests} has ended, in log order if it was applied.
+     * {@code result} is null if it failed.
+     */
+    void onBatchFinished(List<WriteRequest> requests, @Nullable ApplyResult result);
+
+    void onValidations(int count);
+
+    /** Returns whether the next batch must wait. Each heartbeat asks again. */
+    boolean isPausingWrites();
+  }
+
+  private final LeaderTerm term;
+  private final EpochRecord record;
+  private final WriteQueue queue;
+  private final Listener listener;
+  private final BatchPacer pacer;
+  private final WriteFence fence;
+  private long lastVersion;
+  private long lastAdvanceMillis;
+  private int batchesInFlight;
+  private boolean advancing;
+  private boolean stopped;
+
+  public WritePipeline(LeaderTerm term, EpochRecord record, WriteQueue queue, Listener listener) {
+    this.term = term;
+    this.record = record;
+    this.queue = queue;
+    this.listener = listener;
+    this.pacer =
+        new BatchPacer(
+            term.getNode().scheduler(),
+            new BatchPacer.Pacing(BUSY_BATCH_MUTATION_COUNT, BUSY_INTERVAL_MILLIS, 0),
+            this::startBatch);
+    this.lastVersion = Versions.getOpenVersion(record.epoch());
+    this.fence = new WriteFence(lastVersion);
+    this.lastAdvanceMillis = term.getMillis() - HEARTBEAT_PERIOD_MILLIS;
+  }
+
+  public void start() {
+    requestBatch();
+    sendHeartbeats();
+  }
+
+  public void stop() {
+    stopped = true;
+  }
+
+  /** Starts a batch soon, if there are queued writes and the pipeline has room. */
+  public void requestBatch() {
+    if (canStartBatch()) {
+      pacer.requestSend(queue.hasFullBatch(), queue.isDeferrable() ? DEFERRED_TICK_MILLIS : 0);
+    }
+  }
+
+  private boolean canStartBatch() {
+    int limit = queue.hasFullBatch() ? MAX_FULL_BATCHES_IN_FLIGHT : MAX_BATCHES_IN_FLIGHT;
+    return !stopped
+        && !advancing
+        && batchesInFlight < limit
+        && !queue.isEmpty()
+        && !listener.isPausingWrites();
+  }
+
+  private void startBatch() {
+    if (!canStartBatch()) {
+      return;
+    }
+    if (Versions.isLastOfEpoch(lastVersion)) {
+      listener.onEpochExhausted("no sequence number is left");
+      return;
+    }
+    List<PendingWrite> writes = queue.takeBatch();
+    List<WriteRequest> requests = writes.stream().map(PendingWrite::request).toList();
+    int[] hashes = BatchHashes.computeHashes(requests);
+    long version = lastVersion + 1;
+    int[] staleIndexes = fence.findStaleMutations(requests, version, term.getMillis());
+    pacer.recordBatch(requests.stream().mapToInt(request -> request.mutations().size()).sum());
+    boolean allowsVersion3 =
+        term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);
+    batchesInFlight++;
+    advanceWitness(
+        version,
+        hashes,
+        () ->
+            proposeBatch(
+                new GroupCommand.Batch(
+                    version,
+                    term.readGroupClock(),
+                    hashes,
+                    requests,
+                    term.getLog().isDiskFull(),
+                    staleIndexes,
+                    term.getWallClock().getMinMillis(),
+                    term.getNode().getReadLimits().batchBytes(),
+                    /* ordersTimes= */ allowsVersion3,
+                    /* deletesWhenFull= */ allowsVersion3),
+                writes),
+        () ->
+            WriteQueue.failWrites(
+                writes, "epoch=" + record.epoch() + " ended before the proposal"));
+  }
+
+  private void sendHeartbeats() {
+    if (stopped) {
+      return;
+    }
+    if (!advancing && term.getMillis() - lastAdvanceMillis >= HEARTBEAT_PERIOD_MILLIS / 2) {
+      advanceWitness(lastVersion, new int[0], () -> {}, () -> {});
+    }
+    term.schedule(HEARTBEAT_PERIOD_MILLIS, this::sendHeartbeats);
+  }
+
+  private void advanceWitness(
+      long version, int[] hashes, Runnable onWitnessed, Runnable onAbandoned) {
+    AdvanceRequest request =
+        new AdvanceRequest(
+            term.getGroupId(), lastVersion, version, hashes, term.getState().version());
+    lastVersion = version;
+    lastAdvanceMillis = term.getMillis();
+    advancing = true;
+    Consumer<String> abandon =
+        reason -> {
+          onAbandoned.run();
+          if (!stopped) {
+            listener.onWitnessFailure(reason);
+          }
+        };
+    Futures.onComplete(
+        term.call(record.witness().node().address(), WitnessRpc.ADVANCE, request),
+        response -> {
+          if (stopped || !response.confirming()) {
+            abandon.accept("the witness gets no confirmations");
+            return;
+          }
+          advancing = false;
+          listener.onValidations(response.validationCount());
+          onWitnessed.run();
+          requestBatch();
+        },
+        failure -> abandon.accept("advance failed: " + failure.getMessage()));
+  }
+
+  private void proposeBatch(GroupCommand.Batch batch, List<PendingWrite> writes) {
+    Futures.onComplete(
+        term.propose(batch),
+        result -> finishBatch(batch, writes, result),
+        failure -> {
+          listener.onBatchFinished(batch.requests(), null);
+          WriteQueue.failWrites(writes, "The proposal failed: " + failure.getMessage());
+          if (!stopped) {
+            listener.onEpochExhausted("a proposal failed: " + failure.getMessage());
+          }
+        });
+  }
+
+  private void finishBatch(
+      GroupCommand.Batch batch, List<PendingWrite> writes, ApplyResult result) {
+    batchesInFlight--;
+    fence.finishBatch(batch.version(), result.writeResults());
+    listener.onBatchFinished(batch.requests(), result);
+    requestBatch();
+    for (int index = 0; index < writes.size(); index++) {
+      writes.get(index).result().complete(result.writeResults().get(index));
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Evaluation of reads on a group's rows. */
+@NullMarked
+package dev.tessera.metadata.state.query;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,249 @@
+package dev.tessera.metadata.state.row;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tessera.disk.KeyValueView;
+import dev.tessera.metadata.state.CallHistory;
+import dev.tessera.metadata.state.FullDiskCallBudget;
+import dev.tessera.metadata.state.GroupStateMachine;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The layout of a group's rows. The first byte of a row key names its table. Objects, versions,
+ * uploads and parts are ordered by position, so that a key range is one row range in each of those
+ * tables.
+ */
+public final class RowKeys {
+  public static final byte[] STATE = {'S'};
+
+  /** Its value is {@link GroupStateMachine#getOutvotedVersion}. */
+  public static final byte[] OUTVOTED_VERSION = {'X'};
+
+  /** The state of the {@link FullDiskCallBudget}. */
+  public static final byte[] CALL_BUDGET = {'L'};
+
+  public static final byte BUCKET_FENCES = 'B';
+  public static final byte CHANGE_LOG = 'C';
+  public static final byte GARBAGE = 'G';
+  public static final byte REQUEST_HISTORY = 'H';
+  public static final byte RETRY_HISTORY = 'I';
+
+  /** The {@link CallHistory}, whose row keys have the layout of {@link #VERSIONS}. */
+  public static final byte CALLS = 'K';
+
+  /** Current objects. */
+  private static final byte OBJECTS = 'O';
+
+  private static final byte PARTS = 'P';
+  private static final byte UPLOADS = 'U';
+
+  /**
+   * For each key: its latest version if that is a delete marker, its noncurrent versions from the
+   * newest, and the sequence of its noncurrent null version.
+   */
+  private static final byte VERSIONS = 'V';
+
+  private static final long MARKER_SUFFIX = 0;
+  private static final long NULL_VERSION_SUFFIX = -1;
+
+  private RowKeys() {}
+
+  /** The row keys from {@code start}, inclusive, to {@code end}, exclusive. */
+  public record RowRange(byte[] start, byte[] end) {
+    public KeyValueView.Cursor openCursor(KeyValueView view) {
+      return view.openCursor(start, end);
+    }
+
+    /** Returns the part of this range after {@code row}, or all of it if that is null. */
+    public RowRange startAfter(byte @Nullable [] row) {
+      return row == null || Arrays.compareUnsigned(row, start) < 0
+          ? this
+          : new RowRange(Arrays.copyOf(row, row.length + 1), end);
+    }
+
+    public boolean contains(byte[] row) {
+      return Arrays.compareUnsigned(start, row) <= 0 && Arrays.compareUnsigned(row, end) < 0;
+    }
+
+    public void forEachRow(KeyValueView view, BiConsumer<byte[], byte[]> action) {
+      try (KeyValueView.Cursor cursor = openCursor(view)) {
+        for (; cursor.isValid(); cursor.next()) {
+          action.accept(cursor.getKey(), cursor.getValue());
+        }
+      }
+    }
+
+    public boolean hasRows(KeyValueView view) {
+      try (KeyValueView.Cursor cursor = openCursor(view)) {
+        return cursor.isValid();
+      }
+    }
+  }
+
+  public static byte[] getNumberedRow(byte table, long number) {
+    return ByteBuffer.allocate(1 + Long.BYTES).put(table).putLong(number).array();
+  }
+
+  public static RowRange getNumberedRows(byte table, long start, long end) {
+    return new RowRange(getNumberedRow(table, start), getNumberedRow(table, end));
+  }
+
+  public static byte[] getObjectRow(ObjectKey key) {
+    byte[] row = new byte[1 + key.bytes().length];
+    row[0] = OBJECTS;
+    System.arraycopy(key.bytes(), 0, row, 1, key.bytes().length);
+    return row;
+  }
+
+  public static boolean isObjectRow(byte[] row) {
+    return row[0] == OBJECTS;
+  }
+
+  public static ObjectKey getObjectKey(byte[] objectRow) {
+    return new ObjectKey(Arrays.copyOfRange(objectRow, 1, objectRow.length));
+  }
+
+  public static RowRange getObjectRows(KeyRange range) {
+    return new RowRange(getObjectRow(range.start()), getObjectRow(range.end()));
+  }
+
+  public static RowRange getVersionRows(KeyRange range) {
+    return getEscapedRows(VERSIONS, range);
+  }
+
+  public static RowRange getCallRows(KeyRange range) {
+    return getEscapedRows(CALLS, range);
+  }
+
+  public static byte[] getCallRow(ObjectKey key, long callHash) {
+    byte[] row = encodeVersion(key, callHash);
+    row[0] = CALLS;
+    return row;
+  }
+
+  public static byte[] getMarkerRow(ObjectKey key) {
+    return encodeVersion(key, MARKER_SUFFIX);
+  }
+
+  public static byte[] getNoncurrentRow(ObjectKey key, long sequence) {
+    return encodeVersion(key, Long.MAX_VALUE - sequence);
+  }
+
+  static byte[] getNullVersionRow(ObjectKey key) {
+    return encodeVersion(key, NULL_VERSION_SUFFIX);
+  }
+
+  static boolean isNullVersionRow(byte[] versionRow) {
+    return ByteBuffer.wrap(versionRow).getLong(versionRow.length - Long.BYTES)
+        == NULL_VERSION_SUFFIX;
+  }
+
+  public static ObjectKey getVersionKey(byte[] versionRow) {
+    int end = versionRow.length - Long.BYTES - 2;
+    ByteBuffer key = ByteBuffer.allocate(end);
+    for (int index = 1; index < end; index += versionRow[index] == 0 ? 2 : 1) {
+      key.put(versionRow[index]);
+    }
+    return new ObjectKey(Arrays.copyOf(key.array(), key.position()));
+  }
+
+  public static RowRange getUploadRows(KeyRange range) {
+    return getEscapedRows(UPLOADS, range);
+  }
+
+  public static RowRange getPartRows(KeyRange range) {
+    return getEscapedRows(PARTS, range);
+  }
+
+  public static RowRange getPartRows(ObjectKey key, String uploadId) {
+    return new RowRange(getPartRow(key, uploadId, 0), getPartRow(key, uploadId, Integer.MAX_VALUE));
+  }
+
+  /** Returns the part rows of the upload in {@code uploadRow}. */
+  public static RowRange getPartRows(byte[] uploadRow) {
+    ByteBuffer row = ByteBuffer.allocate(uploadRow.length + Integer.BYTES).put(uploadRow);
+    byte[] start = row.put(0, PARTS).array().clone();
+    return new RowRange(start, row.putInt(Integer.MAX_VALUE).array());
+  }
+
+  /** Returns the upload row of an upload row or part row. */
+  public static byte[] getUploadRow(byte[] row) {
+    byte[] uploadRow = Arrays.copyOf(row, row.length - (row[0] == PARTS ? Integer.BYTES : 0));
+    uploadRow[0] = UPLOADS;
+    return uploadRow;
+  }
+
+  /** Returns the fence rows of every bucket that has a position in {@code range}. */
+  public static RowRange getBucketFenceRows(KeyRange range) {
+    byte[] last = getBucketFenceBound(range.end());
+    return new RowRange(getBucketFenceBound(range.start()), Arrays.copyOf(last, last.length + 1));
+  }
+
+  public static byte[] getUploadRow(ObjectKey key, String uploadId) {
+    return encodeUpload(UPLOADS, key, uploadId).toByteArray();
+  }
+
+  public static byte[] getPartRow(ObjectKey key, String uploadId, int partNumber) {
+    ByteArrayOutputStream row = encodeUpload(PARTS, key, uploadId);
+    row.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(partNumber).array());
+    return row.toByteArray();
+  }
+
+  public static ObjectKey getPartKey(byte[] partRow) {
+    ByteArrayOutputStream key = new ByteArrayOutputStream(partRow.length);
+    for (int index = 1;
+        partRow[index] != 0 || partRow[index + 1] != 0;
+        index += partRow[index] == 0 ? 2 : 1) {
+      key.write(partRow[index]);
+    }
+    return new ObjectKey(key.toByteArray());
+  }
+
+  private static byte[] getBucketFenceBound(ObjectKey position) {
+    byte[] bucketId = Arrays.copyOf(position.bytes(), ObjectKey.BUCKET_ID_LENGTH);
+    return getNumberedRow(BUCKET_FENCES, ByteBuffer.wrap(bucketId).getLong());
+  }
+
+  private static RowRange getEscapedRows(byte table, KeyRange range) {
+    return new RowRange(
+        encodeKey(table, range.start().bytes()).toByteArray(),
+        encodeKey(table, range.end().bytes()).toByteArray());
+  }
+
+  private static byte[] encodeVersion(ObjectKey key, long suffix) {
+    ByteArrayOutputStream row = encodeKey(VERSIONS, key.bytes());
+    row.writeBytes(ByteBuffer.allocate(Long.BYTES).putLong(suffix).array());
+    return row.toByteArray();
+  }
+
+  private static ByteArrayOutputStream encodeUpload(byte table, ObjectKey key, String uploadId) {
+    ByteArrayOutputStream row = encodeKey(table, key.bytes());
+    writeTerminated(uploadId.getBytes(UTF_8), row);
+    return row;
+  }
+
+  private static ByteArrayOutputStream encodeKey(byte table, byte[] key) {
+    ByteArrayOutputStream row = new ByteArrayOutputStream(key.length + 64);
+    row.write(table);
+    writeTerminated(key, row);
+    return row;
+  }
+
+  /** Writes zero as (0, 255) and ends with (0, 0), which keeps the order whatever follows. */
+  private static void writeTerminated(byte[] bytes, ByteArrayOutputStream output) {
+    for (byte value : bytes) {
+      output.write(value);
+      if (value == 0) {
+        output.write(0xff);
+      }
+    }
+    output.write(0);
+    output.write(0);
+  }
+}
