@@ -10,8 +10,11 @@ public record WireVersions(int min, int max) {
   /** The version whose additions docs/formats.md lists. */
   public static final int VERSION_3 = 3;
 
+  /** The version of 0.3.0, whose additions docs/formats.md lists. */
+  public static final int VERSION_4 = 4;
+
   /** The versions that this release reads and writes. */
-  public static final WireVersions SUPPORTED = new WireVersions(2, 3);
+  public static final WireVersions SUPPORTED = new WireVersions(2, 4);
 
   public boolean contains(int version) {
     return min <= version && version <= max;
