@@ -41,7 +41,7 @@ final class MutatedBuild extends ClassLoader {
   private final Path outputDirectory;
 
   /** Patches and compiles the sources. It fails if a patch no longer matches. */
-  MutatedBuild(Path outputDirectory) throws IOException {
+  MutatedBuild(List<Rule> rules, Path outputDirectory) throws IOException {
     super(MutatedBuild.class.getClassLoader());
     this.outputDirectory = outputDirectory;
     List<String> arguments =
@@ -53,12 +53,12 @@ final class MutatedBuild extends ClassLoader {
                 "-cp",
                 System.getProperty("java.class.path")));
     for (String className :
-        Stream.of(Rule.values())
+        rules.stream()
             .flatMap(rule -> rule.getPatches().stream())
-            .map(Rule.Patch::className)
+            .map(Patch::className)
             .distinct()
             .toList()) {
-      String source = patchSource(className, Files.readString(findSource(className)));
+      String source = patchSource(rules, className, Files.readString(findSource(className)));
       arguments.add(
           Files.writeString(outputDirectory.resolve(className + ".java"), source).toString());
     }
@@ -77,7 +77,8 @@ final class MutatedBuild extends ClassLoader {
       Method method =
           loadClass(Simulation.class.getName())
               .getMethod("findViolation", long.class, String.class);
-      return ScopedValue.where(RemovedRules.CURRENT, removedRules)
+      return ScopedValue.where(
+              RemovedRules.CURRENT_NAMES, removedRules.stream().map(Rule::name).toList())
           .call(() -> (String) method.invoke(null, seed, scenario.name()));
     } catch (ReflectiveOperationException exception) {
       throw new LinkageError(
@@ -120,12 +121,12 @@ final class MutatedBuild extends ClassLoader {
         }
       }
     }
-    throw new IllegalStateException("No source has className=" + className + "; update Rule.java");
+    throw new IllegalStateException("No source has className=" + className + "; update its rules");
   }
 
-  private static String patchSource(String className, String source) {
+  private static String patchSource(List<Rule> rules, String className, String source) {
     List<Edit> edits = new ArrayList<>();
-    for (Rule rule : Rule.values()) {
+    for (Rule rule : rules) {
       rule.getPatches().stream()
           .filter(patch -> patch.className().equals(className))
           .forEach(patch -> edits.add(locatePatch(rule, patch, source)));
@@ -143,7 +144,7 @@ final class MutatedBuild extends ClassLoader {
     return patched.append(source, position, source.length()).toString();
   }
 
-  private static Edit locatePatch(Rule rule, Rule.Patch patch, String source) {
+  private static Edit locatePatch(Rule rule, Patch patch, String source) {
     String pattern =
         patch
             .original()
@@ -154,7 +155,7 @@ final class MutatedBuild extends ClassLoader {
     List<MatchResult> matches = Pattern.compile(pattern).matcher(source).results().toList();
     if (matches.size() != 1) {
       throw new IllegalStateException(
-          "rule=%s has matchCount=%d, expected 1, for %s; update Rule.java"
+          "rule=%s has matchCount=%d, expected 1, for %s; update the rule"
               .formatted(rule, matches.size(), patch));
     }
     MatchResult match = matches.getFirst();

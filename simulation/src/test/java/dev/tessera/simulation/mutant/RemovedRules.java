@@ -4,11 +4,11 @@ import java.util.List;
 
 /** The rules that the current thread's run omits. Only patched copies of production classes ask. */
 public final class RemovedRules {
-  static final ScopedValue<List<Rule>> CURRENT = ScopedValue.newInstance();
+  static final ScopedValue<List<String>> CURRENT_NAMES = ScopedValue.newInstance();
 
   private RemovedRules() {}
 
   public static boolean contains(String ruleName) {
-    return CURRENT.get().contains(Rule.valueOf(ruleName));
+    return CURRENT_NAMES.get().contains(ruleName);
   }
 }

@@ -1,0 +1,42 @@
+package dev.tessera.simulation.mutant;
+
+import static dev.tessera.simulation.Invariant.CORRECT_RESULT;
+import static dev.tessera.simulation.Invariant.LIVENESS;
+import static dev.tessera.simulation.Invariant.REFERENCED_BLOB_RETAINED;
+import static dev.tessera.simulation.Scenario.MOVES;
+import static dev.tessera.simulation.mutant.Patch.replaceValue;
+import static dev.tessera.simulation.mutant.Patch.skipStatement;
+
+import java.util.List;
+
+/** The rules of the references to blobs, and their deletion. */
+enum BlobRule implements Rule {
+  COMPLETION_CHECKS_PART_BLOBS(
+      replaceValue(
+          "BatchTransaction", "!usedBlobs.equals(mutation.object().content().blobs())", "false")),
+  COMPLETION_KEEPS_USED_PARTS(
+      replaceValue("BatchTransaction", "!usedNumbers.contains(part.number())", "true")),
+  REPLACED_BLOBS_QUEUED(
+      skipStatement("BatchTransaction", "garbage.addAll(previous.content().blobs());"));
+
+  static final Area AREA =
+      new Area(
+          List.of(values()),
+          List.of(
+              new Mutant(COMPLETION_CHECKS_PART_BLOBS, MOVES, CORRECT_RESULT),
+              new Mutant(COMPLETION_KEEPS_USED_PARTS, MOVES, REFERENCED_BLOB_RETAINED),
+              new Mutant(REPLACED_BLOBS_QUEUED, MOVES, LIVENESS)),
+          List.of());
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+  private final List<Patch> patches;
+
+  BlobRule(Patch... patches) {
+    this.patches = List.of(patches);
+  }
+
+  @Override
+  public List<Patch> getPatches() {
+    return patches;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.tessera.simulation.mutant;
+
+import static dev.tessera.simulation.Invariant.ACCURATE_AUDIT;
+import static dev.tessera.simulation.Invariant.BUCKET_STATE;
+import static dev.tessera.simulation.Invariant.LIVENESS;
+import static dev.tessera.simulation.Invariant.P2_FRESHNESS;
+import static dev.tessera.simulation.Invariant.P3_MONOTONIC_READS;
+import static dev.tessera.simulation.Invariant.WELL_FORMED_PAGE;
+import static dev.tessera.simulation.Scenario.BUCKET_DELETION;
+import static dev.tessera.simulation.Scenario.CORRUPT_WITNESS;
+import static dev.tessera.simulation.Scenario.EPOCH_CHANGES;
+import static dev.tessera.simulation.Scenario.EXCESSIVE_MARKERS;
+import static dev.tessera.simulation.Scenario.LAGGING_REPLICAS;
+import static dev.tessera.simulation.Scenario.LOST_CORRUPT_WITNESS;
+import static dev.tessera.simulation.Scenario.MOVES;
+import static dev.tessera.simulation.Scenario.WITNESS_FAILOVER;
+import static dev.tessera.simulation.mutant.Patch.replaceValue;
+import static dev.tessera.simulation.mutant.Patch.skipStatement;
+
+import java.util.List;
+
+/** The rules of a gateway's validated reads, hedges and audits. */
+enum ReadRule implements Rule {
+  GATEWAY_CHECKS_REFILL_VERSION(
+      new Patch(
+          "ValidatedReads", "refilled.asOf() >= Math.max(minVersion, floor)", "($OFF || $0)")),
+  FOLLOWER_ENTRY_CONFIRMED(
+      replaceValue(
+          "ValidatedReads", "Math.min(marker, refilled.asOf()) <= appliedVersion", "true")),
+  ONLY_LEADER_SKIPS_MARKER(
+      replaceValue("MetadataService", "replica.leadsEpoch(request.epoch())", "true")),
+  HEDGE_AWAITS_READ_INDEX(
+      replaceValue(
+          "MetadataService", "replica.awaitReadIndex()", "completedFuture(Empty.INSTANCE)")),
+  HEDGE_ONLY_AT_EPOCH_LEADER(
+      replaceValue("MetadataService", "!replica.leadsTermOf(record)", "false")),
+  HEDGE_SENT_TO_LEADER(
+      replaceValue(
+          "ReadIndexHedges", "record.leader()", "record.getReplicasLeaderFirst().getLast()")),
+  GATEWAY_CONFIRMS_EPOCH(
+      replaceValue(
+          "EpochChannel",
+          "response.results().getFirst() != MetadataRpc.EpochStatus.OPEN",
+          "false")),
+  GATEWAY_CONFIRMATION_MAJORITY(
+      replaceValue("EpochChannel", "record.getMajority()", "1"),
+      replaceValue(
+          "EpochChannel",
+          "replicas.stream().noneMatch(calls.getValidationPolicy()::isSuspected)",
+          "true")),
+  ARRIVAL_VERSION(replaceValue("ValidatedReads", "Math.max(marker, arrivalVersion)", "marker")),
+  CACHE_ENTRY_NAMES_GROUP(
+      replaceValue("MetadataCache", "value.getInt(GROUP_ID_OFFSET) != groupId", "false")),
+  PARTIAL_RESPONSE_IS_CONTINUED(skipStatement("QueryBatch", "unservedReaders.addAll(readers);")),
+  EMPTY_LISTING_VALIDATED(
+      replaceValue(
+          "Listings",
+          "reads.readQuery(new Query.GetObject(prefix), Requester.ALWAYS_WAITING)",
+          "CompletableFuture.<QueryResult>completedFuture(null)")),
+  LISTING_SKIPS_EMITTED_PREFIX(
+      replaceValue("Listings", "new KeyRange(afterEntries, ObjectKey.MAX)", "KeyRange.ALL")),
+  MARKER_COMPARED_WITH_STORAGE_VERSION(
+      replaceValue("MetadataCache", "value.getLong(AS_OF_OFFSET)", "renewedVersion")),
+  AUDIT_REPORTS_MISMATCH(replaceValue("CacheAudit", "marker <= cachedAsOf", "false")),
+  EXCESSIVE_MARKER_REPORTED(
+      replaceValue(
+          "ValidatedReads",
+          "Math.max(marker, response.floor()) > response.highWatermark()",
+          "false")),
+  CORRUPTION_INVALIDATES_CACHES(
+      replaceValue("StateTransition", "new OwnedRange(owned.range(), version)", "owned"));
+
+  static final Area AREA =
+      new Area(
+          List.of(values()),
+          List.of(
+              new Mutant(GATEWAY_CHECKS_REFILL_VERSION, LAGGING_REPLICAS, P2_FRESHNESS),
+              new Mutant(FOLLOWER_ENTRY_CONFIRMED, LAGGING_REPLICAS, P3_MONOTONIC_READS),
+              new Mutant(ONLY_LEADER_SKIPS_MARKER, LAGGING_REPLICAS, P2_FRESHNESS),
+              new Mutant(HEDGE_AWAITS_READ_INDEX, EPOCH_CHANGES, P2_FRESHNESS),
+              new Mutant(
+                  List.of(HEDGE_ONLY_AT_EPOCH_LEADER, HEDGE_SENT_TO_LEADER),
+                  LAGGING_REPLICAS,
+                  P3_MONOTONIC_READS),
+              new Mutant(GATEWAY_CONFIRMS_EPOCH, EPOCH_CHANGES, P2_FRESHNESS),
+              new Mutant(GATEWAY_CONFIRMATION_MAJORITY, EPOCH_CHANGES, P2_FRESHNESS),
+              new Mutant(ARRIVAL_VERSION, MOVES, P2_FRESHNESS),
+              new Mutant(CACHE_ENTRY_NAMES_GROUP, MOVES, P2_FRESHNESS),
+              new Mutant(PARTIAL_RESPONSE_IS_CONTINUED, WITNESS_FAILOVER, LIVENESS),
+              new Mutant(EMPTY_LISTING_VALIDATED, BUCKET_DELETION, BUCKET_STATE),
+              new Mutant(LISTING_SKIPS_EMITTED_PREFIX, MOVES, WELL_FORMED_PAGE),
+              new Mutant(AUDIT_REPORTS_MISMATCH, CORRUPT_WITNESS, ACCURATE_AUDIT),
+              new Mutant(MARKER_COMPARED_WITH_STORAGE_VERSION, LOST_CORRUPT_WITNESS, P2_FRESHNESS),
+              new Mutant(EXCESSIVE_MARKER_REPORTED, EXCESSIVE_MARKERS, ACCURATE_AUDIT),
+              new Mutant(
+                  List.of(CORRUPTION_INVALIDATES_CACHES, MARKER_COMPARED_WITH_STORAGE_VERSION),
+                  CORRUPT_WITNESS,
+                  P2_FRESHNESS)),
+          List.of(
+              new RedundantRule(
+                  CORRUPTION_INVALIDATES_CACHES,
+                  CORRUPT_WITNESS,
+                  "the next table has every lost write, because no run fills the change log"),
+              new RedundantRule(
+                  MARKER_COMPARED_WITH_STORAGE_VERSION,
+                  CORRUPT_WITNESS,
+                  "the audit's report invalidates every entry of the group"),
+              new RedundantRule(
+                  HEDGE_SENT_TO_LEADER, LAGGING_REPLICAS, "any other replica rejects the hedge")));
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+  private final List<Patch> patches;
+
+  ReadRule(Patch... patches) {
+    this.patches = List.of(patches);
+  }
+
+  @Override
+  public List<Patch> getPatches() {
+    return patches;
+  }
+}
