@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -709,6 +710,27 @@ class LostResponseTest extends GatewayFixture {
       assertThat(connection.send(request.substring(bodyIndex)).receive().getOutcome())
           .isEqualTo("200");
     }
+  }
+
+  @Test
+  void appliesAnUnnumberedBatchThatIsRetriedAfterItsConnectionClosed() throws IOException {
+    put("key", "content");
+    String[] headers = {"amz-sdk-invocation-id", CALL_UUID, "User-Agent", "aws-sdk-java/1.11.1034"};
+    String request = sign("POST", "/photos?delete", createBatch(""), headers);
+    metadata.writeDeadlines.clear();
+    // The gateway finds the request and the end of its connection together.
+    CompletableFuture<Boolean> closed = new CompletableFuture<>();
+    loops.forEach(loop -> loop.execute(closed::join));
+    try (RawConnection connection = new RawConnection(address)) {
+      connection.send(request);
+    } finally {
+      closed.complete(true);
+    }
+    await().until(() -> !metadata.writeDeadlines.isEmpty());
+    await().pollDelay(Duration.ofMillis(300)).until(() -> metadata.objects.size() == 1);
+
+    assertThat(getOutcome(request)).isEqualTo("200");
+    assertThat(metadata.objects).isEmpty();
   }
 
   @Test

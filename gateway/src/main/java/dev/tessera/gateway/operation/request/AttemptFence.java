@@ -308,7 +308,10 @@ public record AttemptFence(
 
   /** Aborts the repetitions of a DeleteObjects attempt whose response lists errors. */
   public CompletableFuture<?> recordBatchErrors(Request request) {
-    return buckets.mayBeRepeated(request) ? writeRecord(request, "", true) : completedFuture(true);
+    // A record would abort the repetition that follows a closed connection.
+    return buckets.mayBeRepeated(request) && request.isWaiting()
+        ? writeRecord(request, "", true)
+        : completedFuture(true);
   }
 
   /** Returns whether {@code status} is a failed condition, which its group has recorded. */

@@ -2,7 +2,6 @@ package dev.tessera.gateway.operation.request;
 
 import static dev.tessera.s3.SdkHeaders.findInvocationId;
 import static dev.tessera.s3.SdkHeaders.parseAttemptNumber;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.protocol.metadata.Mutation;
@@ -13,8 +12,6 @@ import dev.tessera.rpc.WireVersions;
 import dev.tessera.s3.Operation;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
-import java.nio.ByteBuffer;
-import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -82,19 +79,12 @@ public final class Invocations {
     long callHash = computeCallHash(request);
     // Before wire version 3, the hashes must equal those of the previous release's gateways.
     if (hasCallRows && !qualifier.isEmpty()) {
-      callHash ^= computeHash(qualifier.getBytes(UTF_8));
+      callHash ^= new InvocationHashes().hashLines(qualifier);
     }
-    byte[] change = (mutation.getClass().getSimpleName() + "\n" + content + "\n").getBytes(UTF_8);
-    byte[] key = mutation.key().getName();
     boolean hasUniqueId = hasUniqueId(headers, metadata);
     Invocation.Kind kind = hasCallRows ? selectKind(request) : null;
     return new Invocation(
-        computeHash(
-            ByteBuffer.allocate(Long.BYTES + change.length + key.length)
-                .putLong(callHash)
-                .put(change)
-                .put(key)
-                .array()),
+        new InvocationHashes().hashMutation(callHash, mutation, content),
         hasUniqueId ? 0 : parseAttemptNumber(headers),
         callHash,
         kind,
@@ -118,15 +108,13 @@ public final class Invocations {
 
   /** {@code request} has an invocation ID. */
   static long computeCallHash(Request request) {
-    return computeHash(
-        String.join(
-                "\n",
-                request.getAccessKey().id(),
-                findInvocationId(request.head.headers()),
-                request.exchange.getRequest().method().name(),
-                request.head.bucket(),
-                request.exchange.getRequest().uri())
-            .getBytes(UTF_8));
+    return new InvocationHashes()
+        .hashLines(
+            request.getAccessKey().id(),
+            String.valueOf(findInvocationId(request.head.headers())),
+            request.exchange.getRequest().method().name(),
+            request.head.bucket(),
+            request.exchange.getRequest().uri());
   }
 
   /**
@@ -138,7 +126,7 @@ public final class Invocations {
     return authorization != null
             && metadata.allowsWireVersion(WireVersions.VERSION_3)
             && parseAttemptNumber(headers) > 0
-        ? computeHash(authorization.getBytes(UTF_8))
+        ? new InvocationHashes().hashLines(authorization)
         : 0;
   }
 
@@ -202,10 +190,5 @@ public final class Invocations {
             || request.operation == Operation.UPLOAD_PART_COPY
         ? Invocation.Kind.COPY
         : Invocation.Kind.WRITE;
-  }
-
-  private static long computeHash(byte[] bytes) {
-    UUID digest = UUID.nameUUIDFromBytes(bytes);
-    return digest.getMostSignificantBits() ^ digest.getLeastSignificantBits();
   }
 }
