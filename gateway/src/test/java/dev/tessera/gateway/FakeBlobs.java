@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.gateway.blob.BlobClient;
 import dev.tessera.gateway.blob.BlobMissingException;
+import dev.tessera.gateway.blob.BlobReadListener;
+import dev.tessera.gateway.blob.BlobWriteListener;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.rpc.Futures;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -39,6 +42,18 @@ final class FakeBlobs {
 
   BlobClient createClient(EventLoop loop) {
     return new BlobClient() {
+      @Override
+      public void startWrite(ByteBuf data, BlobWriteListener listener) {
+        Futures.forwardOutcome(
+            writeBlob(data), listener::onBlobWritten, listener::onBlobWriteFailed);
+      }
+
+      @Override
+      public void startRead(BlobRef blob, int offset, int length, BlobReadListener listener) {
+        Futures.forwardOutcome(
+            readBlob(blob, offset, length), listener::onBlobRead, listener::onBlobReadFailed);
+      }
+
       @Override
       public CompletableFuture<BlobRef> writeBlob(ByteBuf data) {
         assertThat(loop.inEventLoop()).isTrue();

@@ -8,7 +8,9 @@ import dev.tessera.gateway.admission.WritePermit;
 import dev.tessera.gateway.metadata.BucketClosedException;
 import dev.tessera.gateway.metadata.ClientConnection;
 import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.gateway.metadata.ReadListener;
 import dev.tessera.gateway.metadata.Requester;
+import dev.tessera.gateway.metadata.WriteListener;
 import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.gateway.metadata.directory.DateLimits;
 import dev.tessera.gateway.metadata.directory.WriteDeadline;
@@ -35,6 +37,7 @@ import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.protocol.object.LostDates;
 import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.WireVersions;
@@ -148,6 +151,18 @@ final class FakeMetadata {
 
   MetadataClient createClient(EventLoop loop) {
     return new MetadataClient() {
+      @Override
+      public void startRead(Query query, ReadListener listener) {
+        Futures.forwardOutcome(
+            readQuery(query, listener), listener::onReadCompleted, listener::onReadFailed);
+      }
+
+      @Override
+      public void startWrite(Mutation mutation, WriteSource source, WriteListener listener) {
+        Futures.forwardOutcome(
+            writeMutation(mutation, source), listener::onWriteCompleted, listener::onWriteFailed);
+      }
+
       @Override
       public CompletableFuture<QueryResult> readQuery(Query query, Requester requester) {
         return call(

@@ -48,6 +48,19 @@ public final class Futures {
         failure -> executor.execute(() -> onFailure.accept(failure)));
   }
 
+  /** Like {@link #onComplete}, for a listener whose failures are unchecked exceptions. */
+  public static <T> void forwardOutcome(
+      CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
+    onComplete(
+        future,
+        onSuccess,
+        failure ->
+            onFailure.accept(
+                failure instanceof RuntimeException unchecked
+                    ? unchecked
+                    : new CompletionException(failure)));
+  }
+
   /** Starts {@code operation} on {@code executor}, and returns its outcome. */
   public static <T> CompletableFuture<T> composeAsync(
       Supplier<CompletableFuture<T>> operation, Executor executor) {

@@ -25,6 +25,11 @@ public interface Scheduler extends Executor {
   /** Runs {@code task} on this scheduler after {@code delayMillis}. Callable from any thread. */
   Timer schedule(long delayMillis, Runnable task);
 
+  /** Like {@link #schedule}. A scheduler with a coarser clock rounds the delay up. */
+  default Timer scheduleNanos(long delayNanos, Runnable task) {
+    return schedule(Math.ceilDiv(delayNanos, 1_000_000), task);
+  }
+
   /**
    * Runs {@code task} at the next multiple of {@code tickMillis}, with the other tasks of that
    * time.

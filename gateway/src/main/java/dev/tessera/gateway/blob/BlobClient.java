@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Access to blobs from one event loop. Futures complete on that loop. They fail with {@link
+ * Access to blobs from one event loop. Futures complete on that loop. A listener gets exactly one
+ * call on it, possibly before its {@code start} method returns. Calls fail with {@link
  * BlobMissingException}, {@link StorageFullException} or {@link RpcException}.
  */
 public interface BlobClient {
@@ -14,10 +15,50 @@ public interface BlobClient {
    * Stores 1 to {@link BlobRef#MAX_LENGTH} bytes durably on a volume's replicas. Releases {@code
    * data}.
    */
-  CompletableFuture<BlobRef> writeBlob(ByteBuf data);
+  void startWrite(ByteBuf data, BlobWriteListener listener);
 
-  /** Reads verified bytes of a blob, from the cache if possible. The caller releases the buffer. */
-  CompletableFuture<ByteBuf> readBlob(BlobRef blob, int offset, int length);
+  /** Like {@link #startWrite}. */
+  default CompletableFuture<BlobRef> writeBlob(ByteBuf data) {
+    CompletableFuture<BlobRef> result = new CompletableFuture<>();
+    startWrite(
+        data,
+        new BlobWriteListener() {
+          @Override
+          public void onBlobWritten(BlobRef blob) {
+            result.complete(blob);
+          }
+
+          @Override
+          public void onBlobWriteFailed(RuntimeException failure) {
+            result.completeExceptionally(failure);
+          }
+        });
+    return result;
+  }
+
+  /** Reads verified bytes of a blob, from the cache if possible. */
+  void startRead(BlobRef blob, int offset, int length, BlobReadListener listener);
+
+  /** Like {@link #startRead}. The caller releases the buffer. */
+  default CompletableFuture<ByteBuf> readBlob(BlobRef blob, int offset, int length) {
+    CompletableFuture<ByteBuf> result = new CompletableFuture<>();
+    startRead(
+        blob,
+        offset,
+        length,
+        new BlobReadListener() {
+          @Override
+          public void onBlobRead(ByteBuf data) {
+            result.complete(data);
+          }
+
+          @Override
+          public void onBlobReadFailed(RuntimeException failure) {
+            result.completeExceptionally(failure);
+          }
+        });
+    return result;
+  }
 
   /**
    * Keeps {@code blobs} readable, even if their object is deleted, until the returned action runs.

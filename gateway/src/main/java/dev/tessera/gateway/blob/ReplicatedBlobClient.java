@@ -73,6 +73,17 @@ public final class ReplicatedBlobClient implements BlobClient {
   }
 
   @Override
+  public void startWrite(ByteBuf data, BlobWriteListener listener) {
+    Futures.forwardOutcome(writeBlob(data), listener::onBlobWritten, listener::onBlobWriteFailed);
+  }
+
+  @Override
+  public void startRead(BlobRef blob, int offset, int length, BlobReadListener listener) {
+    Futures.forwardOutcome(
+        readBlob(blob, offset, length), listener::onBlobRead, listener::onBlobReadFailed);
+  }
+
+  @Override
   public CompletableFuture<BlobRef> writeBlob(ByteBuf data) {
     int length = data.readableBytes();
     if (length == 0 || length > BlobRef.MAX_LENGTH) {

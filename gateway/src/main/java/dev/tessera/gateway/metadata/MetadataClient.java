@@ -23,7 +23,8 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
- * Linearizable access to object metadata from one event loop. Futures complete on that loop. Calls
+ * Linearizable access to object metadata from one event loop. Futures complete on that loop. A
+ * listener gets exactly one call on it, possibly before its {@code start} method returns. Calls
  * wait through a failover. They fail with {@link BucketClosedException}, {@link
  * ReadAbandonedException}, or with {@link RpcException}: {@code OVERLOADED} if load is shed,
  * otherwise {@code UNAVAILABLE}, after which a write may or may not have taken effect.
@@ -35,7 +36,14 @@ public interface MetadataClient {
   }
 
   /** Serves {@code query} for the part of its range that the owner of its first position holds. */
-  CompletableFuture<QueryResult> readQuery(Query query, Requester requester);
+  void startRead(Query query, ReadListener listener);
+
+  /** Like {@link #startRead}. */
+  default CompletableFuture<QueryResult> readQuery(Query query, Requester requester) {
+    FutureListener.ForRead listener = new FutureListener.ForRead(requester);
+    startRead(query, listener);
+    return listener.future;
+  }
 
   /**
    * Lists up to {@code maxEntries} (at least 1) objects and common prefixes.
@@ -43,9 +51,21 @@ public interface MetadataClient {
    * @param start the first position to consider; one before {@code prefix} starts at {@code prefix}
    * @param delimiter UTF-8 bytes, or empty for none
    */
+  default void startListing(
+      ObjectKey prefix,
+      ObjectKey start,
+      byte[] delimiter,
+      int maxEntries,
+      ListingListener listener) {
+    new ObjectListingRead(this, prefix, start, delimiter, maxEntries, listener).start();
+  }
+
+  /** Like {@link #startListing}. */
   default CompletableFuture<ObjectPage> listObjects(
       ObjectKey prefix, ObjectKey start, byte[] delimiter, int maxEntries, Requester requester) {
-    return new Listings(this).listObjects(prefix, start, delimiter, maxEntries, requester);
+    FutureListener.ForListing listener = new FutureListener.ForListing(requester);
+    startListing(prefix, start, delimiter, maxEntries, listener);
+    return listener.future;
   }
 
   /** Returns an upload, with all of its parts if {@code includeParts}. */
@@ -106,7 +126,14 @@ public interface MetadataClient {
    * disconnected. The status is never {@code WRONG_RANGE}, {@code STALE_STAMP}, {@code BATCH_FULL}
    * or {@code BUCKET_CLOSED}.
    */
-  CompletableFuture<MutationResult> writeMutation(Mutation mutation, WriteSource source);
+  void startWrite(Mutation mutation, WriteSource source, WriteListener listener);
+
+  /** Like {@link #startWrite}. */
+  default CompletableFuture<MutationResult> writeMutation(Mutation mutation, WriteSource source) {
+    FutureListener.ForWrite listener = new FutureListener.ForWrite();
+    startWrite(mutation, source, listener);
+    return listener.future;
+  }
 
   /**
    * Writes one mutation to each owned part of {@code range}, in order, until one is not {@code OK}.

@@ -5,7 +5,7 @@ public interface Requester {
   /** For a request that does not depend on a client connection. */
   Requester ALWAYS_WAITING = () -> true;
 
-  /** Returns false once the result is no longer needed. Called on the request's event loop. */
+  /** Returns false once the result is no longer needed. Callable from any thread. */
   boolean isWaiting();
 
   /** Returns the heap of the earlier results that the requester holds while it waits. */

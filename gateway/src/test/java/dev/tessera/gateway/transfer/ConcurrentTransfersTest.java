@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessera.gateway.blob.BlobClient;
+import dev.tessera.gateway.blob.BlobReadListener;
+import dev.tessera.gateway.blob.BlobWriteListener;
 import dev.tessera.gateway.transfer.ContentWriter.Limits;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.object.Content;
@@ -335,6 +337,17 @@ class ConcurrentTransfersTest {
       idleAtMillis =
           Math.max(idleAtMillis, (double) nowMillis) + (double) byteCount / bytesPerMilli;
       return (long) idleAtMillis - nowMillis;
+    }
+
+    @Override
+    public void startWrite(ByteBuf data, BlobWriteListener listener) {
+      Futures.forwardOutcome(writeBlob(data), listener::onBlobWritten, listener::onBlobWriteFailed);
+    }
+
+    @Override
+    public void startRead(BlobRef blob, int offset, int length, BlobReadListener listener) {
+      Futures.forwardOutcome(
+          readBlob(blob, offset, length), listener::onBlobRead, listener::onBlobReadFailed);
     }
 
     @Override

@@ -67,7 +67,8 @@ public final class NettyScheduler implements Scheduler {
     scheduleNanos(tickNanos - Math.floorMod(System.nanoTime(), tickNanos), task);
   }
 
-  private Timer scheduleNanos(long delayNanos, Runnable task) {
+  @Override
+  public Timer scheduleNanos(long delayNanos, Runnable task) {
     try {
       Future<?> future = eventLoop.schedule(() -> runTask(task), delayNanos, NANOSECONDS);
       return () -> future.cancel(false);

@@ -53,12 +53,13 @@ enum ReadRule implements Rule {
       replaceValue("MetadataCache", "value.getInt(GROUP_ID_OFFSET) != groupId", "false")),
   PARTIAL_RESPONSE_IS_CONTINUED(skipStatement("QueryBatch", "unservedReaders.addAll(readers);")),
   EMPTY_LISTING_VALIDATED(
-      replaceValue(
-          "Listings",
-          "reads.readQuery(new Query.GetObject(prefix), Requester.ALWAYS_WAITING)",
-          "CompletableFuture.<QueryResult>completedFuture(null)")),
+      new Patch(
+          "ObjectListingRead",
+          "client.startRead(query.range().isEmpty()",
+          "if ($OFF && query.range().isEmpty()) onReadCompleted(null); else $0")),
   LISTING_SKIPS_EMITTED_PREFIX(
-      replaceValue("Listings", "new KeyRange(afterEntries, ObjectKey.MAX)", "KeyRange.ALL")),
+      replaceValue(
+          "ObjectListingRead", "new KeyRange(afterEntries, ObjectKey.MAX)", "KeyRange.ALL")),
   MARKER_COMPARED_WITH_STORAGE_VERSION(
       replaceValue("MetadataCache", "value.getLong(AS_OF_OFFSET)", "renewedVersion")),
   AUDIT_REPORTS_MISMATCH(replaceValue("CacheAudit", "marker <= cachedAsOf", "false")),

@@ -1,7 +1,8 @@
 package dev.tessera.gateway.metadata.client;
 
 import dev.tessera.gateway.metadata.MetadataClient;
-import dev.tessera.gateway.metadata.Requester;
+import dev.tessera.gateway.metadata.ReadListener;
+import dev.tessera.gateway.metadata.WriteListener;
 import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.gateway.metadata.directory.DateLimits;
 import dev.tessera.gateway.metadata.directory.GroupCalls;
@@ -19,6 +20,7 @@ import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.object.LostDates;
 import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -80,8 +82,11 @@ public final class ValidatingMetadataClient implements MetadataClient {
   }
 
   @Override
-  public CompletableFuture<MutationResult> writeMutation(Mutation mutation, WriteSource source) {
-    return writes.writeMutation(mutation, source);
+  public void startWrite(Mutation mutation, WriteSource source, WriteListener listener) {
+    Futures.forwardOutcome(
+        writes.writeMutation(mutation, source),
+        listener::onWriteCompleted,
+        listener::onWriteFailed);
   }
 
   @Override
@@ -96,8 +101,9 @@ public final class ValidatingMetadataClient implements MetadataClient {
   }
 
   @Override
-  public CompletableFuture<QueryResult> readQuery(Query query, Requester requester) {
-    return reads.readQuery(query, requester);
+  public void startRead(Query query, ReadListener listener) {
+    Futures.forwardOutcome(
+        reads.readQuery(query, listener), listener::onReadCompleted, listener::onReadFailed);
   }
 
   /** Saves the refill when a client reads back what it wrote. */

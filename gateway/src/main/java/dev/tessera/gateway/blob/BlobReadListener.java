@@ -1,0 +1,11 @@
+package dev.tessera.gateway.blob;
+
+import io.netty.buffer.ByteBuf;
+
+/** Receives the outcome of {@link BlobClient#startRead}. */
+public interface BlobReadListener {
+  /** Receives the verified bytes, and releases {@code data}. */
+  void onBlobRead(ByteBuf data);
+
+  void onBlobReadFailed(RuntimeException failure);
+}
