@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * uploads and parts are ordered by position, so that a key range is one row range in each of those
  * tables.
  */
+@SuppressWarnings("MutablePublicArray") // The store takes keys as arrays, and never changes them.
 public final class RowKeys {
   public static final byte[] STATE = {'S'};
 
