@@ -66,9 +66,9 @@ final class BatchTransaction {
     this.record = record;
     this.minGeneration = minGeneration;
     this.objects = new ObjectChanges(view, buffer, batch.requests(), record);
-    this.uploads = new UploadChanges(view, buffer);
+    this.uploads = new UploadChanges(view, buffer, this::reportChange);
     this.versionRows = new VersionRows(view, buffer);
-    this.versions = new VersionChanges(objects, versionRows, garbage, batch);
+    this.versions = new VersionChanges(objects, versionRows, this::reportChange, batch);
     this.dateConflicts =
         batch.ordersTimes()
             ? new DateConflicts(objects, calls, batch.minWallClockMillis(), dateLimitMillis, dates)
@@ -207,6 +207,11 @@ final class BatchTransaction {
     return garbage.getBlobs();
   }
 
+  /** The one hook for everything that is derived from versions, uploads and parts. */
+  private void reportChange(RecordChange change) {
+    garbage.addAll(change.getReleasedBlobs());
+  }
+
   /** Runs a write that refers to new blobs. If it is rejected, nothing will ever refer to them. */
   private MutationResult addReferences(List<BlobRef> blobs, Supplier<MutationResult> write) {
     boolean fenced = false;
@@ -248,15 +253,17 @@ final class BatchTransaction {
     if (object != null && fence.isVersioned()) {
       return versions.addVersion(mutation, object, false, fence.getSettings());
     }
-    if (previous != null) {
-      garbage.addAll(previous.content().blobs());
-      long previousMillis = previous.summary().lastModifiedMillis();
-      if (raisesTimes && object != null && object.summary().lastModifiedMillis() < previousMillis) {
-        slot.setAdjustedObject(object.withLastModified(previousMillis));
-        return MutationResult.OK;
-      }
+    long previousMillis =
+        previous == null ? Long.MIN_VALUE : previous.summary().lastModifiedMillis();
+    ObjectRecord stored = object;
+    if (raisesTimes && object != null && object.summary().lastModifiedMillis() < previousMillis) {
+      stored = object.withLastModified(previousMillis);
+      slot.setAdjustedObject(stored);
+    } else {
+      slot.setObject(object, mutation);
     }
-    slot.setObject(object, mutation);
+    reportChange(
+        new RecordChange.Version(mutation.key(), previous, stored, /* keepsContent= */ false));
     return MutationResult.OK;
   }
 
@@ -264,7 +271,7 @@ final class BatchTransaction {
     if (!uploads.hasUpload(mutation.key(), mutation.uploadId())) {
       return MutationResult.of(MutationStatus.NO_SUCH_UPLOAD);
     }
-    garbage.addAll(uploads.putPart(mutation.key(), mutation.uploadId(), mutation.part()));
+    uploads.putPart(mutation.key(), mutation.uploadId(), mutation.part());
     return MutationResult.OK;
   }
 
@@ -292,14 +299,7 @@ final class BatchTransaction {
     }
     MutationResult result = putObject(mutation, mutation.object(), mutation.condition());
     if (result.status() == MutationStatus.OK) {
-      uploads.removeUpload(
-          mutation.key(),
-          multipart.uploadId(),
-          part -> {
-            if (!usedNumbers.contains(part.number())) {
-              garbage.addAll(part.blobs());
-            }
-          });
+      uploads.removeUpload(mutation.key(), multipart.uploadId(), usedNumbers);
     }
     return result;
   }
@@ -314,7 +314,7 @@ final class BatchTransaction {
     if (!uploads.hasUpload(key, uploadId)) {
       return MutationResult.of(MutationStatus.NO_SUCH_UPLOAD);
     }
-    uploads.removeUpload(key, uploadId, part -> garbage.addAll(part.blobs()));
+    uploads.removeUpload(key, uploadId, Set.of());
     return MutationResult.OK;
   }
 

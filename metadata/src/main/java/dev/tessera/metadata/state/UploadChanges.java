@@ -7,11 +7,11 @@ import dev.tessera.metadata.state.row.RowCodecs;
 import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.metadata.state.row.ValueBuffer;
 import dev.tessera.protocol.ObjectKey;
-import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.UploadRecord;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class UploadChanges {
   private final PendingRows rows;
+  private final Consumer<RecordChange> onChange;
 
-  UploadChanges(KeyValueView view, ValueBuffer buffer) {
+  UploadChanges(KeyValueView view, ValueBuffer buffer, Consumer<RecordChange> onChange) {
+    this.onChange = onChange;
     rows = new PendingRows(view, buffer);
   }
 
@@ -33,14 +35,14 @@ final class UploadChanges {
     rows.putRow(
         RowKeys.getUploadRow(key, upload.uploadId()),
         RowCodecs.UPLOAD.encode(new Upload(key, upload, List.of())));
+    onChange.accept(new RecordChange.Upload(key, upload.uploadId(), /* exists= */ true));
   }
 
-  /** Stores a part, and returns the blobs of the part that it replaces. */
-  List<BlobRef> putPart(ObjectKey key, String uploadId, PartRecord part) {
-    byte[] row = RowKeys.getPartRow(key, uploadId, part.number());
-    byte[] replaced = rows.readRow(row);
-    rows.putRow(row, RowCodecs.PART.encode(part));
-    return replaced == null ? List.of() : RowCodecs.PART.decode(replaced).blobs();
+  void putPart(ObjectKey key, String uploadId, PartRecord part) {
+    PartRecord replaced = findPart(key, uploadId, part.number());
+    rows.putRow(RowKeys.getPartRow(key, uploadId, part.number()), RowCodecs.PART.encode(part));
+    onChange.accept(
+        new RecordChange.Part(key, uploadId, replaced, part, /* keepsContent= */ false));
   }
 
   @Nullable PartRecord findPart(ObjectKey key, String uploadId, int partNumber) {
@@ -48,17 +50,21 @@ final class UploadChanges {
     return value == null ? null : RowCodecs.PART.decode(value);
   }
 
-  /** Removes an upload, and passes its parts to {@code onPart} one at a time, by part number. */
-  void removeUpload(ObjectKey key, String uploadId, Consumer<PartRecord> onPart) {
+  /** Removes an upload, whose parts with {@code usedNumbers} have become an object. */
+  void removeUpload(ObjectKey key, String uploadId, Set<Integer> usedNumbers) {
     RowKeys.RowRange partRows = RowKeys.getPartRows(key, uploadId);
     rows.visitValues(
         partRows,
         value -> {
-          onPart.accept(RowCodecs.PART.decode(value));
+          PartRecord part = RowCodecs.PART.decode(value);
+          onChange.accept(
+              new RecordChange.Part(
+                  key, uploadId, part, null, usedNumbers.contains(part.number())));
           return true;
         });
     rows.deleteRows(partRows);
     rows.deleteRow(RowKeys.getUploadRow(key, uploadId));
+    onChange.accept(new RecordChange.Upload(key, uploadId, /* exists= */ false));
   }
 
   void saveTo(WriteSet changes) {

@@ -15,6 +15,7 @@ import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.protocol.object.VersionInfo;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,16 +26,18 @@ final class VersionChanges {
 
   private final ObjectChanges objects;
   private final VersionRows rows;
-  private final GarbageBlobs garbage;
+  private final Consumer<RecordChange> onChange;
   private final GroupCommand.Batch batch;
   private final LockRules locks;
 
-  /** {@code garbage} receives the blobs of removed versions. */
   VersionChanges(
-      ObjectChanges objects, VersionRows rows, GarbageBlobs garbage, GroupCommand.Batch batch) {
+      ObjectChanges objects,
+      VersionRows rows,
+      Consumer<RecordChange> onChange,
+      GroupCommand.Batch batch) {
     this.objects = objects;
     this.rows = rows;
-    this.garbage = garbage;
+    this.onChange = onChange;
     this.batch = batch;
     this.locks = new LockRules(batch.minWallClockMillis());
   }
@@ -50,8 +53,7 @@ final class VersionChanges {
     ObjectRecord latest = findVersion(key, null);
     ObjectRecord replaced = enabled ? null : findVersion(key, VersionId.NULL);
     if (replaced != null) {
-      garbage.addAll(replaced.content().blobs());
-      unlinkVersion(mutation, replaced);
+      destroyVersion(mutation, replaced);
     }
     long timeMillis = object.summary().lastModifiedMillis();
     long sequence = 1;
@@ -66,7 +68,7 @@ final class VersionChanges {
         unlinkVersion(mutation, latest);
         // A gateway whose clock is behind must not shorten the period of a lifecycle rule.
         long sinceMillis = Math.max(Math.max(1, timeMillis), batch.minWallClockMillis());
-        rows.putVersion(key, latest.withVersion(previous.withNoncurrentSince(sinceMillis)));
+        updateVersion(key, latest, latest.withVersion(previous.withNoncurrentSince(sinceMillis)));
       }
     }
     VersionInfo info =
@@ -81,6 +83,7 @@ final class VersionChanges {
     } else {
       storeVersion(key, version);
     }
+    onChange.accept(new RecordChange.Version(key, null, version, /* keepsContent= */ false));
     return new MutationResult(MutationStatus.OK, info);
   }
 
@@ -167,7 +170,7 @@ final class VersionChanges {
     return changeObject(
         mutation.key(),
         mutation.versionId(),
-        object -> updateVersion(mutation.key(), object.withTags(mutation.tags())));
+        object -> updateVersion(mutation.key(), object, object.withTags(mutation.tags())));
   }
 
   MutationResult setRetention(Mutation.SetRetention mutation) {
@@ -181,6 +184,7 @@ final class VersionChanges {
           return status == MutationStatus.OK
               ? updateVersion(
                   mutation.key(),
+                  object,
                   object.withLock(new ObjectLock(mutation.retention(), lock.legalHold())))
               : MutationResult.of(status);
         });
@@ -193,6 +197,7 @@ final class VersionChanges {
         object ->
             updateVersion(
                 mutation.key(),
+                object,
                 object.withLock(
                     new ObjectLock(object.getLock().retention(), mutation.legalHold()))));
   }
@@ -238,16 +243,17 @@ final class VersionChanges {
     if (status != MutationStatus.OK) {
       return MutationResult.of(status);
     }
-    garbage.addAll(version.content().blobs());
-    unlinkVersion(mutation, version);
+    destroyVersion(mutation, version);
     ObjectRecord predecessor =
         version.getVersion().isLatest() && version.version() != null
             ? rows.findPredecessor(mutation.key(), version)
             : null;
     if (predecessor != null) {
       unlinkVersion(mutation, predecessor);
-      storeVersion(
-          mutation.key(), predecessor.withVersion(predecessor.getVersion().withNoncurrentSince(0)));
+      updateVersion(
+          mutation.key(),
+          predecessor,
+          predecessor.withVersion(predecessor.getVersion().withNoncurrentSince(0)));
     }
     return new MutationResult(MutationStatus.OK, version.version());
   }
@@ -265,9 +271,16 @@ final class VersionChanges {
         : change.apply(object);
   }
 
-  private MutationResult updateVersion(ObjectKey key, ObjectRecord version) {
-    storeVersion(key, version);
-    return new MutationResult(MutationStatus.OK, version.version());
+  private MutationResult updateVersion(ObjectKey key, ObjectRecord before, ObjectRecord after) {
+    storeVersion(key, after);
+    onChange.accept(new RecordChange.Version(key, before, after, /* keepsContent= */ true));
+    return new MutationResult(MutationStatus.OK, after.version());
+  }
+
+  private void destroyVersion(Mutation mutation, ObjectRecord version) {
+    unlinkVersion(mutation, version);
+    onChange.accept(
+        new RecordChange.Version(mutation.key(), version, null, /* keepsContent= */ false));
   }
 
   /** Returns version {@code id}, or the latest version if that is null. */

@@ -15,9 +15,9 @@ enum BlobRule implements Rule {
       replaceValue(
           "BatchTransaction", "!usedBlobs.equals(mutation.object().content().blobs())", "false")),
   COMPLETION_KEEPS_USED_PARTS(
-      replaceValue("BatchTransaction", "!usedNumbers.contains(part.number())", "true")),
+      replaceValue("UploadChanges", "usedNumbers.contains(part.number())", "false")),
   REPLACED_BLOBS_QUEUED(
-      skipStatement("BatchTransaction", "garbage.addAll(previous.content().blobs());"));
+      skipStatement("BatchTransaction", "garbage.addAll(change.getReleasedBlobs());"));
 
   static final Area AREA =
       new Area(

@@ -8,6 +8,7 @@ import dev.tessera.simulation.mutant.Rule.RedundantRule;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -30,6 +31,10 @@ class MutantTest {
   private static final int REDUNDANT_SEED_COUNT =
       Integer.getInteger("simulation.redundantSeedCount", 5);
 
+  /** Selects mutants by the names of their rules. The default selects all. */
+  private static final Pattern RULE_PATTERN =
+      Pattern.compile(System.getProperty("simulation.rules", ""));
+
   private static final List<Area> AREAS =
       List.of(
           EpochRule.AREA,
@@ -47,6 +52,11 @@ class MutantTest {
   static final List<Mutant> MUTANTS =
       AREAS.stream().flatMap(area -> area.mutants().stream()).toList();
 
+  static final List<Mutant> SELECTED_MUTANTS =
+      MUTANTS.stream()
+          .filter(mutant -> RULE_PATTERN.matcher(mutant.rules().toString()).find())
+          .toList();
+
   static final List<RedundantRule> REDUNDANT_RULES =
       AREAS.stream().flatMap(area -> area.redundantRules().stream()).toList();
 
@@ -58,7 +68,7 @@ class MutantTest {
   }
 
   @ParameterizedTest
-  @FieldSource("MUTANTS")
+  @FieldSource("SELECTED_MUTANTS")
   void findsTheViolationWithoutTheRule(Mutant mutant) {
     long seed =
         LongStream.range(0, MAX_SEED_COUNT)
