@@ -6,6 +6,7 @@ import dev.tessera.gateway.admission.Admission;
 import dev.tessera.gateway.operation.Backends;
 import dev.tessera.gateway.operation.Dispatcher;
 import dev.tessera.gateway.operation.RequestRecorder;
+import dev.tessera.gateway.trace.SlowRequestLog;
 import dev.tessera.gateway.transfer.TransferBudgets;
 import dev.tessera.gateway.transfer.TransferResources;
 import dev.tessera.gateway.warmup.WarmUp;
@@ -47,6 +48,7 @@ public final class Gateway implements AutoCloseable {
   private final Function<EventLoop, Backends> backendFactory;
   private final Function<String, @Nullable AccessKey> accessKeys;
   private final MeterRegistry metrics;
+  private final SlowRequestLog slowRequests = new SlowRequestLog();
   private final Map<EventLoop, Backends> backendsByLoop = new ConcurrentHashMap<>();
 
   // Transfer buffers are direct memory, whose default limit is the maximum heap size.
@@ -127,7 +129,9 @@ public final class Gateway implements AutoCloseable {
                     warmUp.isolateBackends(
                         new NettyScheduler(loop, pacingLevel), getBackends(loop), discardedMetrics),
                 warmUp::findAccessKey,
-                () -> new RequestRecorder(discardedMetrics, false, discardingSampler))) {
+                () ->
+                    new RequestRecorder(
+                        discardedMetrics, false, new SlowRequestLog(_ -> {}), discardingSampler))) {
       int requestCount = 0;
       while (shouldContinue.getAsBoolean()) {
         roundCount.incrementAndGet();
@@ -144,7 +148,7 @@ public final class Gateway implements AutoCloseable {
             settings.server(),
             this::getBackends,
             accessKeys,
-            () -> new RequestRecorder(metrics, settings.accessLog(), sampler));
+            () -> new RequestRecorder(metrics, settings.accessLog(), slowRequests, sampler));
     server = started;
     Gauge.builder("tessera.s3.connections", started::getConnectionCount).register(metrics);
     Gauge.builder("tessera.s3.transfer.buffer.bytes", budgets::getReservedBytes).register(metrics);

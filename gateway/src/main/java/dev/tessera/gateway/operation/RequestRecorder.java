@@ -1,6 +1,9 @@
 package dev.tessera.gateway.operation;
 
 import dev.tessera.gateway.operation.request.Request;
+import dev.tessera.gateway.trace.SlowRequestLog;
+import dev.tessera.gateway.trace.Stage;
+import dev.tessera.gateway.trace.StageMetrics;
 import dev.tessera.s3.Operation;
 import dev.tessera.s3.PercentEncoding;
 import dev.tessera.s3.S3Request;
@@ -8,6 +11,7 @@ import dev.tessera.s3.server.Exchange;
 import dev.tessera.s3.server.S3Response;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Records the requests of one event loop in the metrics and in the optional access log. */
+/** Records the requests of one event loop in the metrics and the logs. */
 public final class RequestRecorder {
   private static final Logger ACCESS_LOG = LoggerFactory.getLogger("dev.tessera.access");
   private static final Duration[] LATENCY_BUCKETS =
@@ -29,6 +33,9 @@ public final class RequestRecorder {
 
   private final MeterRegistry metrics;
   private final boolean accessLog;
+  private final SlowRequestLog slowRequests;
+  private final StageMetrics readStages;
+  private final StageMetrics writeStages;
   private final @Nullable Sampler sampler;
   private final Map<TimerKey, Timer> timers = new HashMap<>();
 
@@ -37,7 +44,14 @@ public final class RequestRecorder {
   /** Receives the bucket and the key or prefix of a random one in {@code period} requests. */
   public record Sampler(int period, BiConsumer<String, String> consumer) {}
 
-  public RequestRecorder(MeterRegistry metrics, boolean accessLog, @Nullable Sampler sampler) {
+  public RequestRecorder(
+      MeterRegistry metrics,
+      boolean accessLog,
+      SlowRequestLog slowRequests,
+      @Nullable Sampler sampler) {
+    this.slowRequests = slowRequests;
+    readStages = new StageMetrics(metrics, "read");
+    writeStages = new StageMetrics(metrics, "write");
     this.sampler = sampler;
     this.metrics = metrics;
     this.accessLog = accessLog;
@@ -63,22 +77,47 @@ public final class RequestRecorder {
       sampler.consumer.accept(
           head.bucket(), head.key().isEmpty() ? head.getParameter("prefix", "") : head.key());
     }
-    if (accessLog) {
-      // The query is omitted, because a presigned URL is a credential.
-      ACCESS_LOG.info(
-          "requestId={} client={} accessKeyId={} operation={} path={} status={} responseBytes={} micros={} session={}",
-          exchange.getRequestId(),
-          exchange.getRemoteAddress(),
-          request == null || request.accessKey == null ? "-" : request.accessKey.id(),
-          getOperationName(key),
-          request == null
-              ? "-"
-              : PercentEncoding.encodePath("/" + request.head.bucket() + "/" + request.head.key()),
-          response.getStatus(),
-          response.getContentLength(),
-          elapsedNanos / 1000,
-          request == null || request.session == null ? "-" : request.session.name());
+    if (request != null) {
+      long nowNanos = System.nanoTime();
+      request.trace.enterStage(Stage.PROCESSING, nowNanos);
+      HttpMethod method = request.head.method();
+      boolean isRead = method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
+      (isRead ? readStages : writeStages).recordTrace(request.trace);
+      if (SlowRequestLog.isSlow(request.trace)) {
+        slowRequests.logRequest(
+            request.trace,
+            nowNanos,
+            () -> describeRequest(exchange, request, key, response, elapsedNanos));
+      }
     }
+    if (accessLog) {
+      ACCESS_LOG.info(describeRequest(exchange, request, key, response, elapsedNanos));
+    }
+  }
+
+  /** Omits the query, because a presigned URL is a credential. */
+  private static String describeRequest(
+      Exchange exchange,
+      @Nullable Request request,
+      TimerKey key,
+      S3Response response,
+      long elapsedNanos) {
+    return "requestId="
+        + exchange.getRequestId()
+        + (" client=" + exchange.getRemoteAddress())
+        + (" accessKeyId="
+            + (request == null || request.accessKey == null ? "-" : request.accessKey.id()))
+        + (" operation=" + getOperationName(key))
+        + (" path="
+            + (request == null
+                ? "-"
+                : PercentEncoding.encodePath(
+                    "/" + request.head.bucket() + "/" + request.head.key())))
+        + (" status=" + response.getStatus())
+        + (" responseBytes=" + response.getContentLength())
+        + (" micros=" + elapsedNanos / 1000)
+        + (" session="
+            + (request == null || request.session == null ? "-" : request.session.name()));
   }
 
   private Timer createTimer(TimerKey key) {

@@ -15,6 +15,10 @@ import javax.crypto.spec.SecretKeySpec;
 final class RequestSigner {
   private static final DateTimeFormatter TIMESTAMP_FORMAT =
       DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
+
+  /** A store may choose its handling of retries by the SDK that sends them. */
+  private static final String SDK_NAME = "aws-sdk-java/2.30.0 ";
+
   private static final String SDK_HEADERS = "amz-sdk-invocation-id;amz-sdk-request;";
   private static final String SIGNED_HEADERS = "host;x-amz-content-sha256;x-amz-date";
   private static final String SIGNED_HEADERS_WITH_CHECKSUM =
@@ -70,7 +74,9 @@ final class RequestSigner {
     appendSignedHeaderNames(payload)
         .append(", Signature=")
         .appendHex(signature)
-        .append("\r\nAccept-Encoding: identity\r\nUser-Agent: tessera-bench\r\n");
+        .append("\r\nAccept-Encoding: identity\r\nUser-Agent: ")
+        .append(invocationId.getLength() == 0 ? "" : SDK_NAME)
+        .append("tessera-bench\r\n");
     if (request.method().equals("PUT") || request.method().equals("POST")) {
       text.append("Content-Length: " + payload.length() + "\r\n");
     }

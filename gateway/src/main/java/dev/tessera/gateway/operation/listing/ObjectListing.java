@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.Store;
+import dev.tessera.gateway.trace.Stage;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.ObjectPage;
 import dev.tessera.protocol.metadata.ObjectPage.Entry;
@@ -88,6 +89,7 @@ public record ObjectListing(Store store) {
   /** Skips empty pages, because clients continue from the last entry of a truncated page. */
   private CompletableFuture<ObjectPage> listFrom(
       Request request, ObjectKey prefix, ObjectKey start, ListingQuery query) {
+    request.trace.enterStage(Stage.METADATA_READ);
     return store
         .admission()
         .runRead(() ->

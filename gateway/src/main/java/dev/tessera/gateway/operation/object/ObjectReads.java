@@ -10,6 +10,7 @@ import dev.tessera.gateway.operation.listing.ListingQuery;
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.Store;
 import dev.tessera.gateway.operation.request.VersionHeaders;
+import dev.tessera.gateway.trace.Stage;
 import dev.tessera.gateway.transfer.Download;
 import dev.tessera.protocol.object.ObjectChecksum;
 import dev.tessera.protocol.object.ObjectRecord;
@@ -155,9 +156,11 @@ public record ObjectReads(Store store) {
     if (options.includesChecksum()) {
       setChecksum(response, object, partNumber, range);
     }
-    return request.operation == Operation.HEAD_OBJECT
-        ? completedFuture(response.setContentLength(range.length()))
-        : Download.attachBody(store.transfers(), object.content(), range, response);
+    if (request.operation == Operation.HEAD_OBJECT) {
+      return completedFuture(response.setContentLength(range.length()));
+    }
+    request.trace.enterStage(Stage.BLOB_READ);
+    return Download.attachBody(store.transfers(), object.content(), range, response);
   }
 
   /** SDKs compare a checksum with the received bytes, so it must cover exactly {@code range}. */

@@ -4,6 +4,7 @@ import dev.tessera.gateway.admission.Admission;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.VersionClient;
 import dev.tessera.gateway.metadata.directory.DateLimits;
+import dev.tessera.gateway.trace.Stage;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.object.LostDates;
 import dev.tessera.protocol.object.ObjectRecord;
@@ -41,11 +42,13 @@ public record ObjectLookup(MetadataClient metadata, BucketResolver buckets, Admi
         bucket -> {
           ObjectKey key = ObjectKey.of(bucket.id(), name);
           DateLimits limits = metadata.getDateLimits();
+          request.trace.enterStage(Stage.METADATA_READ);
           CompletableFuture<Optional<ObjectRecord>> read =
               id == null
                   ? metadata.getObject(key, request)
                   : new VersionClient(metadata).getVersion(key, id, request);
           return read.thenApply(found -> {
+            request.trace.enterStage(Stage.PROCESSING);
             // Any other ID than null has only ever named one content.
             request.lostDates =
                 id == null || id.isNull()

@@ -7,6 +7,7 @@ import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.gateway.metadata.directory.WriteDeadline;
 import dev.tessera.gateway.session.Session;
+import dev.tessera.gateway.trace.RequestTrace;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.metadata.ResponseDetails;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The state of one request, filled in as it is parsed and authenticated. */
 public final class Request implements Requester, ClientConnection {
   public final Exchange exchange;
+  public final RequestTrace trace = new RequestTrace(System.nanoTime());
   public S3Request head;
   public @Nullable Operation operation;
   public @Nullable AccessKey accessKey;

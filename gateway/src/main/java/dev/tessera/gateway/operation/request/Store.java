@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tessera.gateway.admission.Admission;
 import dev.tessera.gateway.admission.WritePermit;
 import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.gateway.trace.Stage;
 import dev.tessera.gateway.transfer.ContentWriter;
 import dev.tessera.gateway.transfer.StoredContent;
 import dev.tessera.gateway.transfer.TransferResources;
@@ -109,6 +110,7 @@ public record Store(
     }
     request.minProofNanos =
         buckets.getMinProofNanos(request.head.bucket(), mutation.key().getBucketId());
+    request.trace.enterStage(Stage.COMMIT);
     return metadata.writeMutation(
         mutation,
         request.createWriteSource(
@@ -171,13 +173,17 @@ public record Store(
         name,
         permit -> {
           Runnable endUpload = transfers.blobs().beginUpload();
+          request.trace.enterStage(Stage.CLIENT_BODY);
           return ContentWriter.writeContent(
                   transfers,
                   source,
                   digests,
                   request.exchange.getBody()::getTrailers,
                   limits,
-                  permit::beginWait)
+                  () -> {
+                    request.trace.enterStage(Stage.BLOB_WRITE);
+                    permit.beginWait();
+                  })
               .thenCompose(commit)
               .whenComplete((result, failure) -> endUpload.run());
         });

@@ -2,6 +2,7 @@ package dev.tessera.raft.jraft.storage;
 
 import dev.tessera.disk.WriteStalls;
 import dev.tessera.raft.jraft.JraftHost;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
@@ -58,6 +59,7 @@ public final class DiskHealth {
   private final WriteStalls stalls = new WriteStalls();
   private final BlockedDownloads blockedDownloads = new BlockedDownloads();
   private final Timer writeTimer;
+  private final Counter entryCounter;
   private final FileStore fileSystem;
   private final long minFreeBytes;
   private final long reserveBytes;
@@ -70,6 +72,7 @@ public final class DiskHealth {
 
   public DiskHealth(Path directory, long minFreeBytes, MeterRegistry meters) throws IOException {
     writeTimer = meters.timer("tessera.raft.log.sync");
+    entryCounter = meters.counter("tessera.raft.entries");
     fileSystem = Files.getFileStore(directory);
     this.minFreeBytes = minFreeBytes;
     reserveBytes =
@@ -84,7 +87,8 @@ public final class DiskHealth {
     return startNanos;
   }
 
-  void recordWriteEnd(long startNanos) {
+  void recordWriteEnd(long startNanos, int entryCount) {
+    entryCounter.increment(entryCount);
     long endNanos = System.nanoTime();
     stalls.recordEnd(startNanos, endNanos);
     long durationNanos = endNanos - startNanos;

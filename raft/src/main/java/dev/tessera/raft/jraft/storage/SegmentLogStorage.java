@@ -152,7 +152,7 @@ public final class SegmentLogStorage implements LogStorage {
     try {
       log.append(payloads);
     } finally {
-      diskHealth.recordWriteEnd(startNanos);
+      diskHealth.recordWriteEnd(startNanos, entries.size());
     }
     lastAppendNanos = startNanos;
     entries.forEach(recentEntries::add);
