@@ -33,6 +33,36 @@ class ConnectionTest extends GatewayFixture {
   }
 
   @Test
+  void sendsHeaderNamesInTheCaseOfAmazonS3() throws Exception {
+    var stored =
+        send(
+            sign(
+                "PUT",
+                "/photos/key",
+                "content",
+                "cache-control",
+                "max-age=1",
+                "X-Amz-Meta-Camera",
+                "a"));
+    var range = send(sign("GET", "/photos/key", "", "Range", "bytes=1-2", "Connection", "close"));
+
+    assertThat(List.copyOf(stored.headers().keySet())).contains("ETag", "Content-Length", "Date");
+    assertThat(List.copyOf(range.headers().keySet()))
+        .containsExactlyInAnyOrder(
+            "Accept-Ranges",
+            "Cache-Control",
+            "Connection",
+            "Content-Length",
+            "Content-Range",
+            "Content-Type",
+            "Date",
+            "ETag",
+            "Last-Modified",
+            "x-amz-meta-camera",
+            "x-amz-request-id");
+  }
+
+  @Test
   void rejectsAWithheldBodyWithAResponseThatEndsTheConnection() throws Exception {
     try (RawConnection connection = new RawConnection(address)) {
       for (String body : List.of("content", "")) {

@@ -4,6 +4,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.net.Socket;
@@ -14,6 +22,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -89,6 +98,48 @@ class TlsTest extends GatewayFixture {
           .atMost(Duration.ofSeconds(30))
           .untilAsserted(() -> assertThat(metadata.objects).hasSize(sendsNotification ? 1 : 0));
     }
+  }
+
+  /** The JDK's own client no longer offers the suites without forward secrecy. */
+  @Test
+  void offersOnlyForwardSecrecyWithAnRsaCertificate() throws Exception {
+    X509Bundle rsa =
+        new CertificateBuilder()
+            .rsa2048()
+            .subject("CN=rsa")
+            .addSanIpAddress("127.0.0.1")
+            .buildIssuedBy(authority);
+    Files.writeString(directory.resolve("certificate.pem"), rsa.getCertificatePEM());
+    Files.writeString(directory.resolve("key.pem"), rsa.getPrivateKeyPEM());
+    await().until(() -> getServerName().equals("CN=rsa"));
+
+    assertThat(acceptsCipherSuite("TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256")).isTrue();
+    assertThat(acceptsCipherSuite("TLS_RSA_WITH_AES_128_GCM_SHA256")).isFalse();
+    assertThat(acceptsCipherSuite("TLS_RSA_WITH_AES_128_CBC_SHA")).isFalse();
+    assertThat(acceptsCipherSuite("TLS_RSA_WITH_AES_256_CBC_SHA")).isFalse();
+  }
+
+  private boolean acceptsCipherSuite(String suite) throws Exception {
+    SslContext context =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.OPENSSL)
+            .trustManager(authority.toTrustManager())
+            .protocols("TLSv1.2")
+            .ciphers(List.of(suite))
+            .build();
+    SslHandler handler =
+        context.newHandler(ByteBufAllocator.DEFAULT, "127.0.0.1", address.getPort());
+    Channel channel =
+        new Bootstrap()
+            .group(loops)
+            .channel(EpollSocketChannel.class)
+            .handler(handler)
+            .connect(address)
+            .sync()
+            .channel();
+    boolean isAccepted = handler.handshakeFuture().await().isSuccess();
+    channel.close().sync();
+    return isAccepted;
   }
 
   private SSLContext createClientContext() throws Exception {

@@ -6,11 +6,10 @@ import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import io.netty.util.AsciiString;
 import io.netty.util.CharsetUtil;
 import java.nio.charset.StandardCharsets;
-import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Names of frequent S3 headers. An {@link AsciiString} caches the hash that a lookup needs. */
+/** Names of frequent S3 headers. */
 public final class AmzHeaders {
   public static final String PREFIX = "x-amz-";
   public static final String METADATA_PREFIX = "x-amz-meta-";
@@ -22,7 +21,7 @@ public final class AmzHeaders {
   public static final AsciiString DATE = AsciiString.cached("x-amz-date");
   public static final AsciiString DECODED_CONTENT_LENGTH =
       AsciiString.cached("x-amz-decoded-content-length");
-  public static final AsciiString REQUEST_ID = AsciiString.cached("x-amz-request-id");
+
   public static final AsciiString SECURITY_TOKEN = AsciiString.cached("x-amz-security-token");
   public static final AsciiString TAGGING = AsciiString.cached("x-amz-tagging");
   public static final AsciiString TRAILER = AsciiString.cached("x-amz-trailer");
@@ -48,12 +47,12 @@ public final class AmzHeaders {
    */
   public static NavigableMap<String, String> collectHeaders(S3Request request, String prefix) {
     NavigableMap<String, String> values = new TreeMap<>();
-    for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
-      var header = headers.next();
-      if (hasPrefix(header.getKey(), prefix)) {
+    RequestHeaders headers = request.headers();
+    for (int index = 0; index < headers.size(); index++) {
+      if (headers.hasNamePrefix(index, prefix)) {
         values.merge(
-            header.getKey().toString().toLowerCase(Locale.ROOT),
-            header.getValue().toString(),
+            headers.getName(index).toLowerCase().toString(),
+            headers.getValue(index),
             (first, second) -> first + "," + second);
       }
     }

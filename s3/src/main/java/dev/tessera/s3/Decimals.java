@@ -5,12 +5,12 @@ public final class Decimals {
   private Decimals() {}
 
   /** Returns the value, at most {@link Long#MAX_VALUE}, or -1 unless the text is only digits. */
-  public static long parse(String text) {
+  public static long parse(CharSequence text) {
     return parse(text, 0, text.length());
   }
 
-  /** Like {@link #parse(String)}, for the characters from {@code start} to {@code end}. */
-  public static long parse(String text, int start, int end) {
+  /** Like {@link #parse(CharSequence)}, for the characters from {@code start} to {@code end}. */
+  public static long parse(CharSequence text, int start, int end) {
     long value = start < end ? 0 : -1;
     for (int index = start; index < end; index++) {
       int digit = text.charAt(index) - '0';

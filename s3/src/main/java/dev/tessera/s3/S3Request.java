@@ -1,9 +1,7 @@
 package dev.tessera.s3;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -25,7 +23,7 @@ public record S3Request(
     String bucket,
     String key,
     List<QueryParameter> query,
-    HttpHeaders headers) {
+    RequestHeaders headers) {
   public static final int MAX_HEADER_COUNT = 256;
 
   /**
@@ -33,7 +31,7 @@ public record S3Request(
    *
    * @param domain the host name whose subdomains name buckets, or null for path-style only
    */
-  public static S3Request parse(HttpRequest request, @Nullable String domain) {
+  public static S3Request parse(RequestHead request, @Nullable String domain) {
     String uri = request.uri();
     if (!uri.startsWith("/")) {
       throw S3Error.INVALID_URI.withMessage("The request target must start with '/'.");
@@ -97,7 +95,7 @@ public record S3Request(
     return (int) value;
   }
 
-  private static @Nullable String findHostBucket(HttpHeaders headers, String domain) {
+  private static @Nullable String findHostBucket(RequestHeaders headers, String domain) {
     String host = headers.get(HttpHeaderNames.HOST, "");
     int colon = host.lastIndexOf(':');
     int end = colon < 0 ? host.length() : colon;

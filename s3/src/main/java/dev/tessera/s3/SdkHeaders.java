@@ -1,6 +1,5 @@
 package dev.tessera.s3;
 
-import io.netty.handler.codec.http.HttpHeaders;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +16,13 @@ public final class SdkHeaders {
 
   private SdkHeaders() {}
 
-  public static @Nullable String findInvocationId(HttpHeaders headers) {
+  public static @Nullable String findInvocationId(RequestHeaders headers) {
     String id = headers.get("amz-sdk-invocation-id");
     return id != null ? id : headers.get("aws-sdk-invocation-id");
   }
 
   /** Counts from 1. Returns 0 without an invocation ID or an attempt number. */
-  public static int parseAttemptNumber(HttpHeaders headers) {
+  public static int parseAttemptNumber(RequestHeaders headers) {
     if (findInvocationId(headers) == null) {
       return 0;
     }

@@ -112,7 +112,7 @@ public final class Timestamps {
   }
 
   /** Returns the epoch seconds of {@code 19941106T084937Z}, or {@link #INVALID}. */
-  public static long parseSigningSeconds(String text) {
+  public static long parseSigningSeconds(CharSequence text) {
     if (text.length() != 16 || text.charAt(8) != 'T' || text.charAt(15) != 'Z') {
       return INVALID;
     }

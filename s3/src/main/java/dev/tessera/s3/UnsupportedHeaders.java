@@ -2,7 +2,6 @@ package dev.tessera.s3;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
@@ -62,14 +61,16 @@ public final class UnsupportedHeaders {
 
   /** Throws if {@code request} has a header that {@code operation} would have to ignore. */
   public static void checkRequest(S3Request request, Operation operation) {
-    for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
-      var header = headers.next();
-      CharSequence name = header.getKey();
-      if (AmzHeaders.hasPrefix(name, AmzHeaders.PREFIX)
-          && !AmzHeaders.DATE.contentEqualsIgnoreCase(name)
-          && !AmzHeaders.CONTENT_SHA256.contentEqualsIgnoreCase(name)) {
+    RequestHeaders headers = request.headers();
+    for (int index = 0; index < headers.size(); index++) {
+      // The most frequent headers are always accepted, and need no strings.
+      if (headers.hasNamePrefix(index, AmzHeaders.PREFIX)
+          && !headers.hasName(index, AmzHeaders.DATE)
+          && !headers.hasName(index, AmzHeaders.CONTENT_SHA256)
+          && !headers.hasName(index, AmzHeaders.SECURITY_TOKEN)
+          && !headers.hasName(index, AmzHeaders.CHECKSUM_MODE)) {
         checkAmzHeader(
-            name.toString().toLowerCase(Locale.ROOT), header.getValue().toString(), operation);
+            headers.getName(index).toLowerCase().toString(), headers.getValue(index), operation);
       }
     }
     if (!operation.isReadOnly()) {
@@ -79,7 +80,8 @@ public final class UnsupportedHeaders {
 
   /** Throws if the HTTP request of a form upload has a digest or a lock in its headers. */
   public static void checkFormHeaders(S3Request request) {
-    for (String name : request.headers().names()) {
+    for (int index = 0; index < request.headers().size(); index++) {
+      String name = request.headers().getName(index).toString();
       if (FORM_FIELD_PREFIXES.stream().anyMatch(prefix -> AmzHeaders.hasPrefix(name, prefix))) {
         throw createUnsupported(name);
       }

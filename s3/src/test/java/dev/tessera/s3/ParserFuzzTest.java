@@ -20,11 +20,7 @@ import dev.tessera.s3.payload.DeclaredChecksum;
 import dev.tessera.s3.xml.XmlElement;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpVersion;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -67,14 +63,7 @@ class ParserFuzzTest {
     HttpMethod method =
         HttpMethod.valueOf(
             List.of("PUT", "POST", "DELETE", "HEAD").contains(lines[0]) ? lines[0] : "GET");
-    HttpRequest http =
-        new DefaultHttpRequest(
-                HttpVersion.HTTP_1_1,
-                method,
-                "/",
-                DefaultHttpHeadersFactory.headersFactory().withValidation(false).newHeaders(),
-                false)
-            .setUri(lines[1]);
+    RequestHead http = new RequestHead(method, lines[1], true, new RequestHeaders());
     Stream.of(lines)
         .skip(2)
         .map(line -> line.split(":", 2))

@@ -7,11 +7,10 @@ import dev.tessera.rpc.Codec;
 import dev.tessera.rpc.MalformedMessageException;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
-import dev.tessera.s3.auth.SigningKey;
+import dev.tessera.s3.auth.HmacSha256;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
-import javax.crypto.Mac;
 
 /**
  * Issues and reads temporary credentials on one event loop, and keeps no state for any of them.
@@ -25,11 +24,10 @@ public final class SessionTokens {
   private static final int ID_RANDOM_BYTES = 9;
   private static final int SECRET_BYTES = 20;
   private static final int MAX_TOKEN_LENGTH = 2 * PolicyParser.MAX_POLICY_BYTES;
-  private static final String HMAC = "HmacSHA256";
+
   private static final Codec<Session> CODEC = Codec.of(Session.class);
 
   private final SecureRandom random = new SecureRandom();
-  private final Mac mac = SigningKey.createMac(HMAC, new byte[1]);
 
   /** What {@code AssumeRole} returns. */
   public record Credentials(String accessKeyId, String secret, String token) {
@@ -65,9 +63,13 @@ public final class SessionTokens {
   }
 
   public String deriveSecret(AccessKey key, String temporaryId, String token) {
-    SigningKey.setKey(mac, key.secret().getBytes(UTF_8));
+
     String input = "session-v1:" + temporaryId.length() + ":" + temporaryId + token;
-    return HexFormat.of().formatHex(mac.doFinal(input.getBytes(UTF_8)), 0, SECRET_BYTES);
+    return HexFormat.of()
+        .formatHex(
+            HmacSha256.computeCode(key.secret().getBytes(UTF_8), input.getBytes(UTF_8)),
+            0,
+            SECRET_BYTES);
   }
 
   /** Decodes {@code token}. Call it only after a signature with its secret has been verified. */

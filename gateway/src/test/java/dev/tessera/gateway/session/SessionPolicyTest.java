@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.Action;
 import dev.tessera.s3.QueryParameter;
+import dev.tessera.s3.RequestHeaders;
 import dev.tessera.s3.S3Request;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -70,7 +70,7 @@ class SessionPolicyTest {
             "photos",
             "",
             QueryParameter.parseAll(query),
-            EmptyHttpHeaders.INSTANCE);
+            new RequestHeaders());
     assertThat(policy.allowsAction(Action.LIST_BUCKET, "photos", "", listing)).isEqualTo(expected);
   }
 

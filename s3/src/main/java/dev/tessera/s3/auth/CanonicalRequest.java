@@ -1,7 +1,9 @@
 package dev.tessera.s3.auth;
 
+import dev.tessera.s3.ByteBuilder;
 import dev.tessera.s3.PercentEncoding;
 import dev.tessera.s3.QueryParameter;
+import dev.tessera.s3.RequestHeaders;
 import dev.tessera.s3.S3Request;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
@@ -19,27 +21,27 @@ final class CanonicalRequest {
   private CanonicalRequest() {}
 
   static void append(
-      StringBuilder text,
+      ByteBuilder text,
       S3Request request,
       String path,
       Comparator<QueryParameter> queryOrder,
       SignedHeaders signedHeaders,
-      String payloadHash) {
-    text.append(request.method().name()).append('\n').append(path).append('\n');
+      AsciiString payloadHash) {
+    text.append(request.method().asciiName()).append('\n').append(path).append('\n');
     if (!request.query().isEmpty()) {
       appendQuery(text, request.query(), queryOrder);
     }
     text.append('\n');
+    RequestHeaders headers = request.headers();
     for (AsciiString name : signedHeaders.names()) {
-      text.append(name.toString()).append(':');
-      for (var values = request.headers().valueStringIterator(name); values.hasNext(); ) {
-        String value = values.next();
-        if (values.hasNext()) {
-          // The iterator does not keep the received order of a repeated header.
-          appendValues(text, request.headers().getAll(name));
-          break;
+      text.append(name).append(':');
+      int index = headers.findIndex(name, 0);
+      while (index >= 0) {
+        appendValue(text, headers.getValueView(index));
+        index = headers.findIndex(name, index + 1);
+        if (index >= 0) {
+          text.append(',');
         }
-        appendValue(text, value);
       }
       text.append('\n');
     }
@@ -47,7 +49,7 @@ final class CanonicalRequest {
   }
 
   private static void appendQuery(
-      StringBuilder text, List<QueryParameter> query, Comparator<QueryParameter> order) {
+      ByteBuilder text, List<QueryParameter> query, Comparator<QueryParameter> order) {
     List<QueryParameter> encoded = new ArrayList<>(query.size());
     for (QueryParameter parameter : query) {
       if (!parameter.name().equals(SignatureVerifier.SIGNATURE_PARAMETER)) {
@@ -65,20 +67,20 @@ final class CanonicalRequest {
     }
   }
 
-  private static void appendValues(StringBuilder text, List<String> values) {
-    String separator = "";
-    for (String value : values) {
-      appendValue(text.append(separator), value);
-      separator = ",";
+  static boolean hasCollapsibleWhitespace(AsciiString value) {
+    byte[] bytes = value.array();
+    int end = value.arrayOffset() + value.length();
+    for (int index = value.arrayOffset(); index < end; index++) {
+      if (bytes[index] == '\t'
+          || (bytes[index] == ' ' && index + 1 < end && bytes[index + 1] == ' ')) {
+        return true;
+      }
     }
-  }
-
-  static boolean hasCollapsibleWhitespace(String value) {
-    return value.contains("  ") || value.indexOf('\t') >= 0;
+    return false;
   }
 
   /** Collapses each run of whitespace. The HTTP decoder has already trimmed the value. */
-  private static void appendValue(StringBuilder text, String value) {
+  private static void appendValue(ByteBuilder text, AsciiString value) {
     if (!hasCollapsibleWhitespace(value)) {
       text.append(value);
       return;

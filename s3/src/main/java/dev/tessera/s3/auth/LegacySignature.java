@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.Decimals;
 import dev.tessera.s3.QueryParameter;
+import dev.tessera.s3.RequestHeaders;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.S3Request;
@@ -16,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Signature Version 2 for presigned URLs and POST policies, which boto3 and the AWS CLI version 1
@@ -77,8 +79,10 @@ public final class LegacySignature {
         createStringToSign(signed, expires), request.getParameter("Signature", ""), secret);
     checkParametersAfterOverride(signed);
     checkQuotedStrings(signed);
-    for (String name : List.copyOf(signed.headers().names())) {
-      SignedHeaders.joinValues(signed.headers(), name);
+    RequestHeaders headers = signed.headers();
+    for (CharSequence name :
+        IntStream.range(0, headers.size()).mapToObj(headers::getName).toList()) {
+      SignedHeaders.joinValues(headers, name);
     }
     return signed;
   }

@@ -2,19 +2,19 @@ package dev.tessera.s3.auth;
 
 import static dev.tessera.s3.auth.CanonicalRequest.NAME_ORDER;
 import static dev.tessera.s3.auth.CanonicalRequest.STANDARD_ORDER;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.s3.AmzHeaders;
+import dev.tessera.s3.ByteBuilder;
 import dev.tessera.s3.Digests;
 import dev.tessera.s3.PercentEncoding;
 import dev.tessera.s3.QueryParameter;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.S3Request;
+import io.netty.util.AsciiString;
 import java.security.MessageDigest;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.Set;
 
 /**
@@ -24,6 +24,7 @@ import java.util.Set;
 public final class SignatureVerifier {
   public static final String ALGORITHM = "AWS4-HMAC-SHA256";
   static final String SIGNATURE_PARAMETER = "X-Amz-Signature";
+  private static final AsciiString ALGORITHM_LINE = AsciiString.of(ALGORITHM + "\n");
   private static final Set<String> SIGNING_PARAMETERS =
       Set.of(
           "X-Amz-Algorithm",
@@ -37,7 +38,7 @@ public final class SignatureVerifier {
   private final SignerCache signers = new SignerCache();
   private final ClaimParser parser;
   private final MessageDigest sha256 = Digests.create("SHA-256");
-  private final StringBuilder canonicalRequest = new StringBuilder(1024);
+  private final ByteBuilder text = new ByteBuilder();
 
   public SignatureVerifier() {
     this("s3");
@@ -63,14 +64,11 @@ public final class SignatureVerifier {
     boolean cached = cachedKey != null && cachedKey.isDerivedFrom(secret);
     SigningKey key = cached ? requireNonNull(cachedKey) : new SigningKey(signer.credential, secret);
     // Clients sign either the path as they sent it or its canonical encoding. Both name one key.
-    if (!key.matchesSignature(
-        createStringToSign(request, request.rawPath(), STANDARD_ORDER, claim, key),
-        claim.signature)) {
+    if (!matchesSignature(request, request.rawPath(), STANDARD_ORDER, claim, key)) {
       String path = PercentEncoding.encodePath(PercentEncoding.decodePath(request.rawPath()));
-      if (!key.matchesSignature(
-          createStringToSign(request, path, STANDARD_ORDER, claim, key), claim.signature)) {
-        key.verifySignature(
-            createStringToSign(request, path, NAME_ORDER, claim, key), claim.signature, "request");
+      if (!matchesSignature(request, path, STANDARD_ORDER, claim, key)
+          && !matchesSignature(request, path, NAME_ORDER, claim, key)) {
+        throw SigningKey.createMismatchError("request");
       }
     }
     signer.signedHeaders.checkCoverage(request.headers());
@@ -91,23 +89,18 @@ public final class SignatureVerifier {
             + ".");
   }
 
-  private String createStringToSign(
+  private boolean matchesSignature(
       S3Request request,
       String path,
       Comparator<QueryParameter> queryOrder,
       SignatureClaim claim,
       SigningKey key) {
-    canonicalRequest.setLength(0);
     CanonicalRequest.append(
-        canonicalRequest, request, path, queryOrder, claim.signer.signedHeaders, claim.payloadHash);
-    byte[] digest = sha256.digest(canonicalRequest.toString().getBytes(ISO_8859_1));
-    return ALGORITHM
-        + "\n"
-        + claim.timestamp
-        + "\n"
-        + key.getScope()
-        + "\n"
-        + HexFormat.of().formatHex(digest);
+        text.clear(), request, path, queryOrder, claim.signer.signedHeaders, claim.payloadHash);
+    sha256.update(text.getArray(), 0, text.getLength());
+    text.clear().append(ALGORITHM_LINE).append(claim.timestamp).append('\n');
+    text.append(key.getScope()).append('\n').appendHex(sha256.digest());
+    return key.matchesSignature(text.getArray(), text.getLength(), claim.signature);
   }
 
   private static void copyParametersToHeaders(S3Request request) {

@@ -1,11 +1,12 @@
 package dev.tessera.s3.auth;
 
+import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a signature that stays the same between requests. */
 final class Signer {
   /** The text from which the other fields were parsed. */
-  final String cacheKey;
+  final AsciiString cacheKey;
 
   final Credential credential;
   final SignedHeaders signedHeaders;
@@ -13,7 +14,7 @@ final class Signer {
   /** The key of the last valid signature. */
   @Nullable SigningKey key;
 
-  Signer(String cacheKey, Credential credential, SignedHeaders signedHeaders) {
+  Signer(AsciiString cacheKey, Credential credential, SignedHeaders signedHeaders) {
     this.cacheKey = cacheKey;
     this.credential = credential;
     this.signedHeaders = signedHeaders;

@@ -1,5 +1,6 @@
 package dev.tessera.s3.auth;
 
+import io.netty.util.AsciiString;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,17 +14,17 @@ final class SignerCache {
 
   private static final int MAX_CACHE_KEY_LENGTH = 1024;
 
-  private final Map<String, Signer> signers = new HashMap<>();
-  private final Map<String, Signer> sessionSigners = new HashMap<>();
+  private final Map<AsciiString, Signer> signers = new HashMap<>();
+  private final Map<AsciiString, Signer> sessionSigners = new HashMap<>();
 
-  @Nullable Signer findSigner(String cacheKey) {
+  @Nullable Signer findSigner(AsciiString cacheKey) {
     Signer signer = signers.get(cacheKey);
     return signer != null ? signer : sessionSigners.get(cacheKey);
   }
 
   void addSigner(Signer signer, boolean isSession) {
     if (signer.cacheKey.length() <= MAX_CACHE_KEY_LENGTH) {
-      Map<String, Signer> cache = isSession ? sessionSigners : signers;
+      Map<AsciiString, Signer> cache = isSession ? sessionSigners : signers;
       if (cache.size() >= (isSession ? MAX_SESSION_SIGNER_COUNT : MAX_SIGNER_COUNT)) {
         cache.clear();
       }

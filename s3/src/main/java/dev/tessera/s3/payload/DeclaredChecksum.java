@@ -1,6 +1,7 @@
 package dev.tessera.s3.payload;
 
 import dev.tessera.s3.AmzHeaders;
+import dev.tessera.s3.RequestHeaders;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
 import java.util.Base64;
@@ -27,18 +28,17 @@ public record DeclaredChecksum(ChecksumAlgorithm algorithm, @Nullable String val
       }
       checksum = new DeclaredChecksum(ChecksumAlgorithm.parse(getSuffix(trailer)), null);
     }
-    for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
-      var header = headers.next();
-      if (AmzHeaders.hasPrefix(header.getKey(), AmzHeaders.CHECKSUM_PREFIX)) {
-        String suffix = getSuffix(header.getKey().toString());
+    RequestHeaders headers = request.headers();
+    for (int index = 0; index < headers.size(); index++) {
+      if (headers.hasNamePrefix(index, AmzHeaders.CHECKSUM_PREFIX)) {
+        String suffix = getSuffix(headers.getName(index).toString());
         if (!OTHER_HEADER_SUFFIXES.contains(suffix)
-            && !isPlaceholder(request, ChecksumAlgorithm.parse(suffix), header.getValue())) {
+            && !isPlaceholder(request, ChecksumAlgorithm.parse(suffix), headers.getValue(index))) {
           if (checksum != null) {
             throw S3Error.INVALID_REQUEST.withMessage(
                 "A request has at most one x-amz-checksum value.");
           }
-          checksum =
-              new DeclaredChecksum(ChecksumAlgorithm.parse(suffix), header.getValue().toString());
+          checksum = new DeclaredChecksum(ChecksumAlgorithm.parse(suffix), headers.getValue(index));
         }
       }
     }

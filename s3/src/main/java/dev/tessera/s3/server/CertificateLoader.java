@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -24,6 +25,19 @@ import org.slf4j.LoggerFactory;
 final class CertificateLoader implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CertificateLoader.class);
   private static final long POLL_PERIOD_MILLIS = 1000;
+
+  /** Each has forward secrecy and authenticated encryption. The first three are for TLS 1.3. */
+  private static final List<String> CIPHER_SUITES =
+      List.of(
+          "TLS_AES_128_GCM_SHA256",
+          "TLS_AES_256_GCM_SHA384",
+          "TLS_CHACHA20_POLY1305_SHA256",
+          "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256",
+          "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
+          "TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384",
+          "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384",
+          "TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256",
+          "TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256");
 
   private final TlsFiles files;
   private final ScheduledExecutorService poller =
@@ -82,6 +96,7 @@ final class CertificateLoader implements AutoCloseable {
                 new ByteArrayInputStream(certificate),
                 new ByteArrayInputStream(PrivateKeys.toPkcs8(privateKey, certificate)))
             .protocols("TLSv1.3", "TLSv1.2")
+            .ciphers(CIPHER_SUITES, SupportedCipherSuiteFilter.INSTANCE)
             .build();
     checkKeyPair(created);
     return created;

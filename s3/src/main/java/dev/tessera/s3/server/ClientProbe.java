@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tessera.s3.RequestHead;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -12,9 +13,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.unix.RawUnixChannelOption;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -78,11 +76,11 @@ final class ClientProbe {
   }
 
   /** Call it for each request of the connection, in their order. */
-  void recordRequest(HttpRequest request) {
+  void recordRequest(RequestHead request) {
     isLwpConnection |= LwpRequests.startsLwpConnection(request.headers());
   }
 
-  ProbeMethod selectMethod(HttpRequest request) {
+  ProbeMethod selectMethod(RequestHead request) {
     return ProbeMethod.selectMethod(request.method(), request.headers(), isLwpConnection);
   }
 
@@ -138,9 +136,7 @@ final class ClientProbe {
     lastSendNanos = System.nanoTime();
     if (method == ProbeMethod.INTERIM_RESPONSE) {
       hasSentInterimResponse = true;
-      channel.writeAndFlush(
-          ResponseEncoder.encodeHead(
-              channel.alloc(), HttpResponseStatus.CONTINUE, EmptyHttpHeaders.INSTANCE, 0));
+      channel.writeAndFlush(ResponseEncoder.encodeContinue());
     } else {
       sendPrefixBytes(
           method == ProbeMethod.STATUS_LINE_PREFIX ? SEGMENTS_PER_PROBE : 1,

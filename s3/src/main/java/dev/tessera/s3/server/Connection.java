@@ -3,11 +3,13 @@ package dev.tessera.s3.server;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tessera.s3.AmzHeaders;
+import dev.tessera.s3.RequestHead;
+import dev.tessera.s3.RequestHeaders;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.SdkHeaders;
 import dev.tessera.s3.payload.ByteSource;
+import dev.tessera.s3.server.ClientTimeout.Wait;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -16,18 +18,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.net.SocketAddress;
@@ -41,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * Serves the requests of one HTTP connection in order. It reads only as fast as the handler
  * consumes the body, and pulls a response only as fast as the client receives it.
  */
-final class Connection extends ChannelInboundHandlerAdapter {
+final class Connection extends ChannelInboundHandlerAdapter implements RequestDecoder.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
 
   /** After an early response, a body up to this size is discarded to keep the connection. */
@@ -51,8 +43,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
    * How long a closing connection discards input, so that a reset does not destroy the response.
    */
   private static final long LINGER_MILLIS = 5000;
-
-  private static final int TIMEOUT_CHECKS_PER_PERIOD = 4;
 
   @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace.
   private static final S3Exception DISCONNECTED =
@@ -64,7 +54,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final ListenerState listener;
   private final long idleTimeoutMillis;
   private final @Nullable ConnectionSlot slot;
-  private final RequestDecoder decoder = new RequestDecoder(this::isReadyForInput);
+  private final RequestDecoder decoder = new RequestDecoder(this);
+  private final ClientTimeout timeout = new ClientTimeout();
   private LoopState loop;
   private @Nullable Exchange exchange;
   private @Nullable ScheduledFuture<?> timeoutCheck;
@@ -76,7 +67,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean inactive;
   private boolean malformed;
   private boolean hasFinishedExchange;
-  private int idleCheckCount;
+
+  /** Whether received bytes wait in the decoder for {@link #resumeDecoding}. */
+  private boolean suspended;
+
+  private boolean resuming;
 
   /** A connection without a {@code slot} responds to its first request with 503. */
   Connection(
@@ -102,7 +97,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void startTimeoutChecks() {
     long periodMillis =
-        (slot != null ? idleTimeoutMillis : LINGER_MILLIS) / TIMEOUT_CHECKS_PER_PERIOD;
+        (slot != null ? idleTimeoutMillis : LINGER_MILLIS) / ClientTimeout.CHECKS_PER_TIMEOUT;
     timeoutCheck =
         channel
             .eventLoop()
@@ -112,17 +107,33 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (!isConnected()) {
-      ReferenceCountUtil.release(message);
-      channel.close();
-      return;
+    decoder.addInput((ByteBuf) message);
+    decodeInput();
+  }
+
+  private void decodeInput() {
+    while (decoder.hasInput()) {
+      if (!isConnected()) {
+        decoder.discardInput();
+        channel.close();
+        return;
+      }
+      suspended = suspended || !isReadyForInput();
+      if (suspended || !decoder.decodeNext()) {
+        return;
+      }
     }
-    idleCheckCount = 0;
-    if (message instanceof HttpRequest request) {
-      startExchange(request);
-    }
-    if (message instanceof HttpContent content) {
-      addContent(requireNonNull(exchange), content);
+  }
+
+  /** Runs as a new task, so that other connections get their turn before a pipelined request. */
+  private void resumeDecoding() {
+    resuming = false;
+    suspended = false;
+    try {
+      decodeInput();
+      updateReading();
+    } catch (RuntimeException defect) {
+      closeOnFailure(defect);
     }
   }
 
@@ -136,6 +147,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     requireNonNull(timeoutCheck).cancel(false);
 
     inactive = true;
+    decoder.discardInput();
     if (exchange != null) {
       loop.countFinishedRequest();
       exchange.getBody().abortReads(DISCONNECTED);
@@ -154,10 +166,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
       loop.handler.reportFailure(exchange == null ? "-" : exchange.getRequestId(), cause);
     }
     channel.close();
-  }
-
-  RequestDecoder getDecoder() {
-    return decoder;
   }
 
   boolean isConnected() {
@@ -196,19 +204,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void sendContinue() {
-    channel.writeAndFlush(encodeHead(HttpResponseStatus.CONTINUE, EmptyHttpHeaders.INSTANCE, 0));
+    channel.writeAndFlush(probe.beginResponse(ResponseEncoder.encodeContinue()));
   }
 
   /** Suspends reading while input is queued. Small requests never reach that state. */
   void updateReading() {
-    if (decoder.isSuspended() && isReadyForInput()) {
-      decoder.resumeDecoding(channel);
+    if (suspended && !resuming && isReadyForInput()) {
+      resuming = true;
+      channel.eventLoop().execute(this::resumeDecoding);
     }
     if (slot != null && exchange != null) {
-      slot.setReceiving(exchange.getBody().isWaitingForClient());
+      slot.setWaitingForClient(
+          exchange.getBody().isWaitingForClient() || timeout.isSendingSlowly());
     }
-    boolean shouldRead =
-        !decoder.isSuspended() && (exchange == null || !exchange.getBody().isQueueFull());
+    boolean shouldRead = !suspended && (exchange == null || !exchange.getBody().isQueueFull());
     if (shouldRead != reading) {
       reading = shouldRead;
       channel.config().setAutoRead(shouldRead);
@@ -221,8 +230,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     RequestBody body = current.getBody();
     // If the client withholds its body, HAProxy hides "Connection: close" from it and takes its
-    // next
-    // request for that body. It passes the close on only for a response without a length.
+    // next request for that body. It passes the close on only for a response without a length.
     boolean bodyWithheld = body.isContinueExpected() && !body.isReceived() && wireLength != 0;
     boolean isHead = current.getRequest().method().equals(HttpMethod.HEAD);
     current.closeDelimited = bodyWithheld && response.status >= 400 && !isHead;
@@ -241,31 +249,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
             && !malformed
             && !probe.hasSentInterimResponse()
             && !listener.draining
-            && current.keepAliveRequested;
+            && current.getRequest().isKeepAlive();
     body.abortReads(DISCONNECTED);
-    HttpHeaders headers = response.headers;
-    headers
-        .add(HttpHeaderNames.DATE, loop.getDate())
-        .add(AmzHeaders.REQUEST_ID, current.getRequestId());
-    if (response.status != 204 && response.status != 304 && !current.closeDelimited) {
-      headers.add(HttpHeaderNames.CONTENT_LENGTH, Long.toString(response.contentLength));
-    }
-    if (!current.keepAlive) {
-      headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-    } else if (!current.getRequest().protocolVersion().isKeepAliveDefault()) {
-      headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
-    }
-    HttpResponseStatus status = HttpResponseStatus.valueOf(response.status);
     ByteBuf content = response.content;
     if (response.stream != null) {
-      channel.write(encodeHead(status, headers, 0));
+      channel.write(encodeHead(current, response, 0));
       writeStream(current, response.stream, content, response.contentLength);
     } else {
       if (isHead) {
         content.release();
         content = Unpooled.EMPTY_BUFFER;
       }
-      writeWholeResponse(status, headers, content)
+      writeWholeResponse(current, response, content)
           .addListener(written -> {
             response.sentListener.run();
             finishResponse(current, written.isSuccess());
@@ -274,19 +269,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
     updateReading();
   }
 
-  private ByteBuf encodeHead(HttpResponseStatus status, HttpHeaders headers, int bodyLength) {
+  private ByteBuf encodeHead(Exchange current, S3Response response, int bodyLength) {
     return probe.beginResponse(
-        ResponseEncoder.encodeHead(channel.alloc(), status, headers, bodyLength));
+        loop.encoder.encodeHead(channel.alloc(), current, response, bodyLength));
   }
 
-  private ChannelFuture writeWholeResponse(
-      HttpResponseStatus status, HttpHeaders headers, ByteBuf content) {
+  private ChannelFuture writeWholeResponse(Exchange current, S3Response response, ByteBuf content) {
     if (content.readableBytes() > ResponseEncoder.MAX_COPIED_BODY_BYTES) {
-      channel.write(encodeHead(status, headers, 0));
+      channel.write(encodeHead(current, response, 0));
       return flushMessage(content);
     }
     ByteBuf message =
-        encodeHead(status, headers, content.readableBytes())
+        encodeHead(current, response, content.readableBytes())
             .writeBytes(content, content.readerIndex(), content.readableBytes());
     content.release();
     return flushMessage(message);
@@ -321,7 +315,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private ChannelFuture flushMessage(ByteBuf message) {
     writing = true;
-    idleCheckCount = 0;
+    timeout.recordProgress();
     loop.scheduleFlush(channel);
     return channel.write(message);
   }
@@ -329,6 +323,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void finishResponse(Exchange current, boolean success) {
     writing = false;
     current.responseWritten = true;
+    timeout.recordProgress();
     if (slot != null) {
       slot.finishResponse();
     }
@@ -361,7 +356,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       if (!inactive) {
         loop.countFinishedRequest();
       }
-      decoder.suspendIfBuffered();
+      suspended = decoder.hasInput();
       if (!loopSelector.get().equals(loop)) {
         runOnLoop(this::moveToSelectedLoop);
       }
@@ -375,7 +370,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
    */
   private void moveToSelectedLoop() {
     LoopState target = loopSelector.get();
-    if (exchange != null || decoder.isSuspended() || !isConnected() || target.equals(loop)) {
+    if (exchange != null || suspended || !isConnected() || target.equals(loop)) {
       return;
     }
     moving = true;
@@ -383,7 +378,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         .deregister()
         .addListener(_ -> {
           // The deregistration is a task, before which the loop may have read another request.
-          LoopState next = exchange == null && !decoder.isSuspended() ? target : loop;
+          LoopState next = exchange == null && !suspended ? target : loop;
           requireNonNull(timeoutCheck).cancel(false);
           loop = next;
           next.eventLoop
@@ -416,83 +411,100 @@ final class Connection extends ChannelInboundHandlerAdapter {
         || !(exchange.getBody().isReceived() || exchange.getBody().isQueueFull());
   }
 
-  private void startExchange(HttpRequest request) {
-    S3Exception rejection = findRejection(request);
-    wireLength =
-        rejection != null || HttpUtil.isTransferEncodingChunked(request)
-            ? ByteSource.UNKNOWN_LENGTH
-            : Long.parseLong(request.headers().get(HttpHeaderNames.CONTENT_LENGTH, "0"));
-    Exchange started =
-        new Exchange(
-            this,
-            request,
-            new RequestBody(this, request, wireLength, channel.alloc()),
-            loop.createRequestId());
-    exchange = started;
-    if (mayWrite(request)) {
-      loop.countWrite();
-    }
-    if (rejection == null) {
+  @Override
+  public void onHead(RequestHead head, long bodyLength) {
+    Exchange started = startExchange(head, bodyLength);
+    if (slot != null) {
       loop.handler.handleRequest(started);
-    } else {
-      started.sendResponse(S3Response.ofError(rejection, started.getRequestId()));
-    }
-  }
-
-  private @Nullable S3Exception findRejection(HttpRequest request) {
-    S3Exception framingError = RequestDecoder.findFramingError(request);
-    if (slot != null || framingError != null) {
-      return framingError;
-    }
-    // SlowDown promises that a write did not apply, but another attempt of an SDK call may have.
-    boolean isSdkWrite =
-        mayWrite(request) && SdkHeaders.findInvocationId(request.headers()) != null;
-    return (isSdkWrite ? S3Error.SERVICE_UNAVAILABLE : S3Error.SLOW_DOWN)
-        .withMessage("The server has reached its connection limit.");
-  }
-
-  private static boolean mayWrite(HttpRequest request) {
-    return !request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD);
-  }
-
-  private void addContent(Exchange current, HttpContent content) {
-    RequestBody body = current.getBody();
-    if (content.decoderResult().isFailure()) {
-      // The decoder now discards all input, so the connection closes after the linger period.
-      malformed = true;
-      content.release();
-      body.abortReads(S3Error.INCOMPLETE_BODY.withMessage("The HTTP chunk framing is malformed."));
       return;
     }
-    boolean isLast = content instanceof LastHttpContent;
-    if (slot != null && body.isWaitingForClient()) {
-      slot.addReceivedBytes(content.content().readableBytes());
-      // A write may commit as soon as its body is complete.
-      slot.setReceiving(!isLast);
+    // SlowDown promises that a write did not apply, but another attempt of an SDK call may have.
+    boolean isSdkWrite = head.mayWrite() && SdkHeaders.findInvocationId(head.headers()) != null;
+    rejectRequest(
+        started,
+        (isSdkWrite ? S3Error.SERVICE_UNAVAILABLE : S3Error.SLOW_DOWN)
+            .withMessage("The server has reached its connection limit."));
+  }
+
+  @Override
+  public void onMalformedHead(S3Exception error) {
+    RequestHead placeholder = new RequestHead(HttpMethod.GET, "/", true, new RequestHeaders());
+    rejectRequest(startExchange(placeholder, ByteSource.UNKNOWN_LENGTH), error);
+  }
+
+  private Exchange startExchange(RequestHead head, long bodyLength) {
+    timeout.recordProgress();
+    wireLength = bodyLength;
+    exchange =
+        new Exchange(
+            this,
+            head,
+            new RequestBody(this, head, bodyLength, channel.alloc()),
+            loop.createRequestId());
+    if (head.mayWrite()) {
+      loop.countWrite();
     }
-    body.addContent(content.content(), isLast);
+    return exchange;
+  }
+
+  private static void rejectRequest(Exchange rejected, S3Exception error) {
+    rejected.sendResponse(S3Response.ofError(error, rejected.getRequestId()));
+  }
+
+  @Override
+  public void onContent(ByteBuf content, boolean isLast) {
+    timeout.recordProgress();
+    Exchange current = requireNonNull(exchange);
+    RequestBody body = current.getBody();
+    if (slot != null && body.isWaitingForClient()) {
+      slot.addReceivedBytes(content.readableBytes());
+      // A write may commit as soon as its body is complete.
+      slot.setWaitingForClient(!isLast);
+    }
+    body.addContent(content, isLast);
     if (body.isReceived() && current.responseWritten) {
       finishExchange(current);
     }
   }
 
-  /** Counts only the time in which the next step is the client's. */
+  /** The decoder now discards all input, so the connection closes after the linger period. */
+  @Override
+  public void onMalformedBody() {
+    malformed = true;
+    requireNonNull(exchange)
+        .getBody()
+        .abortReads(S3Error.INCOMPLETE_BODY.withMessage("The HTTP chunk framing is malformed."));
+  }
+
   private void checkTimeout() {
-    Exchange current = exchange;
-    boolean waitingForBody = current != null && current.getBody().isWaitingForClient();
-    if (current != null && !waitingForBody && !writing && !current.responseWritten) {
-      idleCheckCount = 0;
-    } else if (++idleCheckCount > TIMEOUT_CHECKS_PER_PERIOD) {
-      if (current != null && waitingForBody) {
-        malformed = true;
-        current
-            .getBody()
-            .abortReads(
-                S3Error.REQUEST_TIMEOUT.withMessage(
-                    "No body bytes arrived for " + idleTimeoutMillis + " ms."));
-      } else {
-        channel.close();
-      }
+    if (!channel.isActive()) {
+      return;
     }
+    Wait wait = getWait();
+    TcpInfo info = TcpInfo.read(channel);
+    if (!timeout.checkExpiry(
+        wait,
+        info == null ? 0 : info.getAcknowledgedBytes(),
+        info == null ? 0 : info.getReceivedBytes())) {
+      updateReading();
+    } else if (wait == Wait.BODY) {
+      malformed = true;
+      requireNonNull(exchange)
+          .getBody()
+          .abortReads(
+              S3Error.REQUEST_TIMEOUT.withMessage(
+                  "No body bytes arrived for " + idleTimeoutMillis + " ms."));
+    } else {
+      channel.close();
+    }
+  }
+
+  private Wait getWait() {
+    if (writing) {
+      return Wait.SENDING;
+    } else if (exchange == null || exchange.responseWritten) {
+      return Wait.HEAD;
+    }
+    return exchange.getBody().isWaitingForClient() ? Wait.BODY : Wait.NONE;
   }
 }

@@ -20,8 +20,8 @@ final class ConnectionSlot {
     UNAUTHENTICATED,
     /** The server processes an authenticated request, or sends its response. */
     SERVING,
-    /** The server waits for the body of an authenticated request. */
-    RECEIVING,
+    /** The server waits for the body of an authenticated request, or its response has stalled. */
+    WAITING,
     /** The last authenticated request has ended. */
     IDLE,
     EVICTED
@@ -53,25 +53,25 @@ final class ConnectionSlot {
     }
   }
 
-  /** Sets whether the server waits for body bytes. Only that time counts against the client. */
-  synchronized void setReceiving(boolean isReceiving) {
-    if (isReceiving && state == State.SERVING) {
-      state = State.RECEIVING;
+  /** Sets whether the server waits for the client. Only that time counts against the client. */
+  synchronized void setWaitingForClient(boolean isWaiting) {
+    if (isWaiting && state == State.SERVING) {
+      state = State.WAITING;
       recordProgress();
-    } else if (!isReceiving && state == State.RECEIVING) {
+    } else if (!isWaiting && state == State.WAITING) {
       state = State.SERVING;
     }
   }
 
   synchronized void addReceivedBytes(int byteCount) {
     bytesSinceProgress += byteCount;
-    if (state == State.RECEIVING && bytesSinceProgress >= MIN_PROGRESS_BYTES) {
+    if (state == State.WAITING && bytesSinceProgress >= MIN_PROGRESS_BYTES) {
       recordProgress();
     }
   }
 
   synchronized void finishResponse() {
-    if (state == State.SERVING || state == State.RECEIVING) {
+    if (state == State.SERVING || state == State.WAITING) {
       state = State.IDLE;
       recordProgress();
     }
@@ -87,8 +87,8 @@ final class ConnectionSlot {
   }
 
   synchronized @Nullable Stall findStall() {
-    return (state == State.IDLE || state == State.RECEIVING) && hasWaited(STALL_TIMEOUT_MILLIS)
-        ? new Stall(this, state == State.RECEIVING, progressMillis)
+    return (state == State.IDLE || state == State.WAITING) && hasWaited(STALL_TIMEOUT_MILLIS)
+        ? new Stall(this, state == State.WAITING, progressMillis)
         : null;
   }
 

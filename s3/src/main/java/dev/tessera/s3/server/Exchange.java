@@ -1,7 +1,6 @@
 package dev.tessera.s3.server;
 
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpUtil;
+import dev.tessera.s3.RequestHead;
 import java.net.SocketAddress;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +13,11 @@ public final class Exchange {
   public static final long NO_PROOF = DISCONNECTED + 1;
 
   private final Connection connection;
-  private final HttpRequest request;
+  private final RequestHead request;
   private final RequestBody body;
   private final String requestId;
   private final boolean reusesConnection;
-  final boolean keepAliveRequested;
+
   boolean responseStarted;
   boolean responseWritten;
   boolean keepAlive;
@@ -26,17 +25,17 @@ public final class Exchange {
   /** Whether the response has no {@code Content-Length}, and ends with the connection. */
   boolean closeDelimited;
 
-  Exchange(Connection connection, HttpRequest request, RequestBody body, String requestId) {
+  Exchange(Connection connection, RequestHead request, RequestBody body, String requestId) {
     this.connection = connection;
     this.request = request;
     this.body = body;
     this.requestId = requestId;
     this.reusesConnection = connection.hasFinishedExchange();
-    this.keepAliveRequested = HttpUtil.isKeepAlive(request);
+
     connection.getProbe().recordRequest(request);
   }
 
-  public HttpRequest getRequest() {
+  public RequestHead getRequest() {
     return request;
   }
 

@@ -1,9 +1,7 @@
 package dev.tessera.s3.server;
 
-import dev.tessera.s3.Timestamps;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.util.AsciiString;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.HexFormat;
@@ -19,13 +17,12 @@ final class LoopState {
   final EventLoop eventLoop;
   final int index;
   final LongSupplier busyNanos;
+  final ResponseEncoder encoder = new ResponseEncoder();
   private final AtomicLong requestCount = new AtomicLong();
   private final AtomicLong writeCount = new AtomicLong();
   private final AtomicLong finishedCount = new AtomicLong();
   private final long firstRequestId = new SecureRandom().nextLong();
   private final Queue<Channel> unflushedChannels = new ArrayDeque<>();
-  private long dateSeconds;
-  private AsciiString date = AsciiString.EMPTY_STRING;
 
   LoopState(RequestHandler handler, EventLoop eventLoop, int index, LongSupplier busyNanos) {
     this.busyNanos = busyNanos;
@@ -75,15 +72,5 @@ final class LoopState {
   /** Callable from any thread. */
   long getRequestCount() {
     return requestCount.getOpaque();
-  }
-
-  /** Returns the value of the {@code Date} header. */
-  AsciiString getDate() {
-    long nowMillis = System.currentTimeMillis();
-    if (nowMillis / 1000 != dateSeconds) {
-      dateSeconds = nowMillis / 1000;
-      date = Timestamps.formatHttp(nowMillis);
-    }
-    return date;
   }
 }

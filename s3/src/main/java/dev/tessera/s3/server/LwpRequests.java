@@ -1,9 +1,8 @@
 package dev.tessera.s3.server;
 
+import dev.tessera.s3.RequestHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.util.Locale;
-import java.util.Map;
 
 /**
  * Recognizes the requests that Perl's LWP may have sent. An application can choose their headers,
@@ -18,23 +17,22 @@ final class LwpRequests {
   /**
    * Returns whether {@code headers} are those of LWP, or of a client that closes its connection.
    */
-  static boolean isFromLwp(HttpHeaders headers) {
+  static boolean isFromLwp(RequestHeaders headers) {
     // The first two also pass through a proxy that changes the order or the case.
     return headers.get(HttpHeaderNames.USER_AGENT, "").contains("libwww-perl")
         || headers.get(HttpHeaderNames.TE, "").contains("deflate")
-        || (headers.containsValue(HttpHeaderNames.CONNECTION, "close", true)
-            && hasLwpOrder(headers));
+        || (headers.containsToken(HttpHeaderNames.CONNECTION, "close") && hasLwpOrder(headers));
   }
 
   /** LWP sends {@code Keep-Alive} in the first request of a persistent connection, and no other. */
-  static boolean startsLwpConnection(HttpHeaders headers) {
-    return headers.contains("keep-alive", "300", false) && hasLwpOrder(headers);
+  static boolean startsLwpConnection(RequestHeaders headers) {
+    return headers.containsToken("keep-alive", "300") && hasLwpOrder(headers);
   }
 
-  private static boolean hasLwpOrder(HttpHeaders headers) {
+  private static boolean hasLwpOrder(RequestHeaders headers) {
     int previousRank = 0;
-    for (Map.Entry<String, String> header : headers) {
-      String name = header.getKey();
+    for (int index = 0; index < headers.size(); index++) {
+      String name = headers.getName(index).toString();
       if (name.equalsIgnoreCase("Host") && !name.equals("Host")) {
         return false;
       }

@@ -1,7 +1,7 @@
 package dev.tessera.s3.server;
 
+import dev.tessera.s3.RequestHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -29,7 +29,8 @@ enum ProbeMethod {
 
   private static final Pattern EXPLICIT_PORT = Pattern.compile(":(?!80$)[0-9]+$");
 
-  static ProbeMethod selectMethod(HttpMethod method, HttpHeaders headers, boolean isLwpConnection) {
+  static ProbeMethod selectMethod(
+      HttpMethod method, RequestHeaders headers, boolean isLwpConnection) {
     // LWP applies the fallback even after a reset. Some other clients take an interim response as
     // final, and the final one for that of their next request.
     if (isLwpConnection || LwpRequests.isFromLwp(headers)) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.Decimals;
+import dev.tessera.s3.RequestHead;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.auth.PayloadSigning;
@@ -11,8 +12,6 @@ import dev.tessera.s3.payload.AwsChunkedDecoder;
 import dev.tessera.s3.payload.ByteSource;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpUtil;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
@@ -29,7 +28,7 @@ public final class RequestBody implements ByteSource {
   private static final int INITIAL_CAPACITY_BYTES = 16 << 10;
 
   private final Connection connection;
-  private final HttpRequest request;
+  private final RequestHead request;
   private final ByteBufAllocator allocator;
   private final Queue<ByteBuf> queue = new ArrayDeque<>(2);
   private int queuedBytes;
@@ -47,12 +46,13 @@ public final class RequestBody implements ByteSource {
   private record PendingRead(ByteBuf buffer, int maxBytes, CompletableFuture<ByteBuf> result) {}
 
   RequestBody(
-      Connection connection, HttpRequest request, long wireLength, ByteBufAllocator allocator) {
+      Connection connection, RequestHead request, long wireLength, ByteBufAllocator allocator) {
     this.connection = connection;
     this.request = request;
     this.allocator = allocator;
     this.length = wireLength;
-    this.continueExpected = HttpUtil.is100ContinueExpected(request);
+    this.continueExpected = request.expectsContinue();
+    this.received = wireLength == 0;
   }
 
   /**

@@ -1,16 +1,18 @@
 package dev.tessera.s3.server;
 
+import dev.tessera.s3.AmzHeaders;
+import dev.tessera.s3.ByteBuilder;
+import dev.tessera.s3.Timestamps;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.Map;
+import io.netty.util.AsciiString;
 
 /**
- * Encodes the head of a response, with a small body in the same buffer. No response is chunked, so
- * unlike Netty's encoder this needs no state per connection, which would have left the CPU caches
- * by the time of each response.
+ * Encodes the response heads of one event loop. Header names get the case that Amazon S3 uses,
+ * because old clients compare them exactly. No response is chunked.
  */
 final class ResponseEncoder {
   /** Up to this size, a copy costs less than a second buffer and a gathering write. */
@@ -18,24 +20,76 @@ final class ResponseEncoder {
 
   static final String COMMON_PREFIX = "HTTP/1.1 ";
 
-  private static final int EXPECTED_HEAD_BYTES = 512;
-  private static final int CRLF = ('\r' << 8) | '\n';
-  private static final int COLON_SPACE = (':' << 8) | ' ';
+  private static final AsciiString CONTINUE = AsciiString.of("HTTP/1.1 100 Continue\r\n\r\n");
+  private static final AsciiString CONTENT_LENGTH = AsciiString.of("\r\nContent-Length: ");
+  private static final AsciiString CLOSE = AsciiString.of("\r\nConnection: close");
+  private static final AsciiString KEEP_ALIVE = AsciiString.of("\r\nConnection: keep-alive");
+  private static final AsciiString ETAG = AsciiString.of("ETag");
+  private static final AsciiString HEAD_END = AsciiString.of("\r\n\r\n");
+  private static final int STATUS_LIMIT = 600;
+  private static final AsciiString[] STATUS_LINES = new AsciiString[STATUS_LIMIT];
 
-  private ResponseEncoder() {}
-
-  /** Returns the status line and the headers, in a buffer with room for {@code bodyLength}. */
-  static ByteBuf encodeHead(
-      ByteBufAllocator allocator, HttpResponseStatus status, HttpHeaders headers, int bodyLength) {
-    ByteBuf output = allocator.directBuffer(EXPECTED_HEAD_BYTES + bodyLength);
-    ByteBufUtil.writeAscii(output, COMMON_PREFIX);
-    ByteBufUtil.writeAscii(output, status.codeAsText());
-    ByteBufUtil.writeAscii(output.writeByte(' '), status.reasonPhrase());
-    for (var iterator = headers.iteratorCharSequence(); iterator.hasNext(); ) {
-      Map.Entry<CharSequence, CharSequence> header = iterator.next();
-      ByteBufUtil.writeAscii(output.writeShort(CRLF), header.getKey());
-      ByteBufUtil.writeAscii(output.writeShort(COLON_SPACE), header.getValue());
+  static {
+    for (int status = 100; status < STATUS_LIMIT; status++) {
+      STATUS_LINES[status] = AsciiString.of(COMMON_PREFIX + HttpResponseStatus.valueOf(status));
     }
-    return output.writeShort(CRLF).writeShort(CRLF);
+  }
+
+  private final ByteBuilder head = new ByteBuilder();
+  private long dateSeconds;
+
+  /** The line of the {@code Date} header, and the name of the request ID. */
+  private AsciiString dateLines = AsciiString.EMPTY_STRING;
+
+  static ByteBuf encodeContinue() {
+    return Unpooled.wrappedBuffer(CONTINUE.array());
+  }
+
+  /** Returns the head of {@code response}, in a buffer with room for {@code bodyLength} more. */
+  ByteBuf encodeHead(
+      ByteBufAllocator allocator, Exchange exchange, S3Response response, int bodyLength) {
+    head.clear().append(STATUS_LINES[response.status]).append(getDateLines());
+    head.append(exchange.getRequestId());
+    for (int index = 0; index < response.getHeaderCount(); index++) {
+      appendName(response.getHeaderName(index));
+      head.append(':').append(' ').append(response.getHeaderValue(index));
+    }
+    if (response.status != 204 && response.status != 304 && !exchange.closeDelimited) {
+      head.append(CONTENT_LENGTH).appendDecimal(response.contentLength);
+    }
+    if (!exchange.keepAlive) {
+      head.append(CLOSE);
+    } else if (!exchange.getRequest().isHttp11()) {
+      head.append(KEEP_ALIVE);
+    }
+    head.append(HEAD_END);
+    return allocator
+        .directBuffer(head.getLength() + bodyLength)
+        .writeBytes(head.getArray(), 0, head.getLength());
+  }
+
+  /** Names with {@code x-amz-} stay in lowercase. Each word of any other starts in uppercase. */
+  private void appendName(CharSequence name) {
+    int start = head.append('\r').append('\n').getLength();
+    head.append(HttpHeaderNames.ETAG.contentEqualsIgnoreCase(name) ? ETAG : name);
+    if (!AmzHeaders.hasPrefix(name, AmzHeaders.PREFIX)) {
+      byte[] bytes = head.getArray();
+      for (int index = start; index < head.getLength(); index++) {
+        if (index == start || bytes[index - 1] == '-') {
+          bytes[index] = (byte) Character.toUpperCase(bytes[index]);
+        }
+      }
+    }
+  }
+
+  private AsciiString getDateLines() {
+    long nowMillis = System.currentTimeMillis();
+    if (nowMillis / 1000 != dateSeconds) {
+      dateSeconds = nowMillis / 1000;
+      dateLines =
+          AsciiString.of(
+              "\r\nDate: " + Timestamps.formatHttp(nowMillis) + "\r\nx-amz-request-id: ");
+    }
+    return dateLines;
   }
 }

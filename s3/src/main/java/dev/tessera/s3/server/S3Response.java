@@ -4,28 +4,28 @@ import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.xml.XmlWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.util.AsciiString;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A status, headers and a body. The connection releases the body. */
 public final class S3Response {
-  /** Values are validated where they enter: by the HTTP decoder or {@code toHeaderValue}. */
-  private static final HttpHeadersFactory HEADERS =
-      DefaultHttpHeadersFactory.headersFactory().withValidation(false);
-
   private static final int RETRY_AFTER_MILLIS = 500;
+  private static final int EXPECTED_HEADER_COUNT = 6;
 
   final int status;
-  final HttpHeaders headers = HEADERS.newHeaders();
+
   ByteBuf content = Unpooled.EMPTY_BUFFER;
   @Nullable ResponseStream stream;
   long contentLength;
   Runnable sentListener = () -> {};
   private int documentLength;
+
+  /** Names and values alternate. */
+  private final List<CharSequence> headers = new ArrayList<>(2 * EXPECTED_HEADER_COUNT);
 
   public S3Response(int status) {
     this.status = status;
@@ -57,10 +57,32 @@ public final class S3Response {
     return contentLength;
   }
 
-  /** Sets a header, whose {@code value} must not contain control characters. */
+  /**
+   * Sets a header, whose {@code value} must not contain control characters. Values are validated
+   * where they enter: by the request parser or {@code toHeaderValue}.
+   */
   public S3Response setHeader(CharSequence name, CharSequence value) {
-    headers.set(name, value);
+    for (int index = 0; index < getHeaderCount(); index++) {
+      if (AsciiString.contentEqualsIgnoreCase(getHeaderName(index), name)) {
+        headers.set(2 * index + 1, value);
+        return this;
+      }
+    }
+    headers.add(name);
+    headers.add(value);
     return this;
+  }
+
+  int getHeaderCount() {
+    return headers.size() / 2;
+  }
+
+  CharSequence getHeaderName(int index) {
+    return headers.get(2 * index);
+  }
+
+  CharSequence getHeaderValue(int index) {
+    return headers.get(2 * index + 1);
   }
 
   public S3Response setEtag(String etag) {

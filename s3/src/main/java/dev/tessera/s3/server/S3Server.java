@@ -14,6 +14,7 @@ import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Accepts HTTP connections, and gives each one to the handler of its event loop. */
 public final class S3Server implements AutoCloseable {
   /** One socket read per connection and loop iteration, so that an upload delays others little. */
-  static final int MAX_READ_BYTES = 64 << 10;
+  private static final int MAX_READ_BYTES = 64 << 10;
 
   /** Without this limit, the kernel buffers up to 4 MiB for each slow client. */
   private static final long MAX_UNSENT_SOCKET_BYTES = 128 << 10;
@@ -240,7 +241,9 @@ public final class S3Server implements AutoCloseable {
     }
     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
     if (certificates != null) {
-      channel.pipeline().addLast(certificates.getContext().newHandler(channel.alloc()));
+      SslHandler tls = certificates.getContext().newHandler(channel.alloc());
+      tls.setHandshakeTimeoutMillis(0); // The connection's timeout for its first head covers it.
+      channel.pipeline().addLast(tls);
     }
     LoopState loop =
         loopStates.stream()
@@ -256,7 +259,7 @@ public final class S3Server implements AutoCloseable {
             state,
             settings.idleTimeoutMillis(),
             slot);
-    channel.pipeline().addLast(connection.getDecoder(), connection);
+    channel.pipeline().addLast(connection);
     connections.add(channel);
     if (state.revoked) {
       channel.close();

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The settings of an {@link S3Server}.
  *
  * @param tls null for plain HTTP
- * @param idleTimeoutMillis the longest wait for a request head, for body bytes, or for the client
- *     to receive one response buffer
+ * @param idleTimeoutMillis the longest wait for a request head, or for the next body byte. A
+ *     response may stall ten times as long.
  */
 public record ServerSettings(
     InetSocketAddress listenAddress,

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.s3.PercentEncoding;
+import dev.tessera.s3.RequestHead;
+import dev.tessera.s3.RequestHeaders;
 import dev.tessera.s3.S3Request;
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
 import java.net.URLDecoder;
 import java.util.Base64;
 import org.junit.jupiter.api.Test;
@@ -118,7 +118,7 @@ class LegacySignatureTest {
                 PercentEncoding.encodeQueryComponent(
                     Base64.getEncoder().encodeToString(signature)));
     return LegacySignature.verifyUrl(
-        S3Request.parse(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, uri), null),
+        S3Request.parse(new RequestHead(HttpMethod.GET, uri, true, new RequestHeaders()), null),
         SECRET,
         0);
   }

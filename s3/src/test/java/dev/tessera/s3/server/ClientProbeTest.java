@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessera.rpc.ExpectedFailure;
+import dev.tessera.s3.RequestHead;
+import dev.tessera.s3.RequestHeaders;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -18,11 +20,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -185,10 +183,7 @@ class ClientProbeTest {
     ProbeMethod method =
         ProbeMethod.selectMethod(
             HttpMethod.valueOf(httpMethod),
-            new DefaultHttpHeaders()
-                .add("Host", host)
-                .add("Connection", "keep-alive")
-                .add(name, value),
+            new RequestHeaders().add("Host", host).add("Connection", "keep-alive").add(name, value),
             false);
     assertThat(method).isEqualTo(expectedMethod);
     int probeCount = 0;
@@ -233,7 +228,7 @@ class ClientProbeTest {
     assertThat(
             ProbeMethod.selectMethod(
                 HttpMethod.PUT,
-                new DefaultHttpHeaders()
+                new RequestHeaders()
                     .add("Connection", "close")
                     .add("Host", "host")
                     .add("User-Agent", "uploader"),
@@ -278,7 +273,7 @@ class ClientProbeTest {
 
   /** Takes headers of the form {@code NAME} or {@code NAME:VALUE}, separated by spaces. */
   private ProbeMethod receiveRequest(String headers) {
-    HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, "/");
+    RequestHead request = new RequestHead(HttpMethod.PUT, "/", true, new RequestHeaders());
     Arrays.stream(headers.split(" "))
         .map(header -> (header + ":value").split(":", 3))
         .forEach(parts -> request.headers().add(parts[0], parts[1]));

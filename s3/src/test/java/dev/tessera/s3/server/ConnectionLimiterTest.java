@@ -28,7 +28,7 @@ class ConnectionLimiterTest {
 
   ConnectionSlot startUpload(String name) {
     ConnectionSlot slot = startRequest(name);
-    slot.setReceiving(true);
+    slot.setWaitingForClient(true);
     return slot;
   }
 
@@ -60,7 +60,7 @@ class ConnectionLimiterTest {
     nowMillis += AUTHENTICATION_TIMEOUT_MILLIS - 1;
     assertThat(connect("early")).isNull();
     nowMillis += STALL_TIMEOUT_MILLIS;
-    unauthenticated.setReceiving(true);
+    unauthenticated.setWaitingForClient(true);
     unauthenticated.addReceivedBytes(MIN_PROGRESS_BYTES);
     unauthenticated.finishResponse();
 
@@ -95,11 +95,11 @@ class ConnectionLimiterTest {
   void doesNotCountTheServersDelayAgainstAnUpload() {
     ConnectionSlot delayed = startUpload("delayed");
     startRequests(MAX_CONNECTIONS - 1);
-    delayed.setReceiving(false);
+    delayed.setWaitingForClient(false);
     nowMillis += 2 * STALL_TIMEOUT_MILLIS;
     assertThat(connect("first")).isNull();
 
-    delayed.setReceiving(true);
+    delayed.setWaitingForClient(true);
     nowMillis += STALL_TIMEOUT_MILLIS - 1;
 
     assertThat(connect("second")).isNull();

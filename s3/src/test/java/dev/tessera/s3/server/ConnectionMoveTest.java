@@ -68,7 +68,7 @@ class ConnectionMoveTest {
                             new ListenerState(),
                             60_000,
                             new ConnectionLimiter(1, () -> 0).tryAcquireSlot(channel::close));
-                    channel.pipeline().addLast(connection.getDecoder(), connection);
+                    channel.pipeline().addLast(connection);
                     accepted.complete(channel);
                   }
                 })
@@ -114,7 +114,7 @@ class ConnectionMoveTest {
     }
     for (int number = firstNumber; number < firstNumber + count; number++) {
       assertThat(input.lines().takeWhile(line -> !line.isEmpty()).toList())
-          .contains("x-target: /" + number);
+          .contains("X-Target: /" + number);
     }
   }
 

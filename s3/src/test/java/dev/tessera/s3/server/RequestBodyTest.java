@@ -2,13 +2,13 @@ package dev.tessera.s3.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.s3.RequestHead;
+import dev.tessera.s3.RequestHeaders;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.payload.ByteSource;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
 import org.junit.jupiter.api.Test;
 
 class RequestBodyTest {
@@ -17,7 +17,7 @@ class RequestBodyTest {
     RequestBody body =
         new RequestBody(
             null,
-            new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/"),
+            new RequestHead(HttpMethod.POST, "/", true, new RequestHeaders()),
             ByteSource.UNKNOWN_LENGTH,
             ByteBufAllocator.DEFAULT);
     ByteBuf receiveBuffer = ByteBufAllocator.DEFAULT.directBuffer().writeZero(64 << 10);

@@ -20,6 +20,7 @@ import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.Names;
 import dev.tessera.s3.Operation;
 import dev.tessera.s3.PercentEncoding;
+import dev.tessera.s3.RequestHeaders;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
 import dev.tessera.s3.UnsupportedHeaders;
@@ -30,7 +31,6 @@ import dev.tessera.s3.payload.PayloadDigests;
 import dev.tessera.s3.server.S3Response;
 import dev.tessera.s3.xml.XmlElement;
 import dev.tessera.s3.xml.XmlWriter;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.Map;
@@ -120,7 +120,7 @@ public record FormUploads(Store store, Authenticator authenticator, ObjectWrites
             post.bucket(),
             name,
             List.of(),
-            new DefaultHttpHeaders());
+            new RequestHeaders());
     fields.forEach((field, value) -> {
       if (field.equals("acl")) {
         AmzHeaders.addAsHeader(put, "x-amz-acl", value);

@@ -10,8 +10,8 @@ import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.rpc.WireVersions;
 import dev.tessera.s3.Operation;
+import dev.tessera.s3.RequestHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,7 @@ public final class Invocations {
 
   /** Returns whether a retry of this call differs from a new call that reuses its ID. */
   static boolean canIdentifyRetries(Request request, MetadataClient metadata) {
-    HttpHeaders headers = request.head.headers();
+    RequestHeaders headers = request.head.headers();
     return parseAttemptNumber(headers) > 0 || hasUniqueId(headers, metadata);
   }
 
@@ -45,7 +45,7 @@ public final class Invocations {
 
   /** Returns whether the request may be a retry although its attempt number does not say so. */
   static boolean mayBeRepeated(Request request, MetadataClient metadata) {
-    HttpHeaders headers = request.head.headers();
+    RequestHeaders headers = request.head.headers();
     return hasUniqueId(headers, metadata) || hashSignature(headers, metadata) != 0;
   }
 
@@ -56,7 +56,7 @@ public final class Invocations {
    */
   static @Nullable Invocation findInvocation(
       Request request, Mutation mutation, String qualifier, MetadataClient metadata) {
-    HttpHeaders headers = request.head.headers();
+    RequestHeaders headers = request.head.headers();
     if (findInvocationId(headers) == null) {
       return null;
     }
@@ -95,7 +95,7 @@ public final class Invocations {
   }
 
   /** Returns whether a numbered attempt that equals a retry may also belong to a new call. */
-  static boolean mayReuseId(HttpHeaders headers, MetadataClient metadata) {
+  static boolean mayReuseId(RequestHeaders headers, MetadataClient metadata) {
     return metadata.allowsWireVersion(WireVersions.VERSION_3)
         && parseAttemptNumber(headers) > 0
         && !hasRandomId(headers);
@@ -121,7 +121,7 @@ public final class Invocations {
    * Browsers, libcurl, aiohttp and proxies send an attempt again if its connection fails. The
    * signature covers the date, so a new call has the same one only within a second.
    */
-  private static long hashSignature(HttpHeaders headers, MetadataClient metadata) {
+  private static long hashSignature(RequestHeaders headers, MetadataClient metadata) {
     String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
     return authorization != null
             && metadata.allowsWireVersion(WireVersions.VERSION_3)
@@ -144,7 +144,7 @@ public final class Invocations {
    * Returns whether an SDK draws a new ID for each call, but does not count its attempts. The AWS
    * CRT repeats {@code attempt=1}, and the legacy retry mode of the SDK for Ruby sends no number.
    */
-  static boolean hasUniqueId(HttpHeaders headers, MetadataClient metadata) {
+  static boolean hasUniqueId(RequestHeaders headers, MetadataClient metadata) {
     String userAgent = headers.get(HttpHeaderNames.USER_AGENT, "");
     return hasRandomId(headers)
         && metadata.allowsWireVersion(WireVersions.VERSION_3)
@@ -156,7 +156,7 @@ public final class Invocations {
    * The SDK for C++, whose IDs are in upper case, repeats them in forked processes. Those calls
    * equal its repeated attempts, and must not be dropped.
    */
-  private static boolean hasRandomId(HttpHeaders headers) {
+  private static boolean hasRandomId(RequestHeaders headers) {
     String id = findInvocationId(headers);
     return id != null
         && !isSdkForCpp(headers)
@@ -165,7 +165,7 @@ public final class Invocations {
                 && headers.get(HttpHeaderNames.USER_AGENT, "").contains("aws-sdk-php")));
   }
 
-  private static boolean isSdkForCpp(HttpHeaders headers) {
+  private static boolean isSdkForCpp(RequestHeaders headers) {
     return headers.get(HttpHeaderNames.USER_AGENT, "").contains("aws-sdk-cpp");
   }
 

@@ -12,10 +12,10 @@ import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.UploadRecord;
 import dev.tessera.rpc.Codec;
+import dev.tessera.s3.RequestHead;
+import dev.tessera.s3.RequestHeaders;
 import dev.tessera.s3.S3Request;
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -80,7 +80,7 @@ class CompletionTest {
                 new UploadRecord("1", 0, List.of(), List.of(), null, null),
                 parts),
             S3Request.parse(
-                new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/photos/key"), null),
+                new RequestHead(HttpMethod.POST, "/photos/key", true, new RequestHeaders()), null),
             0);
   }
 }
