@@ -43,7 +43,7 @@ final class NextRelease {
               "record Tick(long clockMillis, long dateLimitMillis) implements GroupCommand {",
               "record Tick(long clockMillis, long dateLimitMillis, boolean isNew) implements GroupCommand { public Tick(long millis, long limitMillis) { this(millis, limitMillis, false); }"),
           new Patch(
-              "metadata/leader/LeaderTerm",
+              "metadata/leader/term/LeaderTerm",
               "CODEC.encode(command)",
               "CODEC.encode(command instanceof GroupCommand.Tick tick ? new GroupCommand.Tick(tick.clockMillis(), tick.dateLimitMillis(), node.clusterMap().get().wireVersion() >= %d) : command)"
                   .formatted(WIRE_VERSION)),

@@ -9,7 +9,6 @@ import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.WireVersions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -39,8 +38,7 @@ final class DeferredRevocations {
   boolean canDefer(CommandRequest request) {
     ClusterState state = machine.getState();
     List<CommandRequest> deferred = machine.getDeferredRequests();
-    return state.map().allowsWireVersion(WireVersions.VERSION_3)
-        && (deferred.size() < MAX_REQUEST_COUNT || deferred.contains(request))
+    return (deferred.size() < MAX_REQUEST_COUNT || deferred.contains(request))
         && !decideRevocation(state, request.command()).changes().isEmpty();
   }
 

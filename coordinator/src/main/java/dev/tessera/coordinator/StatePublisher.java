@@ -15,7 +15,6 @@ import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
-import dev.tessera.rpc.WireVersions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -122,22 +121,16 @@ final class StatePublisher {
 
   /** Completes when a new leader would notice the loss of any audit record that is committed. */
   CompletableFuture<Empty> saveCommitMark() {
-    if (!getCommitMark(machine.getState()).isAfter(savedMark)) {
+    if (!machine.getCommitMark(machine.getState()).isAfter(savedMark)) {
       return completedFuture(Empty.INSTANCE);
     }
     checkNotWaiting();
     return publication.joinNextRound();
   }
 
-  private CommitMark getCommitMark(ClusterState state) {
-    return state.map().allowsWireVersion(WireVersions.VERSION_3)
-        ? machine.getCommitMark(state)
-        : CommitMark.NONE;
-  }
-
   private CompletableFuture<Empty> writeToQuorum() {
     ClusterState state = machine.getState();
-    CommitMark mark = getCommitMark(state);
+    CommitMark mark = machine.getCommitMark(state);
     boolean isPublished = published != null && published.version() == state.version();
     if (isPublished && !mark.isAfter(savedMark)) {
       return completedFuture(Empty.INSTANCE);

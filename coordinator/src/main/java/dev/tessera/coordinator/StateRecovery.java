@@ -16,7 +16,6 @@ import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.WireVersions;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -286,10 +285,8 @@ final class StateRecovery {
 
   private CompletableFuture<Copy> readCopy(String address, ClusterState state) {
     CompletableFuture<CommitMark> mark =
-        state.map().allowsWireVersion(WireVersions.VERSION_3)
-            ? client.call(
-                address, CoordinatorRpc.RAISE_COMMIT_MARK, CommitMark.NONE, READ_TIMEOUT_MILLIS)
-            : completedFuture(CommitMark.NONE);
+        client.call(
+            address, CoordinatorRpc.RAISE_COMMIT_MARK, CommitMark.NONE, READ_TIMEOUT_MILLIS);
     return client
         .call(
             address, CoordinatorRpc.READ_RECOVERY_COPY, StateVersion.of(state), READ_TIMEOUT_MILLIS)

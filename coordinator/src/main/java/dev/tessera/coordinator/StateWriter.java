@@ -13,7 +13,6 @@ import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
-import dev.tessera.rpc.WireVersions;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -115,7 +114,7 @@ final class StateWriter {
     return wallClock.millis() - ResumedVersions.getWallClockMillis(state.version());
   }
 
-  /** Before wire version 3, only the clock keeps restored coordinators from reusing a version. */
+  /** The clock keeps restored coordinators from reusing a version that no storage node has seen. */
   private long getNextVersion(ClusterState state) {
     return Math.max(state.version() + 1, wallClock.millis());
   }
@@ -132,10 +131,7 @@ final class StateWriter {
   private AuditLog.@Nullable Batch createAuditBatch(List<AuditEvent> events) {
     return events.isEmpty()
         ? null
-        : new AuditLog.Batch(
-            wallClock.millis(),
-            events,
-            machine.getState().map().allowsWireVersion(WireVersions.VERSION_3));
+        : new AuditLog.Batch(wallClock.millis(), events, /* evictsByActor= */ true);
   }
 
   private void drainQueue() {

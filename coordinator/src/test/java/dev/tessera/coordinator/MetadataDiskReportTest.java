@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessera.protocol.cluster.ClusterStatus.ImpairedNode;
 import dev.tessera.protocol.cluster.ClusterStatus.Impairment;
 import dev.tessera.protocol.cluster.NodeReport.MetadataDisk;
-import dev.tessera.rpc.WireVersions;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MetadataDiskReportTest {
   @Test
   void impairsNodeWithFullMetadataDisk(@TempDir Path directory) {
-    assertThat(listImpairedNodesWithFullDisk(directory, WireVersions.VERSION_3))
+    assertThat(listImpairedNodesWithFullDisk(directory))
         .singleElement()
         .satisfies(node -> {
           assertThat(node.nodeName()).isEqualTo("storage2");
@@ -22,15 +21,9 @@ class MetadataDiskReportTest {
         });
   }
 
-  /** A coordinator of the previous release would reject the whole heartbeat. */
-  @Test
-  void omitsMetadataDiskBeforeWireVersion3(@TempDir Path directory) {
-    assertThat(listImpairedNodesWithFullDisk(directory, WireVersions.VERSION_3 - 1)).isEmpty();
-  }
-
-  private static List<ImpairedNode> listImpairedNodesWithFullDisk(Path directory, int wireVersion) {
+  private static List<ImpairedNode> listImpairedNodesWithFullDisk(Path directory) {
     SimulatedCluster cluster = new SimulatedCluster(directory);
-    cluster.maxWireVersion = wireVersion;
+
     cluster.startCluster(3);
     cluster.getClient("storage1").reportMetadataDisk(() -> new MetadataDisk(1L << 40, 1));
     cluster.getClient("storage2").reportMetadataDisk(() -> new MetadataDisk(1L << 40, 0));

@@ -10,7 +10,6 @@ import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.raft.RaftHost;
 import dev.tessera.raft.RaftReplica;
 import dev.tessera.rpc.Futures;
-import dev.tessera.rpc.WireVersions;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -94,13 +93,13 @@ public final class GroupHost {
     });
   }
 
-  /** Returns the lost groups with a replica on disk, or none before wire version 3. Thread-safe. */
+  /** Returns the lost groups with a replica on disk. Thread-safe. */
   public List<Integer> getLostGroupIds() {
     return lostGroupIds;
   }
 
   private List<Integer> listLostGroupIds(ClusterMap map) {
-    if (!map.followsResume() || !map.allowsWireVersion(WireVersions.VERSION_3)) {
+    if (!map.followsResume()) {
       return List.of();
     }
     return groupsOnDisk.stream()
@@ -224,8 +223,7 @@ public final class GroupHost {
   private boolean isBlockedByVerification(int groupId) {
     Long startMillis = waitStartMillisByGroupId.get(groupId);
     return startMillis != null
-        && node.scheduler().getMillis() - startMillis >= MAX_VERIFICATION_WAIT_MILLIS
-        && node.clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);
+        && node.scheduler().getMillis() - startMillis >= MAX_VERIFICATION_WAIT_MILLIS;
   }
 
   private boolean isPlacedElsewhere(int groupId) {

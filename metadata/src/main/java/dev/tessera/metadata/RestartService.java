@@ -12,7 +12,6 @@ import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.raft.LogRecovery;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcServer;
-import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,14 +31,11 @@ public final class RestartService {
   }
 
   public void start(RpcServer server) {
-    server.register(
-        RestartRpc.DESCRIBE_REPLICAS,
-        node.scheduler(),
-        _ -> completedFuture(describeReplicas(/* includesHistory= */ false)));
+
     server.register(
         RestartRpc.DESCRIBE_MOVE_HISTORIES,
         node.scheduler(),
-        _ -> completedFuture(describeReplicas(/* includesHistory= */ true)));
+        _ -> completedFuture(describeReplicas()));
     server.register(RestartRpc.READ_SETTINGS, node.scheduler(), this::readSettings);
     node.scheduler().scheduleRepeating(CHECK_PERIOD_MILLIS, this::resetVoters);
   }
@@ -67,7 +63,7 @@ public final class RestartService {
     }
   }
 
-  private RestartRpc.ReplicaStates describeReplicas(boolean includesHistory) {
+  private RestartRpc.ReplicaStates describeReplicas() {
     List<ReplicaState> states = new ArrayList<>();
     service
         .getReplicas()
@@ -76,11 +72,7 @@ public final class RestartService {
           if (log != null) {
             boolean leading = replica.isLeading();
             GroupState state = replica.getState();
-            // A sequence shows that the cluster uses version 3, also if this node's map is older.
-            boolean includesMoves =
-                includesHistory
-                    || state.moves().sequence() > 0
-                    || node.clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);
+
             states.add(
                 new ReplicaState(
                     node.self(),
@@ -89,8 +81,8 @@ public final class RestartService {
                     state.record(),
                     state.moves().outgoing(),
                     log,
-                    includesMoves ? state.moves() : null,
-                    includesHistory ? findRestartIndex(groupId) : 0,
+                    state.moves(),
+                    findRestartIndex(groupId),
                     node.followsAcceptance(log.lastTerm(), state.record())));
           }
         });

@@ -55,7 +55,8 @@ final class Node {
       String advertisedAddress,
       String metricsAddress,
       String metricsUrl,
-      List<String> coordinatorAddresses) {}
+      List<String> coordinatorAddresses,
+      boolean isStoppedUpgrade) {}
 
   /** The identity and the Raft replicas of a node that has a disk. */
   record Disk(NodeRef self, Path dataDirectory, JraftHost raftHost) {
@@ -227,7 +228,20 @@ final class Node {
       return;
     }
     WireVersions supported = WireVersions.SUPPORTED;
-    if (!supported.contains(map.wireVersion())) {
+    if (map.wireVersion() < supported.min()) {
+      if (!description.isStoppedUpgrade()) {
+        LOG.error(
+            "Stopping, because the cluster uses wire format version {}, and this release supports {}. Either run 'tessera upgrade finalize' with release 0.2.0 first, or stop every node, start all of them with this release and --stopped-upgrade, and then run 'tessera upgrade finalize'.",
+            map.wireVersion(),
+            supported);
+        Lifecycle.haltProcess(CommandLine.ExitCode.USAGE);
+      }
+      // An older node would go by the map, and could pass a newer Raft entry to one that cannot
+      // read it.
+      credentials.setWireVersions(new WireVersions(supported.max(), supported.max()));
+      return;
+    }
+    if (map.wireVersion() > supported.max()) {
       LOG.error(
           "Stopping, because the cluster uses wire format version {}, and this release supports {}. Install the release of the other nodes.",
           map.wireVersion(),
@@ -238,8 +252,7 @@ final class Node {
   }
 
   private void updateIdentity(NodeIdentity identity, ClusterMap map) {
-    identity.setEarlierReleasesAllowed(
-        !map.groups().isEmpty() && !map.allowsWireVersion(WireVersions.VERSION_3));
+
     map.groups().forEach(group -> group.getLostNodes().forEach(identity::revokeNode));
     if (description.role() == NodeInfo.Role.STORAGE) {
       identity.setRegisteredCoordinatorAddresses(

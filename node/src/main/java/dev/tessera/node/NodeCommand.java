@@ -75,6 +75,12 @@ public abstract class NodeCommand implements Callable<Integer> {
   @Option(names = "--log-level", paramLabel = "LEVEL", description = "debug, info, warn or error.")
   Logging.Threshold logLevel = Logging.Threshold.INFO;
 
+  @Option(
+      names = "--stopped-upgrade",
+      description =
+          "Open a cluster that still uses wire format version 2, after every node of the previous release has stopped. That release cannot open it afterwards.")
+  boolean isStoppedUpgrade;
+
   private final NodeInfo.Role role;
 
   NodeCommand(NodeInfo.Role role, int defaultPort) {
@@ -141,7 +147,8 @@ public abstract class NodeCommand implements Callable<Integer> {
         advertised,
         metrics.getHostString() + ":" + metrics.getPort(),
         "http://" + metricsHost + ":" + metrics.getPort() + "/metrics",
-        membership.getCoordinatorAddresses(commandSpec));
+        membership.getCoordinatorAddresses(commandSpec),
+        isStoppedUpgrade);
   }
 
   private static boolean isWildcard(String host) {

@@ -2,17 +2,14 @@ package dev.tessera.node;
 
 import dev.tessera.coordinator.client.CoordinatorClient;
 import dev.tessera.raft.jraft.JraftHost;
-import dev.tessera.rpc.WireVersions;
 
-/** Connects the comparison of a node's Raft replicas to the cluster's wire version and status. */
+/** Starts the comparison of a node's Raft replicas, and reports its result to the coordinators. */
 final class ReplicaComparisons {
   private ReplicaComparisons() {}
 
   /** Call it before {@code coordinator} starts. */
   static void connectHost(JraftHost host, CoordinatorClient coordinator) {
-    coordinator.addListener(
-        Runnable::run,
-        map -> host.setComparisonAllowed(map.allowsWireVersion(WireVersions.VERSION_3)));
+    host.setComparisonAllowed(true);
     coordinator.reportDivergence(host::hasDivergedReplica);
   }
 }

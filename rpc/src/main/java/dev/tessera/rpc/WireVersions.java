@@ -14,7 +14,7 @@ public record WireVersions(int min, int max) {
   public static final int VERSION_4 = 4;
 
   /** The versions that this release reads and writes. */
-  public static final WireVersions SUPPORTED = new WireVersions(2, 4);
+  public static final WireVersions SUPPORTED = new WireVersions(3, 4);
 
   public boolean contains(int version) {
     return min <= version && version <= max;

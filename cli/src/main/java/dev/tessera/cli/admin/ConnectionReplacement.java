@@ -7,7 +7,6 @@ import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
-import dev.tessera.rpc.RpcException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,7 +56,7 @@ final class ConnectionReplacement {
           Futures.collectSuccesses(
                   nodes.stream().map(node -> requestReplacement(connection.loop(), node)).toList())
               .join();
-      rejectOlderReleases(responses);
+
       List<Response> incomplete =
           responses.stream().filter(response -> !response.isComplete(skipsUnreachable)).toList();
       if (incomplete.isEmpty()) {
@@ -87,22 +86,5 @@ final class ConnectionReplacement {
             node.ref().address(), OutdatedConnections.REPLACE, Empty.INSTANCE, RPC_TIMEOUT_MILLIS)
         .thenApply(outdated -> new Response(node.name(), outdated.count(), null))
         .exceptionally(failure -> new Response(node.name(), 0, failure));
-  }
-
-  /** A node without a handler for the method responds with {@code UNAVAILABLE}. */
-  private static void rejectOlderReleases(List<Response> responses) {
-    List<String> names =
-        responses.stream()
-            .filter(response ->
-                response.failure() != null
-                    && RpcException.hasCode(response.failure(), RpcException.Code.UNAVAILABLE))
-            .map(Response::nodeName)
-            .sorted()
-            .toList();
-    if (!names.isEmpty()) {
-      throw new CommandException(
-          "These nodes run an older release, which keeps the connections of a removed key open. Upgrade them before the last step: "
-              + String.join(", ", names));
-    }
   }
 }

@@ -13,7 +13,6 @@ import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
-import dev.tessera.rpc.WireVersions;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -59,13 +58,13 @@ public final class GroupRestartCommand extends AdminCommand {
     List<ReplicaState> replicas = fetchReplicas(connection, status, liveRefs);
     List<GroupPlacement> groups = status.map().groups();
     RestartPlan plan = RestartPlan.of(groups, liveRefs, replicas);
-    plan.checkWireVersions(groups, liveNodes, replicas);
+
     if (plan.groups().isEmpty()) {
       List<RangeChoice> choices = RangeChoice.listChoices(groups, replicas);
       if (choices.isEmpty()) {
         output.println("No metadata group needs a restart. Nothing was changed.");
       } else {
-        confirmChoice(connection, status.map(), choices, output);
+        confirmChoice(connection, choices, output);
       }
       return;
     }
@@ -82,13 +81,12 @@ public final class GroupRestartCommand extends AdminCommand {
         "\nThe restart has begun. Each group serves once it has 3 replicas; watch 'tessera status'.");
   }
 
-  private void confirmChoice(
-      Connection connection, ClusterMap map, List<RangeChoice> choices, PrintWriter output) {
+  private void confirmChoice(Connection connection, List<RangeChoice> choices, PrintWriter output) {
     RangeChoice first = choices.getFirst();
     output.printf(
         """
         The restart waits, because groups %d and %d both claim the range from %s to %s.
-        It moved before 'tessera upgrade finalize', and their replicas do not show which has the newer objects.
+        It moved under a release before 0.2.0, and their replicas do not show which has the newer objects.
         The last 'Moved range' for it in the storage nodes' logs names its last owner.
 
         """,
@@ -99,10 +97,7 @@ public final class GroupRestartCommand extends AdminCommand {
           choice.computeId(), choice.keeper().id(), choice.yielder().id());
     }
     output.flush();
-    if (!map.allowsWireVersion(WireVersions.VERSION_3)) {
-      throw new CommandException(
-          "Nothing was changed. Run 'tessera upgrade finalize' before you choose");
-    }
+
     RangeChoice confirmed =
         choices.stream()
             .filter(choice -> choice.computeId().equals(confirmedPlanId))
@@ -136,9 +131,7 @@ public final class GroupRestartCommand extends AdminCommand {
         .loop()
         .call(
             node.ref().address(),
-            node.maxWireVersion() >= WireVersions.VERSION_3
-                ? RestartRpc.DESCRIBE_MOVE_HISTORIES
-                : RestartRpc.DESCRIBE_REPLICAS,
+            RestartRpc.DESCRIBE_MOVE_HISTORIES,
             Empty.INSTANCE,
             DESCRIBE_TIMEOUT_MILLIS);
   }

@@ -9,10 +9,8 @@ import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.cluster.Command.RestartGroups;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.GroupRestart;
-import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.rpc.NodeRef;
-import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -55,32 +53,6 @@ record RestartPlan(List<GroupPlan> groups) {
       }
     }
     return new RestartPlan(groups);
-  }
-
-  /**
-   * Throws if a node without wire version 3 could decide between two restarting groups. It gives a
-   * range that both own to the lower group ID, which can erase the newer objects.
-   */
-  void checkWireVersions(
-      List<GroupPlacement> placements, List<NodeInfo> liveNodes, List<ReplicaState> replicas) {
-    long restartingCount =
-        placements.stream()
-            .filter(placement ->
-                groups.stream().anyMatch(group -> group.groupId() == placement.id())
-                    || replicas.stream()
-                        .filter(replica -> replica.groupId() == placement.id())
-                        .allMatch(replica -> placement.isRestarting(replica.record().epoch())))
-            .count();
-    List<String> outdatedNames =
-        liveNodes.stream()
-            .filter(node -> node.maxWireVersion() < WireVersions.VERSION_3)
-            .map(NodeInfo::name)
-            .toList();
-    if (!groups.isEmpty() && restartingCount > 1 && !outdatedNames.isEmpty()) {
-      throw new CommandException(
-          "Nothing was changed. The release of %s can erase surviving objects when %d groups restart together. Upgrade those nodes first"
-              .formatted(outdatedNames, restartingCount));
-    }
   }
 
   List<NodeRef> listLostNodes() {

@@ -12,7 +12,6 @@ import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.WireVersions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -128,7 +127,7 @@ public final class StatusCommand implements Callable<Integer> {
     try {
       ClusterStatus status = connection.admin().getStatus().join();
       // A node counts as live for seconds after its stop, and operators then stop the next one.
-      return Diagnosis.of(status).health() == Diagnosis.Health.HEALTHY && canConfirm(status)
+      return Diagnosis.of(status).health() == Diagnosis.Health.HEALTHY
           ? connection.admin().getCurrentStatus().join()
           : status;
     } catch (CompletionException exception) {
@@ -144,13 +143,6 @@ public final class StatusCommand implements Callable<Integer> {
                   .map(advice -> "\n" + advice)
                   .collect(Collectors.joining()));
     }
-  }
-
-  private static boolean canConfirm(ClusterStatus status) {
-    return status.nodes().stream()
-        .map(ClusterStatus.NodeStatus::info)
-        .anyMatch(node ->
-            node.ref().equals(status.leader()) && node.maxWireVersion() >= WireVersions.VERSION_3);
   }
 
   private static void printSummary(ClusterStatus status, Diagnosis diagnosis, PrintWriter output) {

@@ -10,7 +10,6 @@ import dev.tessera.metadata.state.GroupState;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.GroupRestart;
-import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.raft.LogRecovery.LogSummary;
@@ -189,34 +188,6 @@ class RestartPlanTest {
 
     assertThat(next.lostNodes()).containsExactly(lostEarlier, SECOND);
     assertThat(next.firstEpoch()).isGreaterThan(1_000);
-  }
-
-  @Test
-  void rejectsARestartOfTwoGroupsOnANodeWithoutWireVersion3() {
-    List<GroupPlacement> placements =
-        List.of(GROUP, new GroupPlacement(2, VOTERS, List.of(), VOTERS, 0));
-    List<ReplicaState> replicas =
-        List.of(SURVIVOR, new ReplicaState(FIRST, 2, false, EpochRecord.INITIAL, null, INTACT));
-    RestartPlan plan = RestartPlan.of(placements, Set.of(FIRST), replicas);
-
-    assertThatThrownBy(() -> plan.checkWireVersions(placements, createNodes(2), replicas))
-        .hasMessageContaining("[storage-1]");
-    plan.checkWireVersions(placements, createNodes(3), replicas);
-    createPlan(Set.of(FIRST), SURVIVOR).checkWireVersions(List.of(GROUP), createNodes(2), replicas);
-  }
-
-  private static List<NodeInfo> createNodes(int maxWireVersion) {
-    return List.of(
-        new NodeInfo(
-            FIRST,
-            "storage-1",
-            NodeInfo.Role.STORAGE,
-            "a",
-            "",
-            true,
-            false,
-            false,
-            maxWireVersion));
   }
 
   private static RestartPlan createPlan(Set<NodeRef> liveNodes, ReplicaState... replicas) {

@@ -49,6 +49,7 @@ final class PortableCluster implements AutoCloseable {
 
   private final Path directory;
   private final String subnet;
+  private boolean isStoppedUpgrade;
   private final Map<String, Process> processes = new LinkedHashMap<>();
 
   /** Prepares a cluster that keeps all its files in {@code directory}, and starts nothing. */
@@ -71,6 +72,26 @@ final class PortableCluster implements AutoCloseable {
 
   /** Starts all nodes, and waits until they are ready. */
   void startNodes(String... storageOptions) throws IOException {
+    launchNodes(storageOptions);
+    waitUntilReady();
+  }
+
+  /** Sets whether later starts have the option {@code stopped-upgrade}. */
+  void setStoppedUpgrade(boolean isStoppedUpgrade) {
+    this.isStoppedUpgrade = isStoppedUpgrade;
+  }
+
+  /** Runs a storage node until it exits by itself. */
+  Launcher.Result runStorageNode() {
+    return Launcher.runProcess(createCommand(listNodeArguments("storage-1")));
+  }
+
+  /** Runs an administrative command, and returns its output. */
+  String runCommand(String... arguments) {
+    return Launcher.runProcess(createCommand(List.of(arguments))).requireSuccess();
+  }
+
+  private void launchNodes(String... storageOptions) throws IOException {
     for (String name : NODE_NAMES) {
       processes.put(
           name,
@@ -79,6 +100,9 @@ final class PortableCluster implements AutoCloseable {
               .redirectOutput(getLogFile(name).toFile())
               .start());
     }
+  }
+
+  private void waitUntilReady() {
     for (String name : NODE_NAMES) {
       await(name + " is ready")
           .atMost(READY_TIMEOUT)
@@ -98,6 +122,7 @@ final class PortableCluster implements AutoCloseable {
             List.of(
                 role,
                 "--name=" + name,
+                "--stopped-upgrade=" + isStoppedUpgrade,
                 "--listen=" + formatRpcAddress(name),
                 "--metrics-listen=" + getIpAddress(name) + ":" + METRICS_PORT));
     arguments.addAll(

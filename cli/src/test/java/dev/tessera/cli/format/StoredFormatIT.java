@@ -1,9 +1,13 @@
 package dev.tessera.cli.format;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import dev.tessera.cli.Launcher;
 import dev.tessera.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +17,10 @@ import software.amazon.awssdk.services.s3.S3Client;
 /** This release opens the data directories that it and every earlier release have written. */
 class StoredFormatIT {
   static final Path ARCHIVE_DIRECTORY = Path.of("src/test/data");
+
+  /** 0.1.0 stored no wire format version, which counts as version 2. */
+  private static final List<String> WIRE_VERSION_2_ARCHIVES =
+      List.of("0.1.0.tar.gz", "f76dcc0.tar.gz");
 
   static List<Path> listArchives() throws IOException {
     return DurableFiles.listDirectory(ARCHIVE_DIRECTORY);
@@ -31,7 +39,16 @@ class StoredFormatIT {
                   "-C",
                   cluster.getDataDirectory().toString()))
           .requireSuccess();
+      if (WIRE_VERSION_2_ARCHIVES.contains(archive.getFileName().toString())) {
+        Launcher.Result refusal = cluster.runStorageNode();
+        assertThat(refusal.exitStatus()).isEqualTo(2);
+        assertThat(refusal.toString()).contains("--stopped-upgrade");
+        cluster.setStoppedUpgrade(true);
+      }
       cluster.startNodes();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() -> cluster.runCommand("upgrade", "finalize"));
       try (S3Client client = cluster.createClient()) {
         List<SampleBucket> buckets =
             List.of(

@@ -24,7 +24,6 @@ import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
-import dev.tessera.rpc.WireVersions;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -281,7 +280,7 @@ public final class CoordinatorClient {
     if (canServe.getAsBoolean()) {
       lastServingMillis = requestMillis;
     }
-    boolean allowsVersion3 = getMap().allowsWireVersion(WireVersions.VERSION_3);
+
     Heartbeat heartbeat =
         new Heartbeat(
             self,
@@ -294,8 +293,8 @@ public final class CoordinatorClient {
                 requestMillis - lastServingMillis >= NodeReport.MIN_FAULT_MILLIS,
                 hasDivergedReplica.getAsBoolean(),
                 lostGroupIds.get(),
-                allowsVersion3 ? metadataDiskReports.get() : null,
-                allowsVersion3 ? lostHistoryReports.get() : null),
+                metadataDiskReports.get(),
+                lostHistoryReports.get()),
             wallClock.millis(),
             startedWithGroups);
     Futures.onComplete(

@@ -9,7 +9,6 @@ import dev.tessera.protocol.cluster.CoordinatorRpc.SyncRequest;
 import dev.tessera.protocol.cluster.PendingRevocations;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Scheduler;
-import dev.tessera.rpc.WireVersions;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -139,7 +138,7 @@ final class StateSync {
    */
   private CompletableFuture<Empty> fetchRevocations() {
     ClusterState state = local.getState();
-    if (hasRecentHeartbeat() || !state.map().allowsWireVersion(WireVersions.VERSION_3)) {
+    if (hasRecentHeartbeat()) {
       return CompletableFuture.completedFuture(Empty.INSTANCE);
     }
     return connection

@@ -1,6 +1,5 @@
 package dev.tessera.coordinator.client;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.protocol.cluster.CoordinatorRpc;
@@ -9,7 +8,6 @@ import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.WireVersions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -72,9 +70,7 @@ final class StorageQuorumSync {
 
   /** Only a coordinator's response removes a revocation, because a restarted node has none. */
   private CompletableFuture<?> fetchRevocations(NodeRef replica) {
-    if (!local.getState().map().allowsWireVersion(WireVersions.VERSION_3)) {
-      return completedFuture(Empty.INSTANCE);
-    }
+
     return client
         .call(
             replica.address(),

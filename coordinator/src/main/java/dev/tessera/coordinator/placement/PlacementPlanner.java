@@ -9,7 +9,6 @@ import dev.tessera.protocol.cluster.StateChange.PutVolume;
 import dev.tessera.protocol.cluster.StateChange.RemoveNode;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.raft.AcceptanceTerms;
-import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -71,7 +70,7 @@ public final class PlacementPlanner {
   /** An accepted disk can revive objects, so each storage node must check their blobs. */
   private static GroupPlacement recordAcceptance(ClusterView view, GroupPlacement group) {
     GroupStatus status = view.findLeaderReport(group.id());
-    return status == null || !view.getMap().allowsWireVersion(WireVersions.VERSION_3)
+    return status == null
         ? group
         : group.withAcceptanceNumber(
             Math.max(

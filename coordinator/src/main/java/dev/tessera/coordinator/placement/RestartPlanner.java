@@ -7,7 +7,6 @@ import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -41,7 +40,7 @@ public final class RestartPlanner {
       GroupPlacement group = groups.get(request.groupId());
       GroupRestart restart = request.restart();
       if (isChoice) {
-        changes.addAll(planChoice(view, group, request));
+        changes.addAll(planChoice(group, request));
         continue;
       }
       if (group == null
@@ -64,11 +63,9 @@ public final class RestartPlanner {
   }
 
   private static List<StateChange> planChoice(
-      ClusterView view, @Nullable GroupPlacement group, RestartGroups.Request request) {
+      @Nullable GroupPlacement group, RestartGroups.Request request) {
     GroupRestart restart = request.restart();
-    if (!view.getMap().allowsWireVersion(WireVersions.VERSION_3)) {
-      throw createRejection("A choice between two groups needs 'tessera upgrade finalize' first");
-    }
+
     if (group == null
         || !restart
             .withYieldedRanges(GroupRestart.listYieldedRanges(group))

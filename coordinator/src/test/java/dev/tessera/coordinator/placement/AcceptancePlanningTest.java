@@ -3,17 +3,14 @@ package dev.tessera.coordinator.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.raft.AcceptanceTerms;
-import dev.tessera.rpc.WireVersions;
 import org.junit.jupiter.api.Test;
 
 class AcceptancePlanningTest extends PlannerFixture {
   @Test
-  void mapRecordsTheLatestAcceptanceFromWireVersion3() {
+  void mapRecordsTheLatestAcceptance() {
     formCluster(3, 3);
     cluster.storage.term = AcceptanceTerms.computeNextTerm(1, 500);
-    assertAcceptanceNumber(0);
 
-    cluster.raiseWireVersion(WireVersions.VERSION_3);
     assertAcceptanceNumber(500);
 
     cluster.storage.term = 1;

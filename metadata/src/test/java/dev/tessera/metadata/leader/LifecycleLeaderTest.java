@@ -50,7 +50,7 @@ class LifecycleLeaderTest implements RpcClient {
   private final TestGroup group = new TestGroup();
   private final Set<String> downAddresses = new HashSet<>();
   private final List<Long> batchTimes = new ArrayList<>();
-  private int wireVersion = WireVersions.VERSION_3;
+
   private LeaderTerm term;
 
   @BeforeEach
@@ -65,7 +65,7 @@ class LifecycleLeaderTest implements RpcClient {
             Runnable::run,
             new ObjectRowCache(64 << 10, Arena.ofAuto()),
             ReadLimits.NONE,
-            () -> new ClusterMap(1, List.of(), List.of(), List.of(), wireVersion),
+            () -> new ClusterMap(1, List.of(), List.of(), List.of(), WireVersions.SUPPORTED.max()),
             () -> Instant.ofEpochMilli(readWallClock("slow")),
             new SplittableRandom(1),
             new SimpleMeterRegistry());
@@ -120,20 +120,6 @@ class LifecycleLeaderTest implements RpcClient {
     scheduler.advanceClock(60_000);
 
     assertThat(nextTerm.getWallClock().getDateLimitMillis()).isEqualTo(START_MILLIS + 60_000);
-  }
-
-  @Test
-  void postponesTheScanUntilTheUpgradeIsFinalized() {
-    wireVersion = WireVersions.VERSION_3 - 1;
-    putVersions(1, 3);
-    setRule(new LifecycleRule("id", true, ALL, 0, 0, false, 30, 1, 0));
-
-    scheduler.advanceClock(20_000);
-    assertThat(group.listVersions()).hasSize(3);
-
-    wireVersion = WireVersions.VERSION_3;
-    scheduler.advanceClock(20_000);
-    assertThat(group.listVersions()).hasSize(2);
   }
 
   @Override

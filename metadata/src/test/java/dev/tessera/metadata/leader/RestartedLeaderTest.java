@@ -408,7 +408,7 @@ class RestartedLeaderTest {
             new IllegalStateException("address=" + address + " is down"));
       }
       Object response = Empty.INSTANCE;
-      if (method.id() == RestartRpc.DESCRIBE_REPLICAS.id()) {
+      if (method.id() == RestartRpc.DESCRIBE_MOVE_HISTORIES.id()) {
         EpochRecord record =
             new EpochRecord(
                 1, false, 1, NODE, List.of(new OwnedRange(otherRange, 0)), WITNESS, List.of(NODE));

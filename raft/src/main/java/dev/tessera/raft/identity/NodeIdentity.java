@@ -103,8 +103,6 @@ public final class NodeIdentity implements AutoCloseable {
   private volatile List<String> storedObserverAddresses;
   private volatile List<String> selectedObserverAddresses;
 
-  private volatile boolean allowsEarlierReleases;
-
   private volatile @Nullable DiskVerification verification;
   private volatile @Nullable GenerationExchange generationExchange;
   private volatile @Nullable ForkChecks forkChecks;
@@ -288,7 +286,7 @@ public final class NodeIdentity implements AutoCloseable {
         getVerification()
             .filterAwaited(Set.copyOf(ledger.findRaftPeersSeenSince(current.sequence() - 1))));
     // Two peers that rejoin empty could be the majority of a group.
-    boolean retiresPeers = awaited.size() <= 1 || allowsEarlierReleases;
+    boolean retiresPeers = awaited.size() <= 1;
     Position next =
         AcceptedGenerations.computeNextGeneration(
             current, retiresPeers, ledger.findHighestAcceptanceNumber(), Instant.now());
@@ -339,11 +337,6 @@ public final class NodeIdentity implements AutoCloseable {
     return AcceptedGenerations.getAcceptedSequence(state.progress().current());
   }
 
-  /** Sets whether a peer may run a release that does not detect abandoned entries in its log. */
-  public void setEarlierReleasesAllowed(boolean allowed) {
-    allowsEarlierReleases = allowed;
-  }
-
   /** Asks the {@code voters} of a group about this disk, if needed. Blocks for at most 2 s. */
   public void verifyWithVoters(String groupName, List<NodeRef> voters) {
     Set<String> awaited = Set.copyOf(getVerification().addVoters(groupName, voters));
@@ -371,12 +364,12 @@ public final class NodeIdentity implements AutoCloseable {
   }
 
   /**
-   * Revokes a {@code peer} that last saw an abandoned run, if its release may not retire by itself.
-   * Any other peer decides that, because its disk may have been accepted after this one.
+   * Revokes a {@code peer} that last saw an abandoned run, if this node is a coordinator. The peer
+   * of a storage node decides that itself, because its disk may have been accepted after this one.
    */
-  public void revokeIfEarlierReleasesAllowed(NodeRef peer) {
+  public void revokeIfCoordinator(NodeRef peer) {
     // A coordinator has no cluster map before its group has a leader.
-    if (allowsEarlierReleases || getVerification().isCoordinator()) {
+    if (getVerification().isCoordinator()) {
       revokeNode(peer);
     }
   }

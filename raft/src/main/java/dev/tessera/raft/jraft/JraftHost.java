@@ -264,13 +264,9 @@ public final class JraftHost implements RaftHost, LogRecovery {
     return resources.diskHealth().isPersistentlySlow();
   }
 
-  /**
-   * Sets whether leaders start comparisons of their replicas, and replicas report an exhausted
-   * disk. Both need wire format version 3. Callable from any thread.
-   */
+  /** Sets whether leaders start comparisons of their replicas. Callable from any thread. */
   public void setComparisonAllowed(boolean allowed) {
     allowsComparison = allowed;
-    resources.diskHealth().setReportsExhaustion(allowed);
   }
 
   /**

@@ -130,7 +130,7 @@ final class RollbackGuard {
    */
   boolean admitMessage(Envelope envelope) {
     if (identity.isFromAbandonedHistory(envelope.generation())) {
-      identity.revokeIfEarlierReleasesAllowed(envelope.sender());
+      identity.revokeIfCoordinator(envelope.sender());
       return false;
     }
     if (isAcceptancePending()) {

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * reflection. On success the handler fires {@link #COMPLETED} and removes itself.
  *
  * <p>Without TLS, the HMAC also covers both socket addresses. A relay needs two connections at the
- * same time, and one network namespace never gives them the same pair of addresses. Between peers
- * that support wire format version 3, it covers that namespace too.
+ * same time, and one network namespace never gives them the same pair of addresses. It covers that
+ * namespace too.
  */
 final class Handshake extends ByteToMessageDecoder {
   static final Object COMPLETED = new Object();
@@ -50,7 +50,7 @@ final class Handshake extends ByteToMessageDecoder {
   private final boolean usesTls;
   private final byte[] hello = new byte[HELLO_BYTES];
   private byte @Nullable [] peerHello;
-  private boolean coversNamespace;
+
   private boolean isStarted;
   private boolean isFinished;
 
@@ -189,7 +189,7 @@ final class Handshake extends ByteToMessageDecoder {
                   peerVersions.max() < versions.min() ? "the peer" : "this node"));
     } else {
       peerHello = received;
-      coversNamespace = Math.min(versions.max(), peerVersions.max()) >= WireVersions.VERSION_3;
+
       context.writeAndFlush(
           Unpooled.wrappedBuffer(
               keys.computeHmac(buildTranscript(context.channel(), isClient, hello, received))));
@@ -201,14 +201,12 @@ final class Handshake extends ByteToMessageDecoder {
     String local = Addresses.format((InetSocketAddress) channel.localAddress());
     String remote = Addresses.format((InetSocketAddress) channel.remoteAddress());
     String endpoints = isClient ? local + " " + remote : remote + " " + local;
-    if (!usesTls && coversNamespace) {
-      endpoints += " " + credentials.getNetworkNamespace();
-    }
+
     return List.of(
         (isClientProof ? "client" : "server").getBytes(UTF_8),
         senderHello,
         receiverHello,
-        (usesTls ? "" : endpoints).getBytes(UTF_8));
+        (usesTls ? "" : endpoints + " " + credentials.getNetworkNamespace()).getBytes(UTF_8));
   }
 
   private void rejectPeer(ChannelHandlerContext context, String reason) {

@@ -95,15 +95,13 @@ class HandshakeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, false, false", "3, true, true", "2, false, true"})
-  void acceptsAPeerOfAnotherNetworkNamespaceOnlyWithTlsOrVersion2(
-      int maxVersion, boolean usesTls, boolean isAccepted) throws IOException {
+  @ValueSource(booleans = {false, true})
+  void acceptsAPeerOfAnotherNetworkNamespaceOnlyWithTls(boolean usesTls) throws IOException {
     ClusterKeys keys = ClusterKeys.generate();
     ClusterCredentials client = createCredentials(keys, usesTls);
-    client.setWireVersions(new WireVersions(2, maxVersion));
+
     client.setNetworkNamespace("other");
-    assertThat(findRejection(client, createCredentials(keys, usesTls)) == null)
-        .isEqualTo(isAccepted);
+    assertThat(findRejection(client, createCredentials(keys, usesTls)) == null).isEqualTo(usesTls);
   }
 
   @Test

@@ -13,7 +13,6 @@ import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.UploadRecord;
 import dev.tessera.rpc.Empty;
-import dev.tessera.rpc.WireVersions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,18 +52,9 @@ public final class UploadExpiry {
           return last == null
               ? completedFuture(Empty.INSTANCE)
               : writer
-                  .apply(filterSupported(page.aborts()))
+                  .apply(page.aborts())
                   .thenCompose(_ -> expireAfter(last.key(), last.record().uploadId()));
         });
-  }
-
-  /** Until the upgrade is finalized, the uploads of a closed bucket remain. */
-  private List<Mutation> filterSupported(List<Mutation> aborts) {
-    return term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3)
-        ? aborts
-        : aborts.stream()
-            .filter(abort -> !((Mutation.ExpireUpload) abort).allowsClosedBucket())
-            .toList();
   }
 
   static Page readPage(

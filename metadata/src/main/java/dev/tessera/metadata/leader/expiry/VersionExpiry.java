@@ -18,7 +18,6 @@ import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.protocol.object.VersionInfo;
 import dev.tessera.rpc.Empty;
-import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies lifecycle rules to the versions in a group's ranges, one bounded page at a time. A bucket
  * is scanned once an hour, and after each change of its settings. Only the bucket of the current
- * page has its rules in memory. No scan starts before wire version 3, which its mutations need.
+ * page has its rules in memory.
  */
 public final class VersionExpiry {
   /** With the limits of a page, at most 20,000 versions are read and 2,000 expired per second. */
@@ -135,8 +134,7 @@ public final class VersionExpiry {
 
   /** A scan of changed rules precedes the hourly scans, of which there may be thousands. */
   private void addScanIfDue(long bucketId, long revision) {
-    if (!term.getWallClock().isAgreed()
-        || !term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3)) {
+    if (!term.getWallClock().isAgreed()) {
       return;
     }
     long nowMillis = term.getWallClock().getMinMillis();

@@ -18,7 +18,6 @@ import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.WireVersions;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -83,9 +82,7 @@ public final class RangeRecovery {
     ClusterMap map = term.getNode().clusterMap().get();
     RangeChange.Replace change =
         RestartRanges.decideRanges(term.getGroupId(), term.getState(), map.groups(), first, second);
-    if (!map.allowsWireVersion(WireVersions.VERSION_3)) {
-      return completedFuture(change);
-    }
+
     long sequence = RestartRanges.computeNextSequence(term.getState(), second);
     CompletableFuture<Empty> merged = completedFuture(Empty.INSTANCE);
     for (ReplicaState leader : second) {

@@ -8,12 +8,9 @@ import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.WireVersions;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Collects the states of all groups' leaders, for a group that has restarted. */
@@ -24,11 +21,7 @@ public final class LeaderSurvey {
 
   public static CompletableFuture<List<ReplicaState>> surveyLeaders(LeaderTerm term) {
     ClusterMap map = term.getNode().clusterMap().get();
-    Set<String> upgradedAddresses =
-        map.nodes().stream()
-            .filter(node -> node.live() && node.maxWireVersion() >= WireVersions.VERSION_3)
-            .map(node -> node.ref().address())
-            .collect(Collectors.toSet());
+
     return Futures.collectSuccesses(
             map.groups().stream()
                 .flatMap(LeaderSurvey::listReplicas)
@@ -37,9 +30,7 @@ public final class LeaderSurvey {
                 .map(address ->
                     term.call(
                         address,
-                        upgradedAddresses.contains(address)
-                            ? RestartRpc.DESCRIBE_MOVE_HISTORIES
-                            : RestartRpc.DESCRIBE_REPLICAS,
+                        RestartRpc.DESCRIBE_MOVE_HISTORIES,
                         Empty.INSTANCE,
                         SURVEY_TIMEOUT_MILLIS))
                 .toList())

@@ -62,11 +62,9 @@ public record NodeContext(
   /**
    * Returns whether an operator has accepted a voter's disk between the opening of {@code record}
    * and the Raft {@code term}. Other groups, gateways and returning replicas may then know of
-   * entries that the log lacks. Always false before wire version 3.
+   * entries that the log lacks.
    */
   public boolean followsAcceptance(long term, EpochRecord record) {
-    return record.epoch() > 0
-        && AcceptanceTerms.followsAcceptance(term, record.term())
-        && clusterMap.get().allowsWireVersion(WireVersions.VERSION_3);
+    return record.epoch() > 0 && AcceptanceTerms.followsAcceptance(term, record.term());
   }
 }

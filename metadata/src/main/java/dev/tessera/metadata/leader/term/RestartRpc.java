@@ -14,13 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** The procedures that the restart of a group from a minority of its replicas needs. */
 public final class RestartRpc {
   /** To a storage node that hosts metadata: each of its running replicas. */
-  public static final RpcMethod<Empty, ReplicaStates> DESCRIBE_REPLICAS =
-      RpcMethod.of(68, "describeReplicas", Empty.class, ReplicaStates.class);
-
-  /**
-   * Like {@link #DESCRIBE_REPLICAS}, with every component also before the cluster uses wire version
-   * 3. Sent only to a node that supports that version.
-   */
   public static final RpcMethod<Empty, ReplicaStates> DESCRIBE_MOVE_HISTORIES =
       RpcMethod.of(79, "describeMoveHistories", Empty.class, ReplicaStates.class);
 

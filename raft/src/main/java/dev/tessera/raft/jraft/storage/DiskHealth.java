@@ -42,7 +42,7 @@ public final class DiskHealth {
 
   private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
 
-  /** What a replica tells its peers. {@code exhausted} needs wire format version 3. */
+  /** What a replica tells its peers. */
   public record Condition(boolean slow, boolean full, boolean exhausted) {
     public Condition(boolean slow, boolean full) {
       this(slow, full, false);
@@ -68,7 +68,6 @@ public final class DiskHealth {
   private volatile long sampledFreeBytes;
   private volatile boolean full;
   private volatile boolean exhausted;
-  private volatile boolean reportsExhaustion;
 
   public DiskHealth(Path directory, long minFreeBytes, MeterRegistry meters) throws IOException {
     writeTimer = meters.timer("tessera.raft.log.sync");
@@ -122,10 +121,6 @@ public final class DiskHealth {
                     < MIN_WRITABLE_BYTES + MAX_INTERNAL_RESERVE_BYTES);
   }
 
-  public void setReportsExhaustion(boolean reportsExhaustion) {
-    this.reportsExhaustion = reportsExhaustion;
-  }
-
   boolean isFull(long freeBytes) {
     return subtractReserve(freeBytes) < 0;
   }
@@ -176,7 +171,6 @@ public final class DiskHealth {
   }
 
   public Condition getCondition() {
-    return new Condition(
-        suspectedUntilNanos - System.nanoTime() > 0, full, exhausted && reportsExhaustion);
+    return new Condition(suspectedUntilNanos - System.nanoTime() > 0, full, exhausted);
   }
 }
