@@ -2,9 +2,9 @@ package dev.tessera.blob;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.blob.node.BackgroundScheduler;
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
-import dev.tessera.blob.node.Workers;
 import dev.tessera.blob.orphan.BlockedSnapshots;
 import dev.tessera.blob.orphan.BucketLister;
 import dev.tessera.blob.orphan.DanglingReferenceChecker;
@@ -28,12 +28,10 @@ import dev.tessera.cache.BlobCache;
 import dev.tessera.protocol.blob.BlobReport;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.ClusterMap;
-import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.FailFastClient;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
-import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.Counter;
@@ -65,7 +63,7 @@ public final class BlobService implements AutoCloseable {
   private final UploadGeneration generation;
   private final MissedWrites missedWrites;
   private final RepairService repair;
-  private final Workers workers = new Workers();
+  private final BackgroundScheduler scheduler;
   private volatile BlockedSnapshots blockedSnapshots = BlockedSnapshots.NONE;
 
   /** Recovers the store in {@code directory}, which blocks, and starts serving it. */
@@ -106,7 +104,7 @@ public final class BlobService implements AutoCloseable {
             indexDirectory, files, settings.segmentBytes(), settings.maxDiskBytes(), metrics);
     BlobService service = new BlobService(peers, store, settings, metrics);
     service.serveGateways(server);
-    service.repair.start(server, service.workers);
+    service.repair.start(server, service.scheduler);
     service.startCollection(server, bucketLister);
     service.startMaintenance();
     return service;
@@ -127,6 +125,7 @@ public final class BlobService implements AutoCloseable {
     this.store = store;
     this.settings = settings;
     this.metrics = metrics;
+    scheduler = new BackgroundScheduler(metrics);
     cache = new BlobCache(settings.cacheBytes());
     leases = new Leases(peers::getMillis, settings.graceMillis());
     generation = new UploadGeneration(store.getIndex(), leases);
@@ -150,8 +149,8 @@ public final class BlobService implements AutoCloseable {
     server.register(BlobRpc.WRITE_SMALL_BLOBS, request -> writes.writeBlobs(request, true));
     server.register(BlobRpc.WRITE_LARGE_BLOBS, request -> writes.writeBlobs(request, false));
     server.register(BlobRpc.PROBE_DISK, writes::probeDisk);
-    Executor smallPool = workers.createPool("read-small", SMALL_READ_THREAD_COUNT);
-    Executor largePool = workers.createPool("read-large", LARGE_READ_THREAD_COUNT);
+    Executor smallPool = scheduler.createPool("read-small", SMALL_READ_THREAD_COUNT);
+    Executor largePool = scheduler.createPool("read-large", LARGE_READ_THREAD_COUNT);
     server.register(
         BlobRpc.READ_SMALL_BLOBS,
         new ReadHandler(peers.scheduler(), store, cache, smallPool, metrics)::readBlobs);
@@ -170,41 +169,39 @@ public final class BlobService implements AutoCloseable {
 
   private void startCollection(RpcServer server, BucketLister bucketLister) {
     BlobIndex index = store.getIndex();
-    Counter deleteCounter = metrics.counter("tessera.blob.deletes");
-    Executor indexPool = workers.createPool("delete", 2);
-    server.register(
-        BlobRpc.DELETE_BLOBS,
-        indexPool,
-        request -> {
-          checkEpoch(request);
-          index.deleteBlobs(request.blobs(), leases::isRetained);
-          index.syncUpdates();
-          deleteCounter.increment(request.blobs().size());
-          return completedFuture(Empty.INSTANCE);
-        });
+    Executor indexPool = scheduler.createPool("delete", 2);
+    DeletionHandler deletions = new DeletionHandler(peers, index, leases, metrics);
+    server.register(BlobRpc.DELETE_BLOBS, indexPool, deletions::deleteBlobs);
+    scheduler.scheduleTask(
+        "delete-sync", 0, DeletionHandler.SYNC_INTERVAL_MILLIS, deletions::syncDeletions);
     server.register(
         OrphanRpc.ADVANCE_GENERATION,
         indexPool,
         request -> completedFuture(generation.persistGeneration(request.value())));
     new OrphanSweeper(
-            peers, index, leases, repair::checkReferences, workers.createPool("sweep", 1), metrics)
+            peers,
+            index,
+            leases,
+            repair::checkReferences,
+            scheduler.createPool("sweep", 1),
+            metrics)
         .start(server);
     OrphanCollector collector =
         new OrphanCollector(peers, bucketLister, settings.graceMillis(), metrics);
     long intervalMillis = settings.orphanIntervalMillis();
-    workers.startPeriodic("orphans", intervalMillis, intervalMillis, collector::collectOrphans);
-    workers.startPeriodic(
+    scheduler.scheduleTask("orphans", intervalMillis, intervalMillis, collector::collectOrphans);
+    scheduler.scheduleTask(
         "references",
         0,
         REFERENCE_POLL_MILLIS,
         new ReferenceChecker(peers, repair, bucketLister)::checkVolumes);
-    workers.startPeriodic(
+    scheduler.scheduleTask(
         "dangling",
         0,
         REFERENCE_POLL_MILLIS,
         new DanglingReferenceChecker(peers, repair, store.getCorruptRecords(), bucketLister)
             ::checkReferences);
-    workers.startPeriodic(
+    scheduler.scheduleTask(
         "disputed",
         0,
         REFERENCE_POLL_MILLIS,
@@ -213,42 +210,18 @@ public final class BlobService implements AutoCloseable {
                 repair.getDisputedBlobs(),
                 (groupId, term) -> blockedSnapshots.findSenderAddress(groupId, term))
             ::checkBlobs);
-    workers.startPeriodic(
+    scheduler.scheduleTask(
         "fences", 0, GOSSIP_INTERVAL_MILLIS, new FenceReader(peers, generation)::readFences);
-    workers.startPeriodic(
+    scheduler.scheduleTask(
         "gossip", 0, GOSSIP_INTERVAL_MILLIS, () -> generation.gossipGeneration(peers));
   }
 
-  /**
-   * Nodes that a restart has declared lost may still run, and elect a leader among themselves. A
-   * leader may also have been paused after its last check, until after an acceptance.
-   */
-  private void checkEpoch(BlobRpc.DeleteBlobs request) {
-    for (GroupPlacement group : peers.getMap().groups()) {
-      if (request.epoch() == 0 || group.id() != request.groupId()) {
-        continue;
-      }
-      if (group.isRestarting(request.epoch())) {
-        throw new RpcException(
-            RpcException.Code.UNAVAILABLE,
-            "A restart has replaced epoch=%d of groupId=%d"
-                .formatted(request.epoch(), request.groupId()));
-      }
-      if (group.acceptanceNumber() > request.acceptanceNumber()) {
-        throw new RpcException(
-            RpcException.Code.UNAVAILABLE,
-            "An acceptance has replaced acceptanceNumber=%d of groupId=%d"
-                .formatted(request.acceptanceNumber(), request.groupId()));
-      }
-    }
-  }
-
   private void startMaintenance() {
-    workers.startPeriodic(
+    scheduler.scheduleTask(
         "index", 0, MAINTENANCE_INTERVAL_MILLIS, store.getIndex()::indexQueuedCommits);
-    workers.startPeriodic("damage", 0, MAINTENANCE_INTERVAL_MILLIS, store.getIndex()::checkIntact);
+    scheduler.scheduleTask("damage", 0, MAINTENANCE_INTERVAL_MILLIS, store.getIndex()::checkIntact);
     Compactor compactor = new Compactor(store, peers::getMillis, settings.graceMillis(), metrics);
-    workers.startPeriodic(
+    scheduler.scheduleTask(
         "compact",
         0,
         MAINTENANCE_INTERVAL_MILLIS,
@@ -260,7 +233,7 @@ public final class BlobService implements AutoCloseable {
         });
     Scrubber scrubber = new Scrubber(store, settings.scrubBytesPerSecond(), metrics);
     long intervalMillis = settings.scrubIntervalMillis();
-    workers.startPeriodic(
+    scheduler.scheduleTask(
         "scrub",
         Math.min(intervalMillis, MAX_FIRST_SCRUB_DELAY_MILLIS),
         intervalMillis,
@@ -287,7 +260,7 @@ public final class BlobService implements AutoCloseable {
   @Override
   public void close() {
     store.getIndex().stopWaitingForSpace();
-    workers.close();
+    scheduler.close();
     store.close();
     cache.close();
   }

@@ -202,6 +202,11 @@ public final class GroupReplica {
         .thenApplyAsync(_ -> stateMachine.readSnapshot(reader), node.readExecutor());
   }
 
+  /** Runs {@code reader} on the scan executor, with a snapshot of everything applied so far. */
+  <T> CompletableFuture<T> scanSnapshot(BiFunction<KeyValueView, GroupState, T> reader) {
+    return completedFuture(reader).thenApplyAsync(stateMachine::readSnapshot, node.scanExecutor());
+  }
+
   /**
    * Like {@link #readSnapshot}, but runs {@code reader} on the calling thread if the cache has all
    * that it reads. So {@code reader} may be aborted once, at a read.

@@ -296,21 +296,18 @@ public final class MetadataService {
 
   private CompletableFuture<ScanPage> scanRange(ScanRequest request) {
     return getReplica(request.groupId())
-        .readSnapshot(
-            /* minVersion= */ 0,
-            /* maxWaitMillis= */ 0,
-            (view, state) -> {
-              if (!state.record().ownsRange(request.range())) {
-                throw new RpcException(
-                    RpcException.Code.UNAVAILABLE,
-                    "groupId=" + request.groupId() + " does not own range=" + request.range());
-              }
-              return RangeRows.scanPage(
-                  view,
-                  request,
-                  state.minGeneration(),
-                  node.clusterMap().get().allowsWireVersion(WireVersions.VERSION_3));
-            });
+        .scanSnapshot((view, state) -> {
+          if (!state.record().ownsRange(request.range())) {
+            throw new RpcException(
+                RpcException.Code.UNAVAILABLE,
+                "groupId=" + request.groupId() + " does not own range=" + request.range());
+          }
+          return RangeRows.scanPage(
+              view,
+              request,
+              state.minGeneration(),
+              node.clusterMap().get().allowsWireVersion(WireVersions.VERSION_3));
+        });
   }
 
   private CompletableFuture<ValidateResponse> relayValidation(ValidateRequest request) {

@@ -13,6 +13,7 @@ import dev.tessera.metadata.GroupHost;
 import dev.tessera.metadata.MetadataService;
 import dev.tessera.metadata.PeerCatchUp;
 import dev.tessera.metadata.RestartService;
+import dev.tessera.metadata.ScanExecutor;
 import dev.tessera.metadata.leader.term.NodeContext;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.cache.ObjectRowCache;
@@ -203,6 +204,7 @@ public final class StorageNode extends NodeCommand {
                 loop.scheduler(),
                 loop.client(),
                 createReadPool(),
+                new ScanExecutor(),
                 new ObjectRowCache(rowCacheBytes, Arena.global()),
                 ReadLimits.DEFAULT,
                 coordinator::getMap,

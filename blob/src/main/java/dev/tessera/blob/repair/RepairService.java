@@ -2,9 +2,9 @@ package dev.tessera.blob.repair;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.blob.node.BackgroundScheduler;
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
-import dev.tessera.blob.node.Workers;
 import dev.tessera.blob.store.BlobStore;
 import dev.tessera.blob.store.SegmentChecker;
 import dev.tessera.protocol.blob.BlobRef;
@@ -71,8 +71,8 @@ public final class RepairService {
     metrics.gauge("tessera.blob.corrupt.blobs", this, RepairService::countCorruptBlobs);
   }
 
-  public void start(RpcServer server, Workers workers) {
-    Executor listPool = workers.createPool("list", 2);
+  public void start(RpcServer server, BackgroundScheduler scheduler) {
+    Executor listPool = scheduler.createPool("list", 2);
     server.register(
         RepairRpc.LIST_BATCHES,
         listPool,
@@ -83,7 +83,7 @@ public final class RepairService {
         request -> completedFuture(repairer.listLostBlobs(request)));
     server.register(
         RepairRpc.OFFER_BLOBS,
-        workers.createPool("offer", 2),
+        scheduler.createPool("offer", 2),
         request -> completedFuture(handover.acceptOffer(request)));
     server.register(
         RepairRpc.REQUEST_SYNC,
@@ -97,18 +97,18 @@ public final class RepairService {
           return completedFuture(Empty.INSTANCE);
         });
 
-    workers.startPeriodic("membership", 0, POLL_MILLIS, follower::followMap);
-    workers.startPeriodic("handover", 0, POLL_MILLIS, handover::handOverVolumes);
-    workers.startPeriodic(
+    scheduler.scheduleTask("membership", 0, POLL_MILLIS, follower::followMap);
+    scheduler.scheduleTask("handover", 0, POLL_MILLIS, handover::handOverVolumes);
+    scheduler.scheduleTask(
         "notify",
         POLL_MILLIS,
         NOTIFY_INTERVAL_MILLIS,
         () -> missedWrites.notifyPeers(schedule.collectPeers()));
     for (int index = 0; index < SYNC_THREAD_COUNT; index++) {
-      workers.startPeriodic("sync-" + index, 0, POLL_MILLIS, this::runDuePasses);
+      scheduler.scheduleTask("sync-" + index, 0, POLL_MILLIS, this::runDuePasses);
     }
-    workers.startPeriodic("check", 0, SEGMENT_CHECK_INTERVAL_MILLIS, checker::checkSegments);
-    workers.startPeriodic(
+    scheduler.scheduleTask("check", 0, SEGMENT_CHECK_INTERVAL_MILLIS, checker::checkSegments);
+    scheduler.scheduleTask(
         "repair", REPAIR_INTERVAL_MILLIS, REPAIR_INTERVAL_MILLIS, repairer::repairBlobs);
   }
 

@@ -15,8 +15,10 @@ import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +38,9 @@ final class VolumeSynchronizer {
   private final BlobCopier copier;
   private final DisputedBlobs disputedBlobs;
 
+  /** The membership versions whose fence is durable, so that only a pass's first page syncs. */
+  private final Map<Integer, Integer> durableVersionsByVolumeId = new ConcurrentHashMap<>();
+
   VolumeSynchronizer(
       Peers peers, BlobIndex index, Leases leases, BlobCopier copier, DisputedBlobs disputedBlobs) {
     this.peers = peers;
@@ -49,8 +54,11 @@ final class VolumeSynchronizer {
   BatchPage listBatches(ListBatches request) {
     peers.checkReceiver(request.nodeId());
     int volumeId = request.start().volumeId();
-    index.fenceVolume(volumeId, request.membershipVersion(), false);
-    index.syncUpdates();
+    if (request.membershipVersion() > durableVersionsByVolumeId.getOrDefault(volumeId, 0)) {
+      index.fenceVolume(volumeId, request.membershipVersion(), false);
+      index.syncUpdates();
+      durableVersionsByVolumeId.merge(volumeId, request.membershipVersion(), Math::max);
+    }
     List<BatchSummary> batches = index.listBatches(request.start(), BATCHES_PER_PAGE);
     // This check follows the scan, because under a newer membership rows may have been discarded.
     int knownVersion = index.getVolume(volumeId).membershipVersion();
@@ -106,8 +114,10 @@ final class VolumeSynchronizer {
       throws InterruptedException {
     Map<BatchKey, Long> newTombstones = new HashMap<>();
     List<BlobRef> absentBlobs = new ArrayList<>();
+    Iterator<BatchSummary> localBatches =
+        index.readSummaries(batches.stream().map(BatchSummary::key).toList()).iterator();
     for (BatchSummary remote : batches) {
-      BatchSummary local = index.readSummary(remote.key());
+      BatchSummary local = localBatches.next();
       if ((remote.deletedSlots() & ~local.deletedSlots()) != 0) {
         newTombstones.put(remote.key(), remote.deletedSlots());
       }

@@ -186,6 +186,20 @@ public final class BlobIndex implements AutoCloseable {
     return readRow(key).toSummary(key);
   }
 
+  /**
+   * Returns the summary of each of {@code keys}, which are sorted and of one volume. Replicas have
+   * nearly the same rows, so one sequential read finds almost all keys of a peer's page.
+   */
+  public List<BatchSummary> readSummaries(List<BatchKey> keys) {
+    Map<BatchKey, BatchSummary> page = new HashMap<>();
+    if (!keys.isEmpty()) {
+      listBatches(keys.getFirst(), keys.size()).forEach(batch -> page.put(batch.key(), batch));
+    }
+    return keys.stream()
+        .map(key -> page.computeIfAbsent(key, _ -> readStoredRow(key).toSummary(key)))
+        .toList();
+  }
+
   /** Returns the deleted blobs of a batch whose records have not been reclaimed. */
   public List<BlobRef> listDeferredBlobs(BatchKey key) {
     BatchRow row = readStoredRow(key);
@@ -268,6 +282,10 @@ public final class BlobIndex implements AutoCloseable {
 
   /** Indexes the commits that have been added so far. Call it periodically. */
   public void indexQueuedCommits() {
+    // A commit leaves the queue only after its update, so an empty queue needs no lock.
+    if (queuedCommits.isEmpty()) {
+      return;
+    }
     lock.lock();
     try {
       // The commits are acknowledged, so they stay queued if the update fails.

@@ -281,6 +281,14 @@ final class BlobCluster implements AutoCloseable {
       return runOnLoop(_ -> rpcClient.call(node.ref.address(), method, request, 30_000));
     }
 
+    <Q, R> void callNodeConcurrently(FaultyNode node, RpcMethod<Q, R> method, List<Q> requests) {
+      runOnLoop(_ ->
+          CompletableFuture.allOf(
+              requests.stream()
+                  .map(request -> rpcClient.call(node.ref.address(), method, request, 30_000))
+                  .toArray(CompletableFuture<?>[]::new)));
+    }
+
     void deleteBlobs(Collection<BlobRef> deleted, int... nodeIds) {
       for (int id : nodeIds) {
         callNode(getNode(id), BlobRpc.DELETE_BLOBS, new DeleteBlobs(List.copyOf(deleted)));

@@ -13,6 +13,7 @@ import dev.tessera.blob.orphan.OrphanRpc.SweepRequest;
 import dev.tessera.blob.orphan.OrphanRpc.SweptVolume;
 import dev.tessera.disk.DurableFiles;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobRpc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -176,6 +177,21 @@ class BlobCollectionTest extends BlobClusterFixture {
     for (FaultyNode each : cluster.nodes) {
       waitUntil(() -> each.listSegments().isEmpty() && each.getReport().diskBytes() == 0);
     }
+  }
+
+  @Test
+  void concurrentDeletionsShareAnFsync() throws IOException {
+    startCluster(3);
+    var blobs = client.writeMix(200).keySet();
+    FaultyNode node = cluster.getNode(1);
+
+    client.callNodeConcurrently(
+        node,
+        BlobRpc.DELETE_BLOBS,
+        blobs.stream().map(blob -> new BlobRpc.DeleteBlobs(List.of(blob))).toList());
+
+    assertThat(node.getCount("tessera.blob.deletes")).isEqualTo(blobs.size());
+    assertThat(node.getCount("tessera.blob.delete.syncs")).isBetween(1.0, blobs.size() / 4.0);
   }
 
   @Test

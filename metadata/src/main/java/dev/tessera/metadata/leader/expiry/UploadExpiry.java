@@ -46,7 +46,7 @@ public final class UploadExpiry {
 
   private CompletableFuture<Empty> expireAfter(ObjectKey key, String uploadId) {
     long nowMillis = term.getWallClock().getMinMillis();
-    return term.readSnapshot(view -> readPage(view, key, uploadId, nowMillis))
+    return term.scanSnapshot(view -> readPage(view, key, uploadId, nowMillis))
         .thenCompose(page -> {
           Upload last = page.last();
           return last == null

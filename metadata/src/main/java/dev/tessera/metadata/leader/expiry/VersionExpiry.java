@@ -159,7 +159,7 @@ public final class VersionExpiry {
     }
     BucketScan scan = scans.firstEntry().getValue();
     long bucketId = scan.position().getBucketId();
-    return term.readSnapshot(view -> readBucketPage(view, scan))
+    return term.scanSnapshot(view -> readBucketPage(view, scan))
         .thenCompose(page ->
             writer
                 .apply(page.expirations())

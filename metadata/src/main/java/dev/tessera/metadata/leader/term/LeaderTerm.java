@@ -159,6 +159,19 @@ public final class LeaderTerm {
     });
   }
 
+  /** Like {@link #readSnapshot}, for one page of a scan, on the scan executor. */
+  public <T> CompletableFuture<T> scanSnapshot(Function<KeyValueView, T> reader) {
+    return completeOnScheduler(
+        completedFuture(stateMachine)
+            .thenApplyAsync(
+                machine -> {
+                  try (KeyValueStore.Snapshot snapshot = machine.getStore().openSnapshot()) {
+                    return reader.apply(snapshot);
+                  }
+                },
+                node.scanExecutor()));
+  }
+
   /** See {@link ReplicatedReads#awaitResult}. */
   public CompletableFuture<ReplicatedReads.Result> awaitReplicatedRead(long requestId) {
     return completeOnScheduler(stateMachine.getReplicatedReads().awaitResult(requestId));

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param scheduler runs the leaders of all groups
  * @param rpc a client on {@code scheduler}; the accessor returns it as a {@link FailFastClient}
  * @param readExecutor runs reads of the store, which may block; its queue is bounded
+ * @param scanExecutor like {@code readExecutor}, for the pages of scans, which clients' reads must
+ *     not wait behind
  * @param wallClock one vote on the time of retention, expiry and the gateways' timestamps
  * @param random used on {@code scheduler} only
  */
@@ -32,6 +34,7 @@ public record NodeContext(
     Scheduler scheduler,
     RpcClient rpc,
     Executor readExecutor,
+    Executor scanExecutor,
     ObjectRowCache rowCache,
     ReadLimits readLimits,
     Supplier<ClusterMap> clusterMap,
@@ -40,6 +43,32 @@ public record NodeContext(
     MeterRegistry metrics) {
   public NodeContext {
     rpc = FailFastClient.wrapClient(scheduler, rpc);
+  }
+
+  /** Creates a context whose scans run on {@code readExecutor}. */
+  public NodeContext(
+      NodeRef self,
+      Scheduler scheduler,
+      RpcClient rpc,
+      Executor readExecutor,
+      ObjectRowCache rowCache,
+      ReadLimits readLimits,
+      Supplier<ClusterMap> clusterMap,
+      InstantSource wallClock,
+      RandomGenerator random,
+      MeterRegistry metrics) {
+    this(
+        self,
+        scheduler,
+        rpc,
+        readExecutor,
+        readExecutor,
+        rowCache,
+        readLimits,
+        clusterMap,
+        wallClock,
+        random,
+        metrics);
   }
 
   /**

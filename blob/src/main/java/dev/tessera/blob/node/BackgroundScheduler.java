@@ -1,0 +1,144 @@
+package dev.tessera.blob.node;
+
+import dev.tessera.rpc.RpcException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a node's work that waits for disks and peers, so that event loops do not, and reports the
+ * status of each periodic task as metrics with the tag {@code task}.
+ */
+public final class BackgroundScheduler implements AutoCloseable {
+  /** One step of background work. */
+  public interface Task {
+    void runStep() throws IOException, InterruptedException;
+  }
+
+  private static final int MAX_QUEUED_TASKS = 8192;
+  private static final Logger LOG = LoggerFactory.getLogger(BackgroundScheduler.class);
+
+  private final MeterRegistry metrics;
+  private final List<ExecutorService> pools = new ArrayList<>();
+  private final List<Thread> threads = new ArrayList<>();
+  private volatile boolean closed;
+
+  public BackgroundScheduler(MeterRegistry metrics) {
+    this.metrics = metrics;
+  }
+
+  /** Returns a pool with a bounded queue, whose threads end when they are idle. */
+  public Executor createPool(String name, int threadCount) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            1,
+            TimeUnit.MINUTES,
+            new ArrayBlockingQueue<>(MAX_QUEUED_TASKS),
+            Thread.ofPlatform().name("blob-" + name + "-", 0).daemon().factory(),
+            (_, executor) -> {
+              if (!executor.isShutdown()) {
+                throw new RejectedExecutionException("Queue of pool=" + name + " is full");
+              }
+            });
+    pool.allowCoreThreadTimeOut(true);
+    pools.add(pool);
+    return pool;
+  }
+
+  /**
+   * Runs {@code task} after {@code initialDelayMillis}, and again {@code pauseMillis} after each
+   * step. A step can block for hours, so each task has a thread. An {@link RpcException} only ends
+   * the step; any other exception ends the thread, which halts a node.
+   */
+  public void scheduleTask(String name, long initialDelayMillis, long pauseMillis, Task task) {
+    PeriodicTask periodicTask = new PeriodicTask(name, task);
+    threads.add(
+        Thread.ofPlatform()
+            .name("blob-" + name)
+            .daemon()
+            .start(() -> periodicTask.repeatSteps(initialDelayMillis, pauseMillis)));
+  }
+
+  private final class PeriodicTask {
+    private final String name;
+    private final Task task;
+    private final Counter stepCounter;
+    private final AtomicInteger consecutiveFailureCount = new AtomicInteger();
+    private volatile long stepStartNanos;
+    private volatile boolean isRunning;
+
+    PeriodicTask(String name, Task task) {
+      this.name = name;
+      this.task = task;
+      Tags tags = Tags.of("task", name);
+      stepCounter = metrics.counter("tessera.blob.task.steps", tags);
+      metrics.gauge("tessera.blob.task.consecutive.failures", tags, consecutiveFailureCount);
+      metrics.gauge(
+          "tessera.blob.task.running.seconds", tags, this, PeriodicTask::getRunningSeconds);
+    }
+
+    private double getRunningSeconds() {
+      return isRunning ? (System.nanoTime() - stepStartNanos) / 1e9 : 0;
+    }
+
+    void repeatSteps(long initialDelayMillis, long pauseMillis) {
+      try {
+        for (long delayMillis = initialDelayMillis; !closed; delayMillis = pauseMillis) {
+          Thread.sleep(delayMillis);
+          runStep();
+        }
+      } catch (InterruptedException _) {
+        LOG.debug("Stopped task={}", name);
+      } catch (IOException failure) {
+        if (!closed) {
+          throw new UncheckedIOException(failure);
+        }
+      }
+    }
+
+    private void runStep() throws IOException, InterruptedException {
+      stepStartNanos = System.nanoTime();
+      isRunning = true;
+      try {
+        task.runStep();
+        consecutiveFailureCount.set(0);
+        stepCounter.increment();
+      } catch (RpcException failure) {
+        consecutiveFailureCount.incrementAndGet();
+        LOG.info("A step of task={} failed and will be repeated: {}", name, failure.getMessage());
+      } finally {
+        isRunning = false;
+      }
+    }
+  }
+
+  /** Interrupts the periodic tasks, and waits for them and for the queued tasks of the pools. */
+  @Override
+  public void close() {
+    closed = true;
+    threads.forEach(Thread::interrupt);
+    pools.forEach(ExecutorService::close);
+    try {
+      for (Thread thread : threads) {
+        thread.join();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}
