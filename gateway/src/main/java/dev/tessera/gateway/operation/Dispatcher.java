@@ -6,14 +6,14 @@ import dev.tessera.gateway.operation.bucket.BucketOperations;
 import dev.tessera.gateway.operation.bucket.BucketSettingsOperations;
 import dev.tessera.gateway.operation.bucket.Cors;
 import dev.tessera.gateway.operation.bucket.FixedSettings;
-import dev.tessera.gateway.operation.listing.ObjectListing;
+import dev.tessera.gateway.operation.listing.ListObjectsOperation;
 import dev.tessera.gateway.operation.listing.UploadListing;
 import dev.tessera.gateway.operation.listing.VersionListing;
 import dev.tessera.gateway.operation.object.Copies;
 import dev.tessera.gateway.operation.object.FormUploads;
+import dev.tessera.gateway.operation.object.GetObjectOperation;
 import dev.tessera.gateway.operation.object.MultipartUploads;
 import dev.tessera.gateway.operation.object.ObjectLocks;
-import dev.tessera.gateway.operation.object.ObjectReads;
 import dev.tessera.gateway.operation.object.ObjectWrites;
 import dev.tessera.gateway.operation.request.AttemptFence;
 import dev.tessera.gateway.operation.request.Authenticator;
@@ -29,7 +29,6 @@ import dev.tessera.gateway.operation.request.Store;
 import dev.tessera.gateway.session.SessionTokens;
 import dev.tessera.gateway.transfer.TransferResources;
 import dev.tessera.protocol.cluster.AccessKey;
-import dev.tessera.rpc.Futures;
 import dev.tessera.s3.Operation;
 import dev.tessera.s3.Router;
 import dev.tessera.s3.S3Exception;
@@ -48,15 +47,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Dispatcher implements RequestHandler {
   private final @Nullable String domain;
-  private final RequestRecorder recorder;
+  private final RequestFinisher finisher;
   private final Store store;
   private final CallRenewal callRenewal;
   private final Authenticator authenticator;
   private final BucketOperations buckets;
   private final FixedSettings fixedSettings;
-  private final ObjectReads reads;
   private final ObjectWrites writes;
-  private final ObjectListing objectListing;
   private final VersionListing versionListing;
   private final BucketSettingsOperations bucketSettings;
   private final ObjectLocks locks;
@@ -88,7 +85,7 @@ public final class Dispatcher implements RequestHandler {
       Function<String, @Nullable AccessKey> accessKeys,
       RequestRecorder recorder) {
     this.domain = settings.domain;
-    this.recorder = recorder;
+
     BucketResolver resolver = new BucketResolver(backends.buckets(), backends.metadata());
     store =
         new Store(
@@ -109,9 +106,7 @@ public final class Dispatcher implements RequestHandler {
     versionListing = new VersionListing(store);
     buckets = new BucketOperations(store, bucketSettings, backends.buckets(), settings.region);
     fixedSettings = new FixedSettings(store, buckets);
-    reads = new ObjectReads(store);
     writes = new ObjectWrites(store);
-    objectListing = new ObjectListing(store);
     uploadListing = new UploadListing(store);
     uploads = new MultipartUploads(store);
     copies = new Copies(store, writes, uploads);
@@ -119,29 +114,25 @@ public final class Dispatcher implements RequestHandler {
     cors = new Cors(store, backends.buckets());
     forms = new FormUploads(store, authenticator, writes);
     tokenService = new TokenService(authenticator, new SessionTokens());
+    finisher = new RequestFinisher(store, writes, cors, recorder);
   }
 
   @Override
   public void handleRequest(Exchange exchange) {
-    long startNanos = System.nanoTime();
     Request request;
     try {
       request =
-          new Request(exchange, S3Request.parse(exchange.getRequest(), domain), authenticator);
+          new Request(
+              exchange, S3Request.parse(exchange.getRequest(), domain), authenticator, finisher);
     } catch (S3Exception e) {
-      sendResponse(exchange, null, S3Response.ofError(e, exchange.getRequestId()), startNanos);
+      finisher.rejectExchange(exchange, e, System.nanoTime());
       return;
     }
-    startRequest(request)
-        .whenComplete((response, failure) -> {
-          request.responseReady.complete(true);
-          try {
-            sendResponse(
-                exchange, request, selectResponse(exchange, response, failure), startNanos);
-          } catch (RuntimeException | Error defect) {
-            exchange.abort(defect);
-          }
-        });
+    try {
+      startRequest(request);
+    } catch (RuntimeException | Error failure) {
+      request.sendError(failure);
+    }
   }
 
   @Override
@@ -149,49 +140,10 @@ public final class Dispatcher implements RequestHandler {
     Failures.logAbortedRequest(failure, requestId);
   }
 
-  private S3Response selectResponse(
-      Exchange exchange, S3Response response, @Nullable Throwable failure) {
-    if (failure == null && store.transfers().tryReserveDocument(response)) {
-      return response;
-    }
-    return S3Response.ofError(
-        failure == null
-            ? Failures.createUnavailable("Too many large responses are unread.")
-            : Failures.toS3Exception(failure, exchange.getRequestId()),
-        exchange.getRequestId());
-  }
-
-  private CompletableFuture<S3Response> startRequest(Request request) {
-    CompletableFuture<S3Response> response = Futures.startOperation(() -> processRequest(request));
-    return mayWrite(request.head.method())
-        ? store
-            .attempts()
-            .recordOutcome(
-                request,
-                response
-                    .whenComplete((_, _) -> routeExpiredRequest(request))
-                    .exceptionallyCompose(failure ->
-                        writes
-                            .checkExpiredBatch(request)
-                            .thenCompose(_ -> CompletableFuture.failedFuture(failure))))
-        : response;
-  }
-
-  /** The operation determines the key at which an earlier attempt has its call row. */
-  private static void routeExpiredRequest(Request request) {
-    if (request.hasExpiredSession) {
-      request.operation = Router.selectOperation(request.head);
-    }
-  }
-
-  private static boolean mayWrite(HttpMethod method) {
-    return !method.equals(HttpMethod.GET) && !method.equals(HttpMethod.HEAD);
-  }
-
-  private CompletableFuture<S3Response> processRequest(Request request) {
+  private void startRequest(Request request) {
     S3Request head = request.head;
     HttpMethod method = head.method();
-    if (mayWrite(method)) {
+    if (request.exchange.getRequest().mayWrite()) {
       request
           .exchange
           .getBody()
@@ -201,22 +153,32 @@ public final class Dispatcher implements RequestHandler {
     // operation.
     if (method.equals(HttpMethod.OPTIONS)
         || (method.equals(HttpMethod.POST) && head.key().isEmpty() && head.query().isEmpty())) {
-      return executeOperation(request, routeRequest(request));
+      startOperation(request, routeRequest(request));
+    } else if (authenticator.tryAuthenticate(request)) {
+      authorizeAndStart(request);
+    } else {
+      authenticator
+          .authenticateAfterRefresh(request)
+          .thenRun(() -> authorizeAndStart(request))
+          .whenComplete((_, failure) -> {
+            if (failure != null) {
+              request.sendError(failure);
+            }
+          });
     }
-    return Futures.compose(
-        authenticator.authenticateRequest(request),
-        _ -> {
-          Operation operation = routeRequest(request);
-          if (operation == Operation.CREATE_BUCKET && BucketOperations.canOnlyUseBucket(request)) {
-            return buckets.rejectCreation(request);
-          }
-          request.checkAuthorization(
-              () -> Authorizer.authorizeRequest(request, operation, request.head));
-          if (mayWrite(method)) {
-            callRenewal.startRenewal(request);
-          }
-          return executeOperation(request, operation);
-        });
+  }
+
+  private void authorizeAndStart(Request request) {
+    Operation operation = routeRequest(request);
+    if (operation == Operation.CREATE_BUCKET && BucketOperations.canOnlyUseBucket(request)) {
+      sendOutcome(request, buckets.rejectCreation(request));
+      return;
+    }
+    request.checkAuthorization(() -> Authorizer.authorizeRequest(request, operation, request.head));
+    if (request.exchange.getRequest().mayWrite()) {
+      callRenewal.startRenewal(request);
+    }
+    startOperation(request, operation);
   }
 
   private static Operation routeRequest(Request request) {
@@ -226,18 +188,24 @@ public final class Dispatcher implements RequestHandler {
     return operation;
   }
 
-  private CompletableFuture<S3Response> executeOperation(Request request, Operation operation) {
+  /** The frequent operations are objects with callbacks, and the rare ones chains of futures. */
+  private void startOperation(Request request, Operation operation) {
+    switch (operation) {
+      case GET_OBJECT, HEAD_OBJECT, GET_OBJECT_ATTRIBUTES ->
+          new GetObjectOperation(store, request).execute();
+      case LIST_OBJECTS, LIST_OBJECTS_V2 -> new ListObjectsOperation(store, request).execute();
+      default -> sendOutcome(request, startRareOperation(request, operation));
+    }
+  }
+
+  private CompletableFuture<S3Response> startRareOperation(Request request, Operation operation) {
     return switch (operation) {
-      case GET_OBJECT, HEAD_OBJECT -> reads.getObject(request);
-      case GET_OBJECT_ATTRIBUTES -> reads.getAttributes(request);
       case PUT_OBJECT -> writes.putObject(request);
       case DELETE_OBJECT -> writes.deleteObject(request);
       case DELETE_OBJECTS -> writes.deleteObjects(request);
       case POST_OBJECT -> forms.postObject(request);
       case COPY_OBJECT -> copies.copyObject(request);
       case UPLOAD_PART_COPY -> copies.copyPart(request);
-      case LIST_OBJECTS -> objectListing.listV1(request);
-      case LIST_OBJECTS_V2 -> objectListing.listV2(request);
       case LIST_OBJECT_VERSIONS -> versionListing.listVersions(request);
       case LIST_MULTIPART_UPLOADS -> uploadListing.listUploads(request);
       case CREATE_MULTIPART_UPLOAD -> uploads.createUpload(request);
@@ -272,20 +240,18 @@ public final class Dispatcher implements RequestHandler {
       case GET_OBJECT_ACL -> fixedSettings.getObjectAcl(request);
       case PUT_OBJECT_ACL, PUT_BUCKET_ACL -> fixedSettings.putAcl(request);
       case PREFLIGHT -> cors.respondToPreflight(request);
+      case GET_OBJECT, HEAD_OBJECT, GET_OBJECT_ATTRIBUTES, LIST_OBJECTS, LIST_OBJECTS_V2 ->
+          throw new IllegalArgumentException("operation=" + operation + " has an operation object");
     };
   }
 
-  private void sendResponse(
-      Exchange exchange, @Nullable Request request, S3Response response, long startNanos) {
-    try {
-      if (request != null) {
-        cors.addHeaders(request.head, response);
+  private static void sendOutcome(Request request, CompletableFuture<S3Response> outcome) {
+    outcome.whenComplete((response, failure) -> {
+      if (failure == null) {
+        request.sendResponse(response);
+      } else {
+        request.sendError(failure);
       }
-      recorder.recordResponse(exchange, request, response, System.nanoTime() - startNanos);
-    } catch (RuntimeException defect) {
-      // The response still states the outcome of the operation.
-      Failures.logDefect(defect, exchange.getRequestId());
-    }
-    exchange.sendResponse(response);
+    });
   }
 }

@@ -3,6 +3,7 @@ package dev.tessera.gateway.transfer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.blob.BlobClient;
+import dev.tessera.gateway.blob.BlobReadListener;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.object.Content;
 import dev.tessera.s3.ByteRange;
@@ -111,6 +112,16 @@ public final class ContentReader implements ByteSource {
     return slice.blob == null
         ? completedFuture(Unpooled.wrappedBuffer(content.inlineBytes(), slice.offset, slice.length))
         : blobs.readBlob(slice.blob, slice.offset, slice.length);
+  }
+
+  /** Like {@link #readSlice}, without a future. */
+  void startRead(Slice slice, BlobReadListener listener) {
+    if (slice.blob == null) {
+      listener.onBlobRead(
+          Unpooled.wrappedBuffer(content.inlineBytes(), slice.offset, slice.length));
+    } else {
+      blobs.startRead(slice.blob, slice.offset, slice.length, listener);
+    }
   }
 
   private int getBlobLength() {

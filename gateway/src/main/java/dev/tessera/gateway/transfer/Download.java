@@ -2,6 +2,7 @@ package dev.tessera.gateway.transfer;
 
 import static dev.tessera.gateway.transfer.TransferBudgets.MAX_UNRESERVED_BYTES;
 
+import dev.tessera.gateway.blob.BlobReadListener;
 import dev.tessera.gateway.transfer.ContentReader.Slice;
 import dev.tessera.gateway.transfer.MemoryBudget.Reservation;
 import dev.tessera.protocol.object.Content;
@@ -9,12 +10,12 @@ import dev.tessera.rpc.Futures;
 import dev.tessera.s3.ByteRange;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.server.ResponseStream;
-import dev.tessera.s3.server.S3Response;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,11 @@ public final class Download implements ResponseStream {
   private boolean waitingForStorage;
   private boolean slow;
 
+  /** Gets one call: {@code onBlobRead} if the range fits in one buffer, or one of the others. */
+  public interface Listener extends BlobReadListener {
+    void onStreamStarted(ByteBuf firstBuffer, ResponseStream rest);
+  }
+
   private record Prefetch(CompletableFuture<ByteBuf> data, Reservation reservation) {}
 
   Download(TransferResources resources, ContentReader reader) {
@@ -86,27 +92,30 @@ public final class Download implements ResponseStream {
     this.releaseBlobs = reader.retainBlobs();
   }
 
-  /**
-   * Makes {@code range} of {@code content} the body of {@code response}. The future completes once
-   * the first bytes have been read, so that an early failure can still become an error response.
-   */
-  public static CompletableFuture<S3Response> attachBody(
-      TransferResources resources, Content content, ByteRange range, S3Response response) {
+  /** Reads the first bytes of {@code range}. Throws if no memory is free for its references. */
+  public static void start(
+      TransferResources resources, Content content, ByteRange range, Listener listener) {
     ContentReader reader = new ContentReader(resources.blobs(), content, range);
     Slice first = reader.takeNextSlice(MAX_UNRESERVED_BYTES);
     if (reader.isFinished()) {
-      return reader.readSlice(first).thenApply(response::setContent);
+      reader.startRead(first, listener);
+      return;
     }
     reader.rewindBytes(first.length());
     Download download = new Download(resources, reader);
-    return download
+    download
         .readNext()
         .whenComplete((data, failure) -> {
-          if (failure != null) {
+          if (failure == null) {
+            listener.onStreamStarted(data, download);
+          } else {
             download.close();
+            listener.onBlobReadFailed(
+                Futures.unwrap(failure) instanceof RuntimeException cause
+                    ? cause
+                    : new CompletionException(failure));
           }
-        })
-        .thenApply(data -> response.setStream(data, download, range.length()));
+        });
   }
 
   @Override

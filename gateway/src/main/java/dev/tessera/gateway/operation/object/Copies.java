@@ -3,6 +3,7 @@ package dev.tessera.gateway.operation.object;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.gateway.blob.BlobMissingException;
 import dev.tessera.gateway.operation.attribute.Checksums;
 import dev.tessera.gateway.operation.attribute.StoredHeaders;
 import dev.tessera.gateway.operation.attribute.Tagging;
@@ -25,6 +26,7 @@ import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.protocol.object.VersionInfo;
+import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.WireVersions;
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.ByteRange;
@@ -43,6 +45,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** CopyObject and UploadPartCopy. A copy has its own blobs, so no blob ever has two owners. */
@@ -153,7 +156,7 @@ public record Copies(Store store, ObjectWrites objectWrites, MultipartUploads up
         .bodies()
         .readEmptyBody(request)
         .thenCompose(_ ->
-            ObjectReads.retryOnMissingBlob(() ->
+            retryOnMissingBlob(() ->
                 store
                     .objects()
                     .getObject(request, source.bucket, source.name, source.versionId)
@@ -277,5 +280,20 @@ public record Copies(Store store, ObjectWrites objectWrites, MultipartUploads up
       default ->
           throw S3Error.INVALID_ARGUMENT.withMessage(directive + " must be COPY or REPLACE.");
     };
+  }
+
+  /** Runs {@code read} again if a blob is missing, because the object may have been replaced. */
+  private static <T> CompletableFuture<T> retryOnMissingBlob(Supplier<CompletableFuture<T>> read) {
+    return retryOnMissingBlob(read, 1);
+  }
+
+  private static <T> CompletableFuture<T> retryOnMissingBlob(
+      Supplier<CompletableFuture<T>> read, int attemptNumber) {
+    return read.get()
+        .exceptionallyCompose(failure ->
+            Futures.unwrap(failure) instanceof BlobMissingException
+                    && attemptNumber < GetObjectOperation.MAX_READ_ATTEMPTS
+                ? retryOnMissingBlob(read, attemptNumber + 1)
+                : failedFuture(failure));
   }
 }

@@ -1,5 +1,6 @@
 package dev.tessera.gateway.operation.request;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.session.SessionTokens;
@@ -39,27 +40,52 @@ public final class Authenticator {
     this.refreshAccessKeys = refreshAccessKeys;
   }
 
-  /** Completes once {@code request} has its access key and its body has the signed framing. */
-  public CompletableFuture<?> authenticateRequest(Request request) {
-    long nowSeconds = System.currentTimeMillis() / 1000;
-    String legacyId = request.head.getParameter(LegacySignature.ACCESS_KEY_PARAMETER);
-    if (legacyId != null) {
-      String token = findSessionToken(legacyId, request.head);
-      return findSigningKey(legacyId, token)
-          .thenAccept(key -> {
-            request.head =
-                LegacySignature.verifyUrl(
-                    request.head, getSecret(key, legacyId, token), nowSeconds);
-            acceptSignature(request, key, token, PayloadSigning.ofLegacyRequest(request.head));
-          });
-    }
-    return verifyClaim(request, verifier, verifier.parseClaim(request.head, nowSeconds));
+  /**
+   * Gives {@code request} its access key and its body the signed framing, or throws. Returns false
+   * if the key is unknown here; then call {@link #authenticateAfterRefresh}.
+   */
+  public boolean tryAuthenticate(Request request) {
+    return authenticateRequest(request, this::findCachedKey);
   }
 
-  /** Like {@link #authenticateRequest}, for an STS request whose {@code body} has been read. */
+  /** Serves a key that was just created, or a gateway whose key set is outdated. */
+  public CompletableFuture<?> authenticateAfterRefresh(Request request) {
+    return refreshAccessKeys.get().thenRun(() -> authenticateRequest(request, this::getKey));
+  }
+
+  private boolean authenticateRequest(Request request, Function<String, @Nullable AccessKey> keys) {
+    long nowSeconds = System.currentTimeMillis() / 1000;
+    String legacyId = request.head.getParameter(LegacySignature.ACCESS_KEY_PARAMETER);
+    SignatureClaim claim = legacyId == null ? verifier.parseClaim(request.head, nowSeconds) : null;
+    String id = claim != null ? claim.getAccessKeyId() : requireNonNull(legacyId);
+    String token = findSessionToken(id, request.head);
+    AccessKey key = keys.apply(getSigningKeyId(id, token));
+    if (key == null) {
+      return false;
+    }
+    String secret = getSecret(key, id, token);
+    if (claim != null) {
+      acceptSignature(request, key, token, verifier.verifyClaim(request.head, claim, secret));
+    } else {
+      request.head = LegacySignature.verifyUrl(request.head, secret, nowSeconds);
+      acceptSignature(request, key, token, PayloadSigning.ofLegacyRequest(request.head));
+    }
+    return true;
+  }
+
+  /** Authenticates an STS request whose {@code body} has been read. */
   public CompletableFuture<?> authenticateStsRequest(Request request, byte[] body) {
-    SignatureClaim claim = stsVerifier.parseClaim(request.head, System.currentTimeMillis() / 1000);
-    return verifyClaim(request, stsVerifier, claim.withPayload(body));
+    SignatureClaim claim =
+        stsVerifier.parseClaim(request.head, System.currentTimeMillis() / 1000).withPayload(body);
+    String id = claim.getAccessKeyId();
+    String token = findSessionToken(id, request.head);
+    return findKey(getSigningKeyId(id, token))
+        .thenAccept(key ->
+            acceptSignature(
+                request,
+                key,
+                token,
+                stsVerifier.verifyClaim(request.head, claim, getSecret(key, id, token))));
   }
 
   /** Verifies the signed policy among the {@code fields} of a POST form, and returns it. */
@@ -67,23 +93,12 @@ public final class Authenticator {
       Request request, Map<String, String> fields) {
     String id = PostPolicy.getAccessKeyId(fields);
     String token = SessionTokens.isTemporaryId(id) ? fields.get(TOKEN_NAME) : null;
-    return findSigningKey(id, token)
+    return findKey(getSigningKeyId(id, token))
         .thenApply(key -> {
           PostPolicy policy =
               PostPolicy.verifyForm(fields, getSecret(key, id, token), Instant.now());
           acceptSignature(request, key, token, PayloadSigning.UNSIGNED);
           return policy;
-        });
-  }
-
-  private CompletableFuture<?> verifyClaim(
-      Request request, SignatureVerifier claimVerifier, SignatureClaim claim) {
-    String token = findSessionToken(claim.getAccessKeyId(), request.head);
-    return findSigningKey(claim.getAccessKeyId(), token)
-        .thenAccept(key -> {
-          String secret = getSecret(key, claim.getAccessKeyId(), token);
-          acceptSignature(
-              request, key, token, claimVerifier.verifyClaim(request.head, claim, secret));
         });
   }
 
@@ -99,9 +114,9 @@ public final class Authenticator {
     return head.getHeader(AmzHeaders.SECURITY_TOKEN);
   }
 
-  /** Returns the key with that {@code id}, or the one from which {@code token} was derived. */
-  private CompletableFuture<AccessKey> findSigningKey(String id, @Nullable String token) {
-    return findKey(token == null ? id : SessionTokens.getParentKeyId(token));
+  /** Returns {@code id}, or the ID of the key from which {@code token} was derived. */
+  private static String getSigningKeyId(String id, @Nullable String token) {
+    return token == null ? id : SessionTokens.getParentKeyId(token);
   }
 
   private String getSecret(AccessKey key, String id, @Nullable String token) {
@@ -132,13 +147,16 @@ public final class Authenticator {
 
   /** Returns a key. One that was just created, or an outdated key set, waits for a refresh. */
   CompletableFuture<AccessKey> findKey(String id) {
-    AccessKey key;
-    try {
-      key = accessKeys.apply(id);
-    } catch (RpcException e) {
-      key = null;
-    }
+    AccessKey key = findCachedKey(id);
     return key != null ? completedFuture(key) : refreshAccessKeys.get().thenApply(_ -> getKey(id));
+  }
+
+  private @Nullable AccessKey findCachedKey(String id) {
+    try {
+      return accessKeys.apply(id);
+    } catch (RpcException outdatedKeySet) {
+      return null;
+    }
   }
 
   private AccessKey getKey(String id) {

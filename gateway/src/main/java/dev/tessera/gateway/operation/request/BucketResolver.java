@@ -65,7 +65,30 @@ public final class BucketResolver {
   /** Runs {@code action}, and again with the current bucket each time that it finds one closed. */
   public <T> CompletableFuture<T> withBucket(
       String name, Function<Bucket, CompletableFuture<T>> action) {
-    return attemptAction(name, resolveBucket(name), action, 1);
+    return attemptAction(name, action, 1);
+  }
+
+  /** Returns the cached bucket if an operation can use it at once, or else null. */
+  @Nullable Bucket findUsableBucket(String name) {
+    Bucket cached = registry.getCachedBucket(name);
+    return cached == null || cached.lockPending() ? null : cached;
+  }
+
+  /** Returns the bucket for an attempt, counted from 1. Only the first uses the cached one. */
+  CompletableFuture<Bucket> resolveUsableBucket(String name, int attemptNumber) {
+    return Futures.compose(
+        Futures.startOperation(() ->
+            attemptNumber == 1
+                ? resolveBucket(name)
+                : fetchBucket(name).thenCompose(this::resolveBucketState)),
+        bucket ->
+            bucket.lockPending()
+                ? pendingLocks.storeLock(bucket).thenApply(_ -> bucket)
+                : completedFuture(bucket));
+  }
+
+  static boolean allowsRetry(Throwable failure, int attemptNumber) {
+    return Futures.unwrap(failure) instanceof BucketClosedException && attemptNumber < MAX_ATTEMPTS;
   }
 
   /**
@@ -249,23 +272,11 @@ public final class BucketResolver {
   }
 
   private <T> CompletableFuture<T> attemptAction(
-      String name,
-      CompletableFuture<Bucket> bucket,
-      Function<Bucket, CompletableFuture<T>> action,
-      int attemptNumber) {
-    return Futures.compose(
-            bucket,
-            resolved ->
-                resolved.lockPending()
-                    ? pendingLocks.storeLock(resolved).thenCompose(_ -> action.apply(resolved))
-                    : action.apply(resolved))
+      String name, Function<Bucket, CompletableFuture<T>> action, int attemptNumber) {
+    return Futures.compose(resolveUsableBucket(name, attemptNumber), action)
         .exceptionallyCompose(failure ->
-            Futures.unwrap(failure) instanceof BucketClosedException && attemptNumber < MAX_ATTEMPTS
-                ? attemptAction(
-                    name,
-                    fetchBucket(name).thenCompose(this::resolveBucketState),
-                    action,
-                    attemptNumber + 1)
+            allowsRetry(failure, attemptNumber)
+                ? attemptAction(name, action, attemptNumber + 1)
                 : failedFuture(failure));
   }
 

@@ -2,10 +2,10 @@ package dev.tessera.gateway.operation.request;
 
 import dev.tessera.gateway.admission.Admission;
 import dev.tessera.gateway.metadata.MetadataClient;
-import dev.tessera.gateway.metadata.VersionClient;
 import dev.tessera.gateway.metadata.directory.DateLimits;
 import dev.tessera.gateway.trace.Stage;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.object.LostDates;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.VersionId;
@@ -43,23 +43,44 @@ public record ObjectLookup(MetadataClient metadata, BucketResolver buckets, Admi
           ObjectKey key = ObjectKey.of(bucket.id(), name);
           DateLimits limits = metadata.getDateLimits();
           request.trace.enterStage(Stage.METADATA_READ);
-          CompletableFuture<Optional<ObjectRecord>> read =
-              id == null
-                  ? metadata.getObject(key, request)
-                  : new VersionClient(metadata).getVersion(key, id, request);
-          return read.thenApply(found -> {
-            request.trace.enterStage(Stage.PROCESSING);
-            // Any other ID than null has only ever named one content.
-            request.lostDates =
-                id == null || id.isNull()
-                    ? LostDates.selectForKey(metadata.getLostDates(), key)
-                    : List.of();
-            return selectDate(
-                LostDates.markConflict(request.lostDates, VersionHeaders.requireObject(found, id)),
-                key,
-                limits);
-          });
+          return metadata
+              .readQuery(createQuery(key, id), request)
+              .thenApply(result -> {
+                request.trace.enterStage(Stage.PROCESSING);
+                return selectObject(
+                    request,
+                    key,
+                    id,
+                    limits,
+                    result.findObject().orElseThrow(() -> VersionHeaders.createNotFound(id)));
+              });
         });
+  }
+
+  public static Query createQuery(ObjectKey key, @Nullable VersionId id) {
+    return id == null ? new Query.GetObject(key) : new Query.GetVersion(key, id);
+  }
+
+  /**
+   * Turns the {@code stored} record into the result of {@link #getObject}. {@code limits} are from
+   * before its read.
+   */
+  public ObjectRecord selectObject(
+      Request request,
+      ObjectKey key,
+      @Nullable VersionId id,
+      DateLimits limits,
+      ObjectRecord stored) {
+    // Any other ID than null has only ever named one content.
+    request.lostDates =
+        id == null || id.isNull()
+            ? LostDates.selectForKey(metadata.getLostDates(), key)
+            : List.of();
+    return selectDate(
+        LostDates.markConflict(
+            request.lostDates, VersionHeaders.requireObject(Optional.of(stored), id)),
+        key,
+        limits);
   }
 
   /** Returns false if the client's copy of {@code object} is current. Throws if a match fails. */

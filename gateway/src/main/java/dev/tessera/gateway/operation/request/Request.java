@@ -18,6 +18,7 @@ import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
 import dev.tessera.s3.auth.PayloadSigning;
 import dev.tessera.s3.server.Exchange;
+import dev.tessera.s3.server.S3Response;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** The state of one request, filled in as it is parsed and authenticated. */
 public final class Request implements Requester, ClientConnection {
   public final Exchange exchange;
-  public final RequestTrace trace = new RequestTrace(System.nanoTime());
+  public final long startNanos = System.nanoTime();
+  public final RequestTrace trace = new RequestTrace(startNanos);
   public S3Request head;
   public @Nullable Operation operation;
   public @Nullable AccessKey accessKey;
@@ -74,12 +76,40 @@ public final class Request implements Requester, ClientConnection {
   public final CompletableFuture<Boolean> responseReady = new CompletableFuture<>();
 
   private final Authenticator authenticator;
+  private final Responder responder;
   private final List<Runnable> authorizationChecks = new ArrayList<>(2);
+  private boolean hasOutcome;
 
-  public Request(Exchange exchange, S3Request head, Authenticator authenticator) {
+  public Request(
+      Exchange exchange, S3Request head, Authenticator authenticator, Responder responder) {
+    this.responder = responder;
     this.authenticator = authenticator;
     this.exchange = exchange;
     this.head = head;
+  }
+
+  /** Ends the request. Call this or {@link #sendError} exactly once. */
+  public void sendResponse(S3Response response) {
+    if (recordOutcome()) {
+      responder.sendResponse(this, response);
+    }
+  }
+
+  public void sendError(Throwable failure) {
+    if (recordOutcome()) {
+      responder.sendError(this, failure);
+    }
+  }
+
+  /** A second response would be taken for that of the connection's next request. */
+  private boolean recordOutcome() {
+    boolean isFirst = !hasOutcome;
+    hasOutcome = true;
+    if (!isFirst) {
+      Failures.logDefect(
+          new IllegalStateException("The request has a second outcome"), exchange.getRequestId());
+    }
+    return isFirst;
   }
 
   @Override

@@ -47,13 +47,21 @@ public final class VersionHeaders {
   }
 
   /**
+   * Returns the error for an absent version, or for an absent object if {@code requestedId} is
+   * null.
+   */
+  public static S3Exception createNotFound(@Nullable VersionId requestedId) {
+    return requestedId == null ? Failures.createNoSuchKey() : Failures.createNoSuchVersion();
+  }
+
+  /**
    * Returns the object that a read has found, or throws.
    *
    * @param requestedId null for a read of the current object
    */
   static ObjectRecord requireObject(Optional<ObjectRecord> found, @Nullable VersionId requestedId) {
     if (found.isEmpty()) {
-      throw requestedId == null ? Failures.createNoSuchKey() : Failures.createNoSuchVersion();
+      throw createNotFound(requestedId);
     }
     ObjectRecord object = found.get();
     if (object.isDeleteMarker()) {
