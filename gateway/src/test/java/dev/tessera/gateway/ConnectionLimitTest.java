@@ -45,9 +45,9 @@ class ConnectionLimitTest extends GatewayFixture {
 
       assertThat(getOutcome(sign("DELETE", "/photos/key", ""))).isEqualTo("503 SlowDown");
       assertThat(getOutcome(sign("DELETE", "/photos/key", "", "amz-sdk-invocation-id", "id")))
-          .isEqualTo("503 ServiceUnavailable");
+          .isEqualTo("503 RequestThrottled");
       assertThat(getOutcome(sign("DELETE", "/photos/key", "", "aws-sdk-invocation-id", "id")))
-          .isEqualTo("503 ServiceUnavailable");
+          .isEqualTo("503 RequestThrottled");
     }
   }
 

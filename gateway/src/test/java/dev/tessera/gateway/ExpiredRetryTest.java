@@ -22,11 +22,12 @@ class ExpiredRetryTest extends GatewayFixture {
   private static final String RUBY_AGENT = "aws-sdk-ruby3/3.200.0";
 
   private String userAgent = "Boto3";
+  private String sessionName = "alice";
 
   @ParameterizedTest
   @CsvSource({
     "Boto3, attempt=1, attempt=2",
-    "CRTS3NativeClient, attempt=1, attempt=1",
+    "aws-cli/2.36.47 CRTS3NativeClient, attempt=1, attempt=1",
     RUBY_AGENT + ", '', ''"
   })
   void rejectsOnlyACallThatHasNotApplied(String agent, String firstAttempt, String secondAttempt)
@@ -40,7 +41,7 @@ class ExpiredRetryTest extends GatewayFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"CRTS3NativeClient, attempt=1", RUBY_AGENT + ", ''"})
+  @CsvSource({"aws-cli/2.36.47 CRTS3NativeClient, attempt=1", RUBY_AGENT + ", ''"})
   void rejectsOnlyARepeatedBatchThatHasNotApplied(String agent, String attempt) throws IOException {
     userAgent = agent;
     put("key", "content");
@@ -51,6 +52,25 @@ class ExpiredRetryTest extends GatewayFixture {
     assertThat(sendBatch(-1, attempt, "other")).isEqualTo(EXPIRED);
     assertThat(sendBatch(-1, attempt, "<")).as("a malformed document").isEqualTo(EXPIRED);
     assertThat(getText("other")).isEqualTo("content");
+  }
+
+  @Test
+  void reportsAnExpirationWhileAnotherSessionIsRejectedBeyondTheBudget() throws IOException {
+    sessionName = "mallory";
+    String target = "/photos/" + "k".repeat(1_000);
+    String flood = signPut(-1, "attempt=2", target);
+    sessionName = "alice";
+    String request = signPut(-1, "attempt=2", target);
+    // One connection stays on one event loop, and so uses one budget.
+    try (RawConnection connection = new RawConnection(address)) {
+      int rejectedCount = 0;
+      while (connection.send(flood).receive().getOutcome().equals(EXPIRED)) {
+        assertThat(++rejectedCount).isLessThan(10_000);
+      }
+      assertThat(rejectedCount).isGreaterThan(900);
+
+      assertThat(connection.send(request).receive().getOutcome()).isEqualTo(EXPIRED);
+    }
   }
 
   @Test
@@ -119,7 +139,9 @@ class ExpiredRetryTest extends GatewayFixture {
       String... headers) {
     Session session =
         new Session(
-            "alice", Instant.now().getEpochSecond() + remainingSeconds, SessionPolicy.UNRESTRICTED);
+            sessionName,
+            Instant.now().getEpochSecond() + remainingSeconds,
+            SessionPolicy.UNRESTRICTED);
     SessionTokens.Credentials issued =
         new SessionTokens().issueCredentials(accessKeys.get("ADMIN"), session);
     Stream<String> attemptHeaders =

@@ -82,7 +82,7 @@ final class FakeMetadata {
   /** Replaces the gateway's time unless it is 0. */
   volatile long fixedTimeMillis;
 
-  volatile int wireVersion = WireVersions.VERSION_3;
+  volatile int wireVersion = WireVersions.VERSION_4;
   volatile boolean deadlinesExpired;
   volatile boolean allowsFailedProbes;
   volatile long localClockMillis;

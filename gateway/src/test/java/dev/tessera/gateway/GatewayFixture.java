@@ -213,6 +213,10 @@ abstract class GatewayFixture {
     for (int index = 0; index < headers.length; index += 2) {
       unsigned.appendHeader(headers[index], headers[index + 1]);
     }
+    if (unsigned.firstMatchingHeader("amz-sdk-invocation-id").isPresent()
+        && unsigned.firstMatchingHeader("User-Agent").isEmpty()) {
+      unsigned.putHeader("User-Agent", "Boto3/1.42.0");
+    }
     SignRequest.Builder<AwsCredentials> request =
         SignRequest.builder(credentials)
             .request(unsigned.build())

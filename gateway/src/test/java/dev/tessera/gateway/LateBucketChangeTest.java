@@ -95,8 +95,31 @@ class LateBucketChangeTest extends GatewayFixture {
           .isEqualTo("404 NoSuchBucket");
     }
     assertThat(registry.missingBucketCommandCount)
-        .as("one for each event loop")
+        .as("five for each event loop")
         .hasValueBetween(1, 10);
+  }
+
+  @Test
+  void addsNoCheckToOtherBucketsAfterAWriteToAMissingOne() throws IOException {
+    assertThat(sendAttempt(2, "DELETE", "/misspelled/key", "")).isEqualTo("404 NoSuchBucket");
+    s3.createBucket(request -> request.bucket("albums"));
+    metadata.writeDeadlines.clear();
+
+    assertThat(sendAttempt(1, "DELETE", "/albums/key", "")).isEqualTo("204");
+    assertThat(metadata.writeDeadlines).hasSize(1);
+  }
+
+  @Test
+  void abortsALateAttemptInEachOfManyBucketsThatItsRetryHasMissed() throws IOException {
+    for (int index = 0; index < 30; index++) {
+      assertThat(sendAttempt(2, "PUT", "/missing-" + index + "/key", "late"))
+          .isEqualTo("404 NoSuchBucket");
+    }
+    for (int index = 0; index < 30; index++) {
+      String name = "missing-" + index;
+      s3.createBucket(request -> request.bucket(name));
+      assertThat(sendAttempt(1, "PUT", "/" + name + "/key", "late")).isEqualTo(REJECTED);
+    }
   }
 
   @Test

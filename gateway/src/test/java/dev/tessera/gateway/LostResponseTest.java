@@ -1,6 +1,7 @@
 package dev.tessera.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tessera.protocol.cluster.AccessKey;
@@ -8,7 +9,6 @@ import dev.tessera.protocol.cluster.AccessKey.Grant;
 import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.WireVersions;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
@@ -24,11 +24,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
 
 /** The first attempt of an SDK call succeeds, but its response is lost, and the SDK retries. */
 class LostResponseTest extends GatewayFixture {
   private static final String UNKNOWN = "503 ServiceUnavailable";
+  private static final String THROTTLED = "503 RequestThrottled";
   private static final String CALL_UUID = "e5ba0094-4166-4fd2-0ba4-2a8fbdbb3b2b";
   private static final String VERSIONING =
       "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>";
@@ -287,8 +289,20 @@ class LostResponseTest extends GatewayFixture {
     assertThat(sendAttempt(1, "PUT", "/photos/other", "first")).isEqualTo("403 InvalidAccessKeyId");
   }
 
+  @Test
+  void doesNotDenyAnEntryOrABatchThatIsSentAgainAfterItsGrantWasRevoked() throws IOException {
+    put("key", "content");
+    String request = signFirstAttempt(0, "POST", "/photos?delete", createBatch(""));
+    assertThat(getOutcome(request)).isEqualTo("200");
+
+    restrictGrant(Permission.WRITE);
+    assertThat(getOutcome(request)).as("one entry").isEqualTo(UNKNOWN);
+    restrictGrant(Permission.READ);
+    assertThat(getOutcome(request)).as("all").isEqualTo(UNKNOWN);
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
+  @ValueSource(booleans = {true})
   @ExpectedFailure("The gateway reads no row for a request that equals a denied first attempt")
   void doesNotDenyAnAppliedBatchThatIsSentAgain(boolean deletesAccessKey) throws IOException {
     put("key", "content");
@@ -487,19 +501,6 @@ class LostResponseTest extends GatewayFixture {
     assertThat(getVersioning()).isEqualTo("Enabled");
   }
 
-  @Test
-  void namesTheCallOfEachBucketCommandFromWireVersion3() throws IOException {
-    for (int wireVersion : new int[] {WireVersions.VERSION_3 - 1, WireVersions.VERSION_3}) {
-      assertThat(registry.calls).isEmpty();
-      metadata.wireVersion = wireVersion;
-      assertThat(sendAttempt(wireVersion, "PUT", "/albums" + wireVersion, "")).isEqualTo("200");
-      assertThat(sendAttempt(wireVersion, "DELETE", "/albums" + wireVersion + "?cors", ""))
-          .isEqualTo("204");
-      assertThat(sendAttempt(wireVersion, "DELETE", "/albums" + wireVersion, "")).isEqualTo("204");
-    }
-    assertThat(registry.calls).hasSize(3).doesNotHaveDuplicates();
-  }
-
   @ParameterizedTest
   @CsvSource({
     "aws-cli/2.36.47 CRTS3NativeClient/0.1.x, attempt=1",
@@ -607,18 +608,8 @@ class LostResponseTest extends GatewayFixture {
     assertThat(getText("key")).isEqualTo("later");
   }
 
-  @Test
-  @ExpectedFailure("The second call equals the first one that a browser has sent again")
-  void dropsNoCallWithTheUuidAndSignatureOfAnother() throws IOException {
-    String request = signFirstAttempt(0, "PUT", "/photos/key", "first");
-    getOutcome(request);
-    put("key", "later");
-
-    assertThat(getOutcome(request) + " " + getText("key")).isNotEqualTo("200 later");
-  }
-
   @ParameterizedTest
-  @ValueSource(strings = {"CRTS3NativeClient", "Mozilla/5.0"})
+  @ValueSource(strings = {"aws-cli/2.36.47 CRTS3NativeClient", "Mozilla/5.0"})
   void doesNotApplyADelayedAttemptWhoseRepetitionFailedItsCondition(String userAgent)
       throws IOException {
     put("key", "old");
@@ -654,7 +645,7 @@ class LostResponseTest extends GatewayFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"CRTS3NativeClient", "Mozilla/5.0"})
+  @ValueSource(strings = {"aws-cli/2.36.47 CRTS3NativeClient", "Mozilla/5.0"})
   void doesNotApplyADelayedAttemptWhoseRepetitionFoundNoBucket(String userAgent)
       throws IOException {
     String request = signFirstAttempt(0, "PUT", "/albums/key", "first", "User-Agent", userAgent);
@@ -746,8 +737,8 @@ class LostResponseTest extends GatewayFixture {
   void doesNotClaimThatAShedRetryWasNotApplied() throws IOException {
     assertThat(sendAttempt(1, "PUT", "/photos/key", "first")).isEqualTo("200");
     metadata.admitting = false;
-    assertThat(sendAttempt(2, "PUT", "/photos/key", "first")).isEqualTo(UNKNOWN);
-    assertThat(sendAttempt(1, "PUT", "/photos/other", "first")).isEqualTo(UNKNOWN);
+    assertThat(sendAttempt(2, "PUT", "/photos/key", "first")).isEqualTo(THROTTLED);
+    assertThat(sendAttempt(1, "PUT", "/photos/other", "first")).isEqualTo(THROTTLED);
     assertThat(getOutcome(sign("PUT", "/photos/other", "first"))).isEqualTo("503 SlowDown");
   }
 
@@ -767,7 +758,23 @@ class LostResponseTest extends GatewayFixture {
     metadata.failure = new RpcException(RpcException.Code.OVERLOADED, "The write queue is full");
 
     assertThat(sendAttempt(2, "PUT", "/photos/key", "", "x-amz-copy-source", "/missing/source"))
-        .isEqualTo(UNKNOWN);
+        .isEqualTo(THROTTLED);
+  }
+
+  @Test
+  void shedsAWriteWithAnErrorThatItsSdkTakesForThrottling() {
+    metadata.admitting = false;
+    assertThatThrownBy(() -> put("key", "content"))
+        .isInstanceOfSatisfying(
+            AwsServiceException.class, error -> assertThat(error.isThrottlingException()).isTrue());
+  }
+
+  @Test
+  void namesTheCallOfEachBucketCommand() throws IOException {
+    assertThat(sendAttempt(1, "PUT", "/albums", "")).isEqualTo("200");
+    assertThat(sendAttempt(1, "DELETE", "/albums?cors", "")).isEqualTo("204");
+    assertThat(sendAttempt(1, "DELETE", "/albums", "")).isEqualTo("204");
+    assertThat(registry.calls).hasSize(3).doesNotHaveDuplicates();
   }
 
   private String signFirstAttempt(

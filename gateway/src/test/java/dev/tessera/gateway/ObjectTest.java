@@ -209,7 +209,7 @@ class ObjectTest extends GatewayFixture {
   void mapsBackendFailures() throws IOException {
     metadata.admitting = false;
     assertThat(getOutcome(sign("PUT", "/photos/key", "x".repeat(5000)))).isEqualTo("503 SlowDown");
-    assertError(503, "ServiceUnavailable", () -> put("key", createRandomBytes(5000)));
+    assertError(503, "RequestThrottled", () -> put("key", createRandomBytes(5000)));
     assertThat(blobs.writtenBytes).hasValue(0);
     metadata.admitting = true;
     blobs.writePermit = failedFuture(new StorageFullException("full"));

@@ -63,6 +63,8 @@ public enum S3Error {
   PRECONDITION_FAILED("PreconditionFailed", 412),
   REPLICATION_CONFIGURATION_NOT_FOUND("ReplicationConfigurationNotFoundError", 404),
   REQUEST_HEADER_SECTION_TOO_LARGE("RequestHeaderSectionTooLarge", 400),
+  /** The SDKs back off as for {@link #SLOW_DOWN}, but another attempt may have applied. */
+  REQUEST_THROTTLED("RequestThrottled", 503),
   REQUEST_TIME_TOO_SKEWED("RequestTimeTooSkewed", 403),
   REQUEST_TIMEOUT("RequestTimeout", 400),
   SERVICE_UNAVAILABLE("ServiceUnavailable", 503),

@@ -1,7 +1,5 @@
 package dev.tessera.s3;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,10 +7,9 @@ import org.jspecify.annotations.Nullable;
  * older SDKs for PHP use the names that start with {@code aws-}.
  */
 public final class SdkHeaders {
-  private static final Pattern ATTEMPT = Pattern.compile("attempt=([0-9]{1,6})");
-
-  /** The number of earlier attempts, and the delay before this one. */
-  private static final Pattern RETRY_COUNT = Pattern.compile("([0-9]{1,5})/");
+  private static final String ATTEMPT_PREFIX = "attempt=";
+  private static final int MAX_ATTEMPT_DIGITS = 6;
+  private static final int MAX_RETRY_COUNT_DIGITS = 5;
 
   private SdkHeaders() {}
 
@@ -26,11 +23,28 @@ public final class SdkHeaders {
     if (findInvocationId(headers) == null) {
       return 0;
     }
-    Matcher attempt = ATTEMPT.matcher(headers.get("amz-sdk-request", ""));
-    if (attempt.find()) {
-      return Integer.parseInt(attempt.group(1));
+    String request = headers.get("amz-sdk-request", "");
+    int prefixIndex = request.indexOf(ATTEMPT_PREFIX);
+    if (prefixIndex >= 0) {
+      int start = prefixIndex + ATTEMPT_PREFIX.length();
+      int end = skipDigits(request, start, MAX_ATTEMPT_DIGITS);
+      if (end > start) {
+        return (int) Decimals.parse(request, start, end);
+      }
     }
-    Matcher retryCount = RETRY_COUNT.matcher(headers.get("aws-sdk-retry", ""));
-    return retryCount.lookingAt() ? Integer.parseInt(retryCount.group(1)) + 1 : 0;
+    // The number of earlier attempts, a slash, and the delay before this one.
+    String retry = headers.get("aws-sdk-retry", "");
+    int end = skipDigits(retry, 0, MAX_RETRY_COUNT_DIGITS);
+    return end > 0 && retry.startsWith("/", end) ? (int) Decimals.parse(retry, 0, end) + 1 : 0;
+  }
+
+  private static int skipDigits(String text, int start, int maxCount) {
+    int end = start;
+    while (end < Math.min(text.length(), start + maxCount)
+        && text.charAt(end) >= '0'
+        && text.charAt(end) <= '9') {
+      end++;
+    }
+    return end;
   }
 }

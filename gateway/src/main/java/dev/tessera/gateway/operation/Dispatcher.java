@@ -15,16 +15,14 @@ import dev.tessera.gateway.operation.object.GetObjectOperation;
 import dev.tessera.gateway.operation.object.MultipartUploads;
 import dev.tessera.gateway.operation.object.ObjectLocks;
 import dev.tessera.gateway.operation.object.ObjectWrites;
-import dev.tessera.gateway.operation.request.AttemptFence;
 import dev.tessera.gateway.operation.request.Authenticator;
 import dev.tessera.gateway.operation.request.Authorizer;
+import dev.tessera.gateway.operation.request.BucketChanges;
 import dev.tessera.gateway.operation.request.BucketResolver;
-import dev.tessera.gateway.operation.request.CallRenewal;
 import dev.tessera.gateway.operation.request.ChangeAuditor;
 import dev.tessera.gateway.operation.request.Failures;
-import dev.tessera.gateway.operation.request.MissingBucketRecorder;
-import dev.tessera.gateway.operation.request.RejectionBudget;
 import dev.tessera.gateway.operation.request.Request;
+import dev.tessera.gateway.operation.request.RetryDeduplicator;
 import dev.tessera.gateway.operation.request.Store;
 import dev.tessera.gateway.session.SessionTokens;
 import dev.tessera.gateway.transfer.TransferResources;
@@ -49,7 +47,7 @@ public final class Dispatcher implements RequestHandler {
   private final @Nullable String domain;
   private final RequestFinisher finisher;
   private final Store store;
-  private final CallRenewal callRenewal;
+
   private final Authenticator authenticator;
   private final BucketOperations buckets;
   private final FixedSettings fixedSettings;
@@ -69,11 +67,11 @@ public final class Dispatcher implements RequestHandler {
    * What operations need to know of the gateway's settings.
    *
    * @param domain the host name whose subdomains name buckets, or null
-   * @param callRenewalMillis the period of {@link CallRenewal}
+   * @param callRenewalMillis the period in which a running upload renews its SDK call's row
    */
   public record Settings(String region, @Nullable String domain, long callRenewalMillis) {
     public Settings(String region, @Nullable String domain) {
-      this(region, domain, CallRenewal.DEFAULT_PERIOD_MILLIS);
+      this(region, domain, RetryDeduplicator.DEFAULT_RENEWAL_MILLIS);
     }
   }
 
@@ -87,19 +85,23 @@ public final class Dispatcher implements RequestHandler {
     this.domain = settings.domain;
 
     BucketResolver resolver = new BucketResolver(backends.buckets(), backends.metadata());
+    RetryDeduplicator retries =
+        new RetryDeduplicator(
+            backends.buckets(),
+            resolver,
+            backends.metadata(),
+            transfers,
+            settings.callRenewalMillis);
     store =
         new Store(
             backends.metadata(),
             resolver,
-            new AttemptFence(
-                backends.buckets(),
-                resolver,
-                new MissingBucketRecorder(backends.buckets(), backends.metadata()),
-                new RejectionBudget(System::nanoTime)),
+            retries,
+            new BucketChanges(backends.buckets(), resolver, retries),
             transfers,
             admission,
             new ChangeAuditor(backends.appendAuditEvents()));
-    callRenewal = new CallRenewal(store, settings.callRenewalMillis);
+
     authenticator = new Authenticator(accessKeys, backends.refreshAccessKeys());
     bucketSettings = new BucketSettingsOperations(store);
     locks = new ObjectLocks(store, bucketSettings);
@@ -114,7 +116,7 @@ public final class Dispatcher implements RequestHandler {
     cors = new Cors(store, backends.buckets());
     forms = new FormUploads(store, authenticator, writes);
     tokenService = new TokenService(authenticator, new SessionTokens());
-    finisher = new RequestFinisher(store, writes, cors, recorder);
+    finisher = new RequestFinisher(store, cors, recorder);
   }
 
   @Override
@@ -144,6 +146,7 @@ public final class Dispatcher implements RequestHandler {
     S3Request head = request.head;
     HttpMethod method = head.method();
     if (request.exchange.getRequest().mayWrite()) {
+      store.retries().classifyClient(request);
       request
           .exchange
           .getBody()
@@ -176,7 +179,7 @@ public final class Dispatcher implements RequestHandler {
     }
     request.checkAuthorization(() -> Authorizer.authorizeRequest(request, operation, request.head));
     if (request.exchange.getRequest().mayWrite()) {
-      callRenewal.startRenewal(request);
+      store.retries().startAttempt(request);
     }
     startOperation(request, operation);
   }

@@ -1,17 +1,12 @@
 package dev.tessera.gateway.operation;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.gateway.operation.bucket.Cors;
-import dev.tessera.gateway.operation.object.ObjectWrites;
 import dev.tessera.gateway.operation.request.Failures;
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.Responder;
 import dev.tessera.gateway.operation.request.Store;
-import dev.tessera.rpc.Futures;
-import dev.tessera.s3.Router;
-import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.server.Exchange;
 import dev.tessera.s3.server.S3Response;
 import java.util.concurrent.CompletableFuture;
@@ -21,31 +16,15 @@ import org.jspecify.annotations.Nullable;
  * The last steps of every request: the record of a write's attempt, the error document, CORS
  * headers, and metrics.
  */
-record RequestFinisher(Store store, ObjectWrites writes, Cors cors, RequestRecorder recorder)
-    implements Responder {
+record RequestFinisher(Store store, Cors cors, RequestRecorder recorder) implements Responder {
   @Override
   public void sendResponse(Request request, S3Response response) {
-    if (request.exchange.getRequest().mayWrite()) {
-      recordWrite(request, completedFuture(response));
-    } else {
-      finishRequest(request, response, null);
-    }
+    finishAttempt(request, response, null);
   }
 
   @Override
   public void sendError(Request request, Throwable failure) {
-    if (request.exchange.getRequest().mayWrite()) {
-      recordWrite(
-          request,
-          Futures.startOperation(
-                  () -> {
-                    routeExpiredRequest(request);
-                    return writes.checkExpiredBatch(request);
-                  })
-              .thenCompose(_ -> failedFuture(failure)));
-    } else {
-      finishRequest(request, null, failure);
-    }
+    finishAttempt(request, null, failure);
   }
 
   /** Responds to an {@code exchange} whose request could not be parsed. */
@@ -53,20 +32,23 @@ record RequestFinisher(Store store, ObjectWrites writes, Cors cors, RequestRecor
     writeResponse(exchange, null, createError(exchange, failure), startNanos);
   }
 
-  /** The operation determines the key at which an earlier attempt has its call row. */
-  private static void routeExpiredRequest(Request request) {
-    if (request.hasExpiredSession) {
-      try {
-        request.operation = Router.selectOperation(request.head);
-      } catch (S3Exception unsupported) {
-        request.operation = null; // No earlier attempt can have applied.
-      }
+  private void finishAttempt(
+      Request request, @Nullable S3Response response, @Nullable Throwable failure) {
+    CompletableFuture<S3Response> recorded;
+    try {
+      recorded =
+          request.exchange.getRequest().mayWrite()
+              ? store.retries().finishAttempt(request, response, failure)
+              : null;
+    } catch (RuntimeException | Error defect) {
+      recorded = failedFuture(defect);
     }
-  }
-
-  private void recordWrite(Request request, CompletableFuture<S3Response> outcome) {
-    Futures.startOperation(() -> store.attempts().recordOutcome(request, outcome))
-        .whenComplete((response, failure) -> finishRequest(request, response, failure));
+    if (recorded == null) {
+      finishRequest(request, response, failure);
+    } else {
+      recorded.whenComplete(
+          (finalResponse, finalFailure) -> finishRequest(request, finalResponse, finalFailure));
+    }
   }
 
   private void finishRequest(

@@ -40,7 +40,8 @@ final class ReusedIdRules {
         }
       } else if ((isSameWrite || isCheck) && applied.isRetriedBy(invocation)) {
         match = applied;
-        mayBeRetry |= applied.attemptNumber() < invocation.attemptNumber();
+        mayBeRetry |=
+            invocation.hasUniqueId() || applied.attemptNumber() < invocation.attemptNumber();
       }
     }
     if (match == null) {

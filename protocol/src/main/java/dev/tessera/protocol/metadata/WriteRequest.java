@@ -52,7 +52,8 @@ public record WriteRequest(
    *     {@code kind}, or if the client may send a constant ID. With {@code mayReuseId}, the lowest
    *     bit is {@link #REUSED_CONNECTION_BIT} instead.
    * @param mayReuseId whether another call may have the same ID, content and signature; needs a
-   *     {@code kind} and an {@code attemptNumber}
+   *     {@code kind}, and an {@code attemptNumber} or, from wire version 4, {@code hasUniqueId}.
+   *     Then every request with the ID and content may be a retry or a new call.
    */
   public record Invocation(
       long hash,

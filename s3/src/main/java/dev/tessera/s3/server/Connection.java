@@ -422,7 +422,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     boolean isSdkWrite = head.mayWrite() && SdkHeaders.findInvocationId(head.headers()) != null;
     rejectRequest(
         started,
-        (isSdkWrite ? S3Error.SERVICE_UNAVAILABLE : S3Error.SLOW_DOWN)
+        (isSdkWrite ? S3Error.REQUEST_THROTTLED : S3Error.SLOW_DOWN)
             .withMessage("The server has reached its connection limit."));
   }
 

@@ -180,13 +180,15 @@ public record BucketOperations(
                         .thenCompose(empty -> {
                           Failures.checkStatus(
                               empty ? MutationStatus.OK : MutationStatus.BUCKET_NOT_EMPTY);
-                          return PartialChanges.mapOverload(buckets.deleteBucket(request, bucket))
+                          return PartialChanges.mapOverload(
+                                  store.bucketChanges().deleteBucket(request, bucket))
                               .thenApply(_ -> new S3Response(204));
                         })))
         .exceptionallyCompose(failure ->
             Failures.hasError(failure, S3Error.NO_SUCH_BUCKET)
                     || Failures.hasError(failure, S3Error.BUCKET_NOT_EMPTY)
-                ? buckets
+                ? store
+                    .bucketChanges()
                     .hasEarlierDeletion(request)
                     .thenCompose(isDeleted ->
                         isDeleted ? completedFuture(new S3Response(204)) : failedFuture(failure))
@@ -213,11 +215,11 @@ public record BucketOperations(
 
   private CompletableFuture<Optional<Bucket>> registerBucket(Request request, boolean enablesLock) {
     return store
-        .buckets()
+        .bucketChanges()
         .fetchDeadline(request)
         .thenCompose(deadlineMillis ->
             store
-                .buckets()
+                .bucketChanges()
                 .getRegistry(request)
                 .createBucket(request.head.bucket(), enablesLock, deadlineMillis));
   }

@@ -141,9 +141,8 @@ public record BucketSettingsOperations(Store store) {
   /** Fails with {@link CallAppliedException} if an earlier attempt has made the change. */
   private CompletableFuture<MutationResult> commitChange(Request request, Mutation mutation) {
     return store
-        .buckets()
-        .checkAttempt(request)
-        .thenCompose(_ -> store.attempts().checkFormerIds(request, ""))
+        .retries()
+        .checkSettingsChange(request)
         .thenCompose(_ -> request.recheckAuthorization())
         .thenCompose(_ -> store.writeMutation(request, mutation))
         .thenCompose(result ->

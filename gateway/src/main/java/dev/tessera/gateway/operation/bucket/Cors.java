@@ -119,11 +119,11 @@ public final class Cors {
         .fetchBucket(request.head.bucket())
         .thenCompose(bucket ->
             store
-                .buckets()
+                .bucketChanges()
                 .fetchDeadline(request)
                 .thenCompose(deadlineMillis ->
                     store
-                        .buckets()
+                        .bucketChanges()
                         .getRegistry(request)
                         .configureBucket(bucket, CONFIGURATION_NAME, document, deadlineMillis)))
         .exceptionallyCompose(failure ->

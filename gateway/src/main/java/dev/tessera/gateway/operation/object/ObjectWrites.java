@@ -7,14 +7,14 @@ import dev.tessera.gateway.operation.attribute.StoredHeaders;
 import dev.tessera.gateway.operation.attribute.Tagging;
 import dev.tessera.gateway.operation.attribute.WriteConditions;
 import dev.tessera.gateway.operation.request.Authorizer;
-import dev.tessera.gateway.operation.request.CallTarget;
+import dev.tessera.gateway.operation.request.BatchEntries;
 import dev.tessera.gateway.operation.request.EarlierEntries;
 import dev.tessera.gateway.operation.request.Failures;
-import dev.tessera.gateway.operation.request.Invocations;
 import dev.tessera.gateway.operation.request.LockDocuments;
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.Store;
 import dev.tessera.gateway.operation.request.VersionHeaders;
+import dev.tessera.gateway.operation.retry.CallTarget;
 import dev.tessera.gateway.transfer.ContentWriter.Limits;
 import dev.tessera.gateway.transfer.StoredContent;
 import dev.tessera.protocol.ObjectKey;
@@ -28,7 +28,6 @@ import dev.tessera.protocol.object.VersionId;
 import dev.tessera.protocol.object.VersionInfo;
 import dev.tessera.rpc.Futures;
 import dev.tessera.s3.Names;
-import dev.tessera.s3.Operation;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.S3Request;
@@ -49,7 +48,6 @@ import org.jspecify.annotations.Nullable;
 
 /** PutObject, DeleteObject and DeleteObjects. */
 public record ObjectWrites(Store store) {
-  private static final int MAX_DELETED_KEYS = 1000;
 
   /** No object has this entity tag. */
   private static final Condition FALSE_CONDITION = new Condition("none", false);
@@ -136,7 +134,7 @@ public record ObjectWrites(Store store) {
         .bodies()
         .readXml(request, XmlElement.MAX_DOCUMENT_BYTES, "Delete")
         .thenCompose(document -> {
-          List<XmlElement> objects = parseEntries(document);
+          List<XmlElement> objects = BatchEntries.parseEntries(document);
           boolean isQuiet = "true".equalsIgnoreCase(document.findText("Quiet"));
           Function<Set<CallTarget>, CompletableFuture<S3Response>> deleteAll =
               deletedObjects -> {
@@ -150,72 +148,29 @@ public record ObjectWrites(Store store) {
                       S3Response response = createDeleteResult(objects, deletions, isQuiet);
                       return deletions.stream().allMatch(done -> done.resultNow().error() == null)
                           ? completedFuture(response)
-                          : store.attempts().recordBatchErrors(request).thenApply(_ -> response);
+                          : store.retries().recordBatchErrors(request).thenApply(_ -> response);
                     });
               };
           List<XmlElement> allowedEntries = selectAllowedEntries(request, objects);
-          List<CallTarget> allowedTargets =
-              allowedEntries.stream().map(CallTarget::ofEntry).toList();
+
           // One admission covers the batch, because SDKs do not retry the errors of single keys. A
           // denied key must not count against its prefix.
-          if (allowedTargets.isEmpty()) {
+          if (allowedEntries.isEmpty()) {
             return deleteAll.apply(Set.of());
           }
           CompletableFuture<S3Response> result =
               store.admitWrite(
                   request,
-                  allowedTargets.getFirst().name(),
+                  allowedEntries.getFirst().getText("Key"),
                   () ->
                       store
-                          .attempts()
+                          .retries()
                           .checkBatch(request)
                           .thenCompose(_ ->
                               new EarlierEntries(store).findDeletedObjects(request, allowedEntries))
                           .thenCompose(deleteAll));
-          return store.attempts().checkMissingBucket(request, allowedTargets, result);
+          return store.retries().checkMissingBucket(request, allowedEntries, result);
         });
-  }
-
-  /**
-   * Fails if {@code request} is a DeleteObjects with an expired session that repeats an applied
-   * one. A numbered retry needs no such check, because it gets 503 in any case.
-   */
-  public CompletableFuture<?> checkExpiredBatch(Request request) {
-    if (!request.hasExpiredSession
-        || request.operation != Operation.DELETE_OBJECTS
-        || Invocations.isRetry(request)
-        || !store.buckets().mayBeRepeated(request)) {
-      return completedFuture(true);
-    }
-    return Futures.startOperation(
-            () -> store.bodies().readRejectedXml(request, XmlElement.MAX_DOCUMENT_BYTES, "Delete"))
-        .thenApply(document -> selectAllowedEntries(request, parseEntries(document)))
-        // An invalid request has deleted nothing.
-        .exceptionallyCompose(failure ->
-            Futures.unwrap(failure) instanceof S3Exception error
-                    && error.getError().getStatus() < 500
-                ? completedFuture(List.of())
-                : CompletableFuture.failedFuture(failure))
-        .thenCompose(entries -> new EarlierEntries(store).checkEntries(request, entries));
-  }
-
-  private static List<XmlElement> parseEntries(XmlElement document) {
-    List<XmlElement> objects =
-        document.checkRepeatableChildren("Object", "Quiet").getChildren("Object");
-    // With a misspelled ETag or VersionId, an entry would delete what it does not name.
-    // Every check precedes the first deletion, because a 400 means that nothing was applied.
-    objects.forEach(object ->
-        object
-            .checkChildren("Key", "VersionId", "ETag", "Size", "LastModifiedTime")
-            .children()
-            .forEach(XmlElement::checkChildren));
-    if (objects.isEmpty()
-        || objects.size() > MAX_DELETED_KEYS
-        || objects.stream().anyMatch(object -> object.getText("Key").isEmpty())) {
-      throw S3Error.MALFORMED_XML.withMessage(
-          "Delete must name 1 to " + MAX_DELETED_KEYS + " non-empty keys.");
-    }
-    return objects;
   }
 
   private static List<XmlElement> selectAllowedEntries(Request request, List<XmlElement> entries) {
@@ -287,7 +242,7 @@ public record ObjectWrites(Store store) {
           return commit.exceptionallyCompose(failure ->
               Failures.hasError(failure, S3Error.NO_SUCH_BUCKET)
                   ? commit
-                  : store.attempts().recordRejection(request, target, commit));
+                  : store.retries().rejectTarget(request, target, failure));
         })
         .handle((result, failure) ->
             failure == null
@@ -307,7 +262,8 @@ public record ObjectWrites(Store store) {
       if (error != null && error.getError() == S3Error.TEMPORARY_REDIRECT) {
         boolean mayHaveApplied =
             errors.stream().anyMatch(other -> other == null || other.getError().getStatus() >= 500);
-        throw mayHaveApplied && !store.buckets().hasUniqueCall(request)
+        throw mayHaveApplied
+                && (!request.getClient().mayBeRepeated() || request.getClient().mayReuseId())
             ? Failures.createUnavailable("Some keys may not be deleted.")
             : error;
       }

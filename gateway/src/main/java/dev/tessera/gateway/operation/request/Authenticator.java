@@ -131,7 +131,7 @@ public final class Authenticator {
       request.session.checkTerms(nowSeconds);
       long expiredSeconds = nowSeconds - request.session.expirationSeconds();
       if (expiredSeconds >= 0 && expiredSeconds <= Invocation.RETENTION_MILLIS / 1000) {
-        request.hasExpiredSession = true;
+        request.hasEndedCredentials = true;
         assignKey(request, key, signing);
       }
       request.session.checkExpiration(nowSeconds);

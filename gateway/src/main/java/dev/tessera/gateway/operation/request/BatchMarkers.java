@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.FormerBucketId;
-import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.rpc.Futures;
 import java.util.ArrayList;
@@ -28,14 +27,14 @@ final class BatchMarkers {
   private static final int UNMARKED_ID_COUNT = 8;
 
   private final Request request;
-  private final BucketResolver buckets;
+  private final CallRows rows;
   private final Map<Long, CompletableFuture<List<FormerBucketId>>> selectionsByBucketId =
       new HashMap<>();
 
-  /** {@code request} has an invocation ID, and the wire version allows the rows of calls. */
-  BatchMarkers(Request request, BucketResolver buckets) {
+  /** {@code request} has an invocation ID. */
+  BatchMarkers(Request request, CallRows rows) {
     this.request = request;
-    this.buckets = buckets;
+    this.rows = rows;
   }
 
   /**
@@ -67,9 +66,9 @@ final class BatchMarkers {
     selected.removeAll(Set.copyOf(markedIds));
     return sendCheck(bucketId, Invocation.Kind.FINISHED_CHANGE)
         .thenCompose(_ ->
-            AttemptFence.checkInPages(
+            CallRows.checkInPages(
                 markedIds,
-                AttemptFence.MAX_CHECK_COUNT,
+                CallRows.MAX_CHECK_COUNT,
                 former ->
                     findMarker(former.id())
                         .thenApply(isMarked -> isMarked && selected.add(former))))
@@ -78,7 +77,7 @@ final class BatchMarkers {
 
   /** Renews a marker that it finds, because the checks of the keys renew their rows. */
   private CompletableFuture<Boolean> findMarker(long bucketId) {
-    return AttemptFence.ignoreClosedBucket(sendCheck(bucketId, Invocation.Kind.WRITE))
+    return CallRows.ignoreClosedBucket(sendCheck(bucketId, Invocation.Kind.WRITE))
         .thenApply(_ -> false)
         .exceptionallyCompose(failure ->
             Futures.unwrap(failure) instanceof CallAppliedException
@@ -91,14 +90,14 @@ final class BatchMarkers {
    * stores nothing, and matches any marker of the call, whatever its attempt number and signature.
    */
   private CompletableFuture<Boolean> sendCheck(long bucketId, Invocation.Kind kind) {
-    return buckets.writeCheck(
+    return rows.writeCheck(
         request,
-        new Mutation.CheckAttempt(ObjectKey.of(bucketId, "")),
+        ObjectKey.of(bucketId, ""),
         null,
         new Invocation(
             ThreadLocalRandom.current().nextLong(),
             0,
-            ~Invocations.computeCallHash(request),
+            ~rows.getAttempt(request).getCallHash(),
             kind,
             kind == Invocation.Kind.WRITE,
             null,

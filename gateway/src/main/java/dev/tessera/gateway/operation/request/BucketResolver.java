@@ -4,19 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.gateway.metadata.BucketClosedException;
-import dev.tessera.gateway.metadata.ClientConnection;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.VersionClient;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
-import dev.tessera.protocol.cluster.BucketCall;
 import dev.tessera.protocol.cluster.BucketRegistry;
-import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
-import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.rpc.Futures;
-import dev.tessera.rpc.WireVersions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -121,146 +116,6 @@ public final class BucketResolver {
     return new VersionClient(metadata).isBucketEmpty(bucket.id());
   }
 
-  /**
-   * Returns the coordinators' deadline for the change that {@code request} makes. The request may
-   * have waited in a paused gateway until its client has continued elsewhere. So a group must
-   * accept a write under the request's own deadline, after the coordinators' clock was read.
-   */
-  public CompletableFuture<Long> fetchDeadline(Request request) {
-    return registry
-        .fetchDeadline()
-        .thenCompose(deadlineMillis -> {
-          // A stamp misses a later change that has got its deadline but not yet written its check.
-          if (request.exchange.canProbeClient()) {
-            request.minProofNanos = System.nanoTime();
-          }
-          return writeCheck(
-                  request,
-                  Mutation.CheckAttempt.ORDER_CHECK,
-                  request,
-                  Invocations.findCheckedInvocation(request, "", metadata))
-              .thenCompose(_ -> request.recheckAuthorization())
-              .thenApply(_ -> deadlineMillis);
-        });
-  }
-
-  /** Returns the registry for the change that {@code request} makes, at most once per SDK call. */
-  public BucketRegistry getRegistry(Request request) {
-    BucketRegistry attributed = registry.withActor(request.describeActor());
-    Invocation invocation = Invocations.findCheckedInvocation(request, "", metadata);
-    return invocation != null && metadata.allowsWireVersion(WireVersions.VERSION_3)
-        ? attributed.withCall(
-            new BucketCall(
-                invocation.callHash(),
-                invocation.attemptNumber(),
-                invocation.signatureHash(),
-                invocation.mayReuseId()))
-        : attributed;
-  }
-
-  /** See {@link Invocations#mayBeRepeated}. */
-  public boolean mayBeRepeated(Request request) {
-    return Invocations.mayBeRepeated(request, metadata);
-  }
-
-  /** Returns whether a repetition of {@code request} gets the results of its applied mutations. */
-  public boolean hasUniqueCall(Request request) {
-    return mayBeRepeated(request) && !mayReuseId(request);
-  }
-
-  /** Returns whether {@code request} stores the rows of a call, and looks for them. */
-  boolean hasCheckedCallRow(Request request) {
-    return Invocations.hasCallRow(request, metadata)
-        && Invocations.canIdentifyRetries(request, metadata);
-  }
-
-  /** See {@link Invocations#mayReuseId}. */
-  boolean mayReuseId(Request request) {
-    return Invocations.mayReuseId(request.head.headers(), metadata);
-  }
-
-  /** See {@link Invocations#hasUniqueId}. */
-  boolean hasUniqueId(Request request) {
-    return Invocations.hasUniqueId(request.head.headers(), metadata);
-  }
-
-  /** Records that the request's bucket change has succeeded, so that no retry repeats it. */
-  CompletableFuture<Boolean> recordChange(Request request) {
-    if (!metadata.allowsWireVersion(WireVersions.VERSION_3)) {
-      return completedFuture(true);
-    }
-    request.hasChangedBucket = true;
-    request.deadline = metadata.createDeadline();
-    return checkAttempt(request);
-  }
-
-  /** Fails if a later attempt of the request's bucket change has passed this check. */
-  public CompletableFuture<Boolean> checkAttempt(Request request) {
-    return checkAttempt(request, Mutation.CheckAttempt.ORDER_CHECK.key(), "");
-  }
-
-  /**
-   * Records the request's attempt at {@code key}, or fails if a later one has a record there.
-   *
-   * @param qualifier see {@link CallTarget#qualifier}
-   */
-  public CompletableFuture<Boolean> checkAttempt(Request request, ObjectKey key, String qualifier) {
-    Invocation invocation = Invocations.findCheckedInvocation(request, qualifier, metadata);
-    return invocation == null
-        ? completedFuture(true)
-        : writeCheck(request, new Mutation.CheckAttempt(key), null, invocation);
-  }
-
-  /** Like {@link #checkAttempt}, but also aborts the repetitions of the request's own attempt. */
-  CompletableFuture<Boolean> rejectAttempt(Request request, ObjectKey key, String qualifier) {
-    Invocation invocation = Invocations.findCheckedInvocation(request, qualifier, metadata);
-    return invocation != null && mayBeRepeated(request)
-        ? writeCheck(
-            request,
-            new Mutation.CheckAttempt(key),
-            null,
-            invocation.withKind(Invocation.Kind.REJECTION))
-        : checkAttempt(request, key, qualifier);
-  }
-
-  CompletableFuture<Boolean> writeCheck(
-      Request request,
-      Mutation.CheckAttempt check,
-      @Nullable ClientConnection connection,
-      @Nullable Invocation invocation) {
-    if (request.deadline == null) {
-      request.deadline = metadata.createDeadline(); // It was rejected before its last byte.
-    }
-    return metadata
-        .writeMutation(check, request.createWriteSource(connection, invocation))
-        .thenApply(result -> {
-          Failures.checkStatus(result.status());
-          return true;
-        });
-  }
-
-  /** Deletes a bucket, or fails with the reason why it remains. */
-  public CompletableFuture<?> deleteBucket(Request request, Bucket bucket) {
-    return fetchDeadline(request)
-        .thenCompose(deadlineMillis -> getRegistry(request).startDeletion(bucket, deadlineMillis))
-        .thenCompose(started -> decideDeletion(started.orElseThrow(Failures::createNoSuchBucket)))
-        .thenAccept(Failures::checkStatus);
-  }
-
-  /** Returns whether an earlier attempt has started the deletion of a bucket that is now gone. */
-  public CompletableFuture<Boolean> hasEarlierDeletion(Request request) {
-    String name = request.head.bucket();
-    return getRegistry(request)
-        .fetchEarlierResult(name)
-        .thenCompose(earlier ->
-            earlier.isEmpty()
-                ? completedFuture(false)
-                : registry
-                    .fetchBucket(name)
-                    .thenApply(
-                        current -> current.isEmpty() || current.get().id() != earlier.get().id()));
-  }
-
   /** Returns whether {@code name} is taken, after deciding any deletion in progress. */
   public CompletableFuture<Boolean> existsAfterDeletion(String name) {
     return registry
@@ -305,7 +160,7 @@ public final class BucketResolver {
   /**
    * Decides the bucket's current attempt. The result is {@code OK} exactly if the bucket is gone.
    */
-  private CompletableFuture<MutationStatus> decideDeletion(Bucket bucket) {
+  CompletableFuture<MutationStatus> decideDeletion(Bucket bucket) {
     return metadata
         .closeBucket(bucket.id(), bucket.deletionAttempt())
         .thenCompose(status ->

@@ -1,19 +1,17 @@
 package dev.tessera.gateway.operation.request;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
+import dev.tessera.gateway.operation.retry.CallTarget;
 import dev.tessera.rpc.Futures;
-import dev.tessera.s3.Names;
 import dev.tessera.s3.xml.XmlElement;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Finds the entries of a DeleteObjects that an earlier attempt of its SDK call has applied. */
 public record EarlierEntries(Store store) {
@@ -24,11 +22,12 @@ public record EarlierEntries(Store store) {
    */
   public CompletableFuture<Set<CallTarget>> findDeletedObjects(
       Request request, List<XmlElement> entries) {
-    if (!Invocations.isRetry(request) && !store.buckets().mayBeRepeated(request)) {
+    if (!request.getClient().mayHaveOtherAttempts()) {
       return completedFuture(Set.of());
     }
     return Futures.collectAll(
-            selectValidEntries(entries)
+            entries.stream()
+                .filter(BatchEntries::hasValidKey)
                 .collect(groupingBy(entry -> entry.getText("Key")))
                 .values()
                 .stream()
@@ -37,12 +36,6 @@ public record EarlierEntries(Store store) {
                 .map(group -> findDeletedObjectsOfKey(request, group))
                 .toList())
         .thenApply(objects -> objects.stream().flatMap(Set::stream).collect(toSet()));
-  }
-
-  /** Fails with {@link CallAppliedException} if an earlier attempt has applied any entry. */
-  public CompletableFuture<?> checkEntries(Request request, List<XmlElement> entries) {
-    return Futures.collectAll(
-        selectValidEntries(entries).map(entry -> checkEntry(request, entry)).toList());
   }
 
   private CompletableFuture<Set<CallTarget>> findDeletedObjectsOfKey(
@@ -86,11 +79,6 @@ public record EarlierEntries(Store store) {
 
   /** Completes with false, or fails. */
   private CompletableFuture<Boolean> checkEntry(Request request, XmlElement entry) {
-    return store.attempts().checkEntry(request, CallTarget.ofEntry(entry)).thenApply(_ -> false);
-  }
-
-  private static Stream<XmlElement> selectValidEntries(List<XmlElement> entries) {
-    return entries.stream()
-        .filter(entry -> entry.getText("Key").getBytes(UTF_8).length <= Names.MAX_KEY_BYTES);
+    return store.retries().checkEntry(request, CallTarget.ofEntry(entry)).thenApply(_ -> false);
   }
 }

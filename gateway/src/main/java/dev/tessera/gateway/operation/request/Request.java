@@ -6,6 +6,7 @@ import dev.tessera.gateway.metadata.ClientConnection;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.gateway.metadata.directory.WriteDeadline;
+import dev.tessera.gateway.operation.retry.ClientProfile;
 import dev.tessera.gateway.session.Session;
 import dev.tessera.gateway.trace.RequestTrace;
 import dev.tessera.protocol.cluster.AccessKey;
@@ -38,10 +39,11 @@ public final class Request implements Requester, ClientConnection {
   public @Nullable Session session;
 
   /**
-   * Set if authentication failed because {@link #session} had expired, but so recently that an
-   * earlier attempt may have a call row. {@link #accessKey} then serves only to find that row.
+   * Set if authentication failed because the session or the access key had ended, but so recently
+   * that an earlier attempt may have a call row. {@link #accessKey} then serves only to find that
+   * row.
    */
-  public boolean hasExpiredSession;
+  public boolean hasEndedCredentials;
 
   public PayloadSigning signing = PayloadSigning.UNSIGNED;
 
@@ -51,14 +53,11 @@ public final class Request implements Requester, ClientConnection {
   /** Limits the stamps of this request's mutations, which attempt checks do not have. */
   ClientConnection mutationConnection = this;
 
-  /** Set by the first key of a DeleteObjects that checks its bucket's former IDs. */
-  @Nullable BatchMarkers batchMarkers;
+  /** Set for a request that may write. */
+  private @Nullable RetryState retryState;
 
   /** An earlier proof does not count, because the leader cannot order this request by it. */
   long minProofNanos = NO_PROOF;
-
-  /** Set once the request's bucket change has succeeded. */
-  boolean hasChangedBucket;
 
   /** The version that a copy has read, or null if its source has none. */
   public @Nullable VersionId copySourceVersionId;
@@ -68,9 +67,6 @@ public final class Request implements Requester, ClientConnection {
 
   /** Set if an earlier attempt of the SDK call has applied, and its response differs. */
   public @Nullable ResponseDetails earlierResponse;
-
-  /** Set by {@link CallRenewal} once the row of an earlier attempt may have expired. */
-  boolean hasExceededDuration;
 
   /** Completes when the operation has ended, with or without success. */
   public final CompletableFuture<Boolean> responseReady = new CompletableFuture<>();
@@ -156,13 +152,31 @@ public final class Request implements Requester, ClientConnection {
           if (!current.secret().equals(previous.secret())) {
             throw S3Error.ACCESS_DENIED.withMessage("The secret key changed during the request.");
           }
-          if (hasExceededDuration) {
-            throw S3Error.REQUEST_TIMEOUT.withMessage("The request took longer than 4 minutes.");
+          if (retryState != null) {
+            retryState.checkDuration();
           }
           checkSessionExpiration();
           accessKey = current;
           authorizationChecks.forEach(Runnable::run);
         });
+  }
+
+  RetryState getRetryState() {
+    return requireNonNull(retryState);
+  }
+
+  void setRetryState(RetryState state) {
+    retryState = state;
+  }
+
+  /** Returns the client of a request that may write. */
+  public ClientProfile getClient() {
+    return getRetryState().client;
+  }
+
+  /** Returns a hash of the session's name, or else of the access key. */
+  public int hashUser() {
+    return 31 * getAccessKey().id().hashCode() + (session == null ? 0 : session.name().hashCode());
   }
 
   private void checkSessionExpiration() {

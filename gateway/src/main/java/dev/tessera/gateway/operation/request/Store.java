@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tessera.gateway.admission.Admission;
 import dev.tessera.gateway.admission.WritePermit;
 import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.gateway.operation.retry.CallTarget;
 import dev.tessera.gateway.trace.Stage;
 import dev.tessera.gateway.transfer.ContentWriter;
 import dev.tessera.gateway.transfer.StoredContent;
@@ -17,6 +18,7 @@ import dev.tessera.s3.S3Error;
 import dev.tessera.s3.payload.ByteSource;
 import dev.tessera.s3.payload.PayloadDigests;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -25,7 +27,8 @@ import java.util.function.Supplier;
 public record Store(
     MetadataClient metadata,
     BucketResolver buckets,
-    AttemptFence attempts,
+    RetryDeduplicator retries,
+    BucketChanges bucketChanges,
     TransferResources transfers,
     Admission admission,
     ChangeAuditor auditor) {
@@ -114,8 +117,7 @@ public record Store(
     return metadata.writeMutation(
         mutation,
         request.createWriteSource(
-            request.mutationConnection,
-            Invocations.findInvocation(request, mutation, qualifier, metadata)));
+            request.mutationConnection, retries.findInvocation(request, mutation, qualifier)));
   }
 
   /** Commits a mutation of the request's key, and fails unless the result is {@code OK}. */
@@ -132,8 +134,8 @@ public record Store(
         .withBucket(
             request.head.bucket(),
             bucket ->
-                attempts
-                    .checkFormerIds(request, bucket.id(), target)
+                Objects.<CompletableFuture<?>>requireNonNullElse(
+                        retries.checkFormerIds(request, bucket.id(), target), completedFuture(true))
                     .thenCompose(_ -> request.recheckAuthorization())
                     .thenCompose(_ ->
                         OverwriteGuard.writeMutation(

@@ -1,4 +1,4 @@
-package dev.tessera.gateway.operation.request;
+package dev.tessera.gateway.operation.retry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -12,7 +12,7 @@ import java.security.MessageDigest;
  * and gateways of different releases compare them, so no result may change. Confined to an event
  * loop.
  */
-final class InvocationHashes {
+public final class InvocationHashes {
   private static final byte SEPARATOR = '\n';
 
   private final MessageDigest md5 = Digests.create("MD5");

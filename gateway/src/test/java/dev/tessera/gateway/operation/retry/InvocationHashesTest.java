@@ -1,4 +1,4 @@
-package dev.tessera.gateway.operation.request;
+package dev.tessera.gateway.operation.retry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.tessera.gateway.operation.request;
+package dev.tessera.gateway.operation.retry;
 
 import dev.tessera.s3.xml.XmlElement;
 
@@ -10,7 +10,10 @@ import dev.tessera.s3.xml.XmlElement;
  * @param qualifier the {@code VersionId} and {@code ETag} of an entry, or empty without either
  */
 public record CallTarget(String name, String qualifier) {
-  static CallTarget ofKey(String name) {
+  /** No object has this key, so it holds what concerns a whole request. */
+  public static final CallTarget EMPTY_KEY = ofKey("");
+
+  public static CallTarget ofKey(String name) {
     return new CallTarget(name, "");
   }
 
