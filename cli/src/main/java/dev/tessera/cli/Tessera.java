@@ -11,6 +11,7 @@ import dev.tessera.cli.admin.StatusCommand;
 import dev.tessera.cli.admin.UpgradeCommand;
 import dev.tessera.cli.load.BenchCommand;
 import dev.tessera.cli.load.ChaosCommand;
+import dev.tessera.cli.load.TimingCommand;
 import dev.tessera.cli.statuspage.StatusPageCommand;
 import dev.tessera.command.Failures;
 import dev.tessera.command.config.Settings;
@@ -58,6 +59,7 @@ public final class Tessera {
           StorageNode.class,
           CoordinatorNode.class,
           BenchCommand.class,
+          TimingCommand.class,
           ChaosCommand.class);
 
   private Tessera() {}

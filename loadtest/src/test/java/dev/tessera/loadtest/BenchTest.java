@@ -38,6 +38,7 @@ import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -456,6 +457,31 @@ class BenchTest {
     assertThat(store.getObjects().keySet())
         .filteredOn(key -> key.startsWith("run.slow-"))
         .hasSize(3);
+  }
+
+  @Test
+  void startsTheLoadNoEarlierThanItsScheduledTime() {
+    Session session = createSession();
+    Instant warmUpTime = Instant.now().plusSeconds(2);
+    session.setWarmUpTime(warmUpTime);
+
+    BenchReport report = runMain(session, Defect.NONE, 200);
+
+    assertThat(getLoad(report).startEpochMillis())
+        .isGreaterThanOrEqualTo(warmUpTime.toEpochMilli() - 1);
+  }
+
+  @Test
+  @Timeout(120)
+  void shortensTheWarmUpOfALateGenerator() {
+    Session session = createSession();
+    session.setWarmUpTime(Instant.now().minus(Duration.ofHours(1)));
+    BenchSettings settings = createSettings(MAIN_SCENARIO, 1, Duration.ofHours(1), "run/");
+
+    BenchReport report = session.runSteps(() -> new Scenarios(session, settings).runScenario());
+
+    assertThat(report.error()).isNull();
+    assertThat(report.findPhase(Session.LOAD_PHASE)).isPresent();
   }
 
   private Session createSession() {

@@ -19,9 +19,11 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -49,6 +51,12 @@ public final class BenchCommand implements Callable<Integer> {
       description =
           "Read ENDPOINTS, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION and PIDS from DIR/env, not from the environment.")
   @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--endpoints",
+      paramLabel = "HOST:PORT,...",
+      description = "Every gateway. Default: ENDPOINTS.")
+  @Nullable String endpoints;
 
   @Option(
       names = "--duration",
@@ -98,6 +106,22 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the report as JSON, with a per-second timeline.")
   boolean printsJson;
 
+  @Option(
+      names = "--table",
+      description =
+          "Print the table of where the time went, as Markdown. The report goes to standard error.")
+  boolean printsTable;
+
+  @Option(
+      names = "--output",
+      paramLabel = "DIR",
+      description =
+          "Save the report, and samples of this machine and its servers, for 'tessera timing table'.")
+  @Nullable Path outputDirectory;
+
+  @Mixin RecordingOptions recording = new RecordingOptions();
+  @Mixin ScheduleOptions schedule = new ScheduleOptions();
+
   private CallSender.Factory senderFactory = S3Client::new;
 
   /** Replaces the built-in client, for example with an AWS SDK. */
@@ -115,6 +139,9 @@ public final class BenchCommand implements Callable<Integer> {
           "the directory of --state " + stateFile + " is missing or not writable");
     }
     TargetEnvironment environment = TargetEnvironment.read(dataDirectory);
+    if (endpoints != null) {
+      environment = environment.withEndpoints(endpoints);
+    }
     Target target =
         environment
             .createTarget(workload.getBucket())
@@ -123,51 +150,75 @@ public final class BenchCommand implements Callable<Integer> {
     if (caFile != null) {
       target = target.withHttps(caFile);
     }
-    List<ServerProcess> servers =
+    List<ServerProcess> servers = new ArrayList<>(recording.processes);
+    servers.addAll(
         dataDirectory != null && Files.exists(dataDirectory.resolve("cluster.json"))
             ? new ManagedCluster(dataDirectory, List.of()).findProcesses()
-            : environment.parseProcesses();
-    try (History history = historyFile == null ? null : new History(historyFile)) {
+            : environment.parseProcesses());
+    // Generators that start together must not draw the same arrival times and gateways.
+    long seed =
+        workload.seed
+            + (schedule.startTime == null ? 0 : settings.getFirst().dataSet().root().hashCode());
+    try (History history = historyFile == null ? null : new History(historyFile);
+        RunRecorder recorder =
+            outputDirectory == null && !printsTable
+                ? null
+                : new RunRecorder(outputDirectory, recording.getMachineName(), servers)) {
       Session session =
           new Session(
               target,
               senderFactory,
               servers,
               workload.getThreadCount(),
-              workload.seed,
+              seed,
               history,
               command.commandLine().getErr());
       session.setVersioned(workload.isVersioned);
       try (var _ = new ShutdownGuard(session::interrupt)) {
-        return runSession(session, settings);
+        BenchReport report = runSession(session, settings);
+        printReport(report);
+        if (stateFile != null) {
+          session.saveState(stateFile);
+        }
+        if (recorder != null) {
+          recorder.saveReport(report);
+          if (printsTable && !report.phases().isEmpty()) {
+            recorder.printTable(command.commandLine().getOut());
+          }
+        }
+        return report.violations() > 0
+            ? EXIT_VIOLATION
+            : report.error() == null ? 0 : EXIT_INCOMPLETE;
       }
     }
   }
 
-  private int runSession(Session session, List<BenchSettings> settings) throws IOException {
+  private BenchReport runSession(Session session, List<BenchSettings> settings) throws IOException {
     if (stateFile != null && Files.exists(stateFile)) {
       session.loadState(stateFile);
     }
-    BenchReport report =
-        session.runSteps(() -> {
-          settings.forEach(step -> new Scenarios(session, step).runScenario());
-          if (!skipsVerification) {
-            session.verifyDataSets();
-          }
-        });
-    PrintWriter output = requireNonNull(spec).commandLine().getOut();
+    return session.runSteps(() -> {
+      if (schedule.preloadTime != null) {
+        session.waitUntil(schedule.preloadTime);
+      }
+      for (int index = 0; index < settings.size(); index++) {
+        session.setWarmUpTime(schedule.computeWarmUpTime(index, settings.get(index)));
+        new Scenarios(session, settings.get(index)).runScenario();
+      }
+      if (!skipsVerification) {
+        session.verifyDataSets();
+      }
+    });
+  }
+
+  private void printReport(BenchReport report) {
+    CommandLine commandLine = requireNonNull(spec).commandLine();
+    PrintWriter output = printsTable ? commandLine.getErr() : commandLine.getOut();
     if (printsJson) {
       output.println(Json.MAPPER.writeValueAsString(report));
       output.flush();
     } else {
       new ReportPrinter(output).print(report);
     }
-    if (stateFile != null) {
-      session.saveState(stateFile);
-    }
-    if (report.violations() > 0) {
-      return EXIT_VIOLATION;
-    }
-    return report.error() == null ? 0 : EXIT_INCOMPLETE;
   }
 }

@@ -116,7 +116,10 @@ record ManagedCluster(Path directory, List<String> startArguments) {
             Stream.ofNullable(node.pid())
                 .map(pid ->
                     new ServerProcess(
-                        node.name(), requireNonNull(pid), URI.create(node.metricsUrl()))))
+                        node.name(),
+                        node.role(),
+                        requireNonNull(pid),
+                        URI.create(node.metricsUrl()))))
         .toList();
   }
 

@@ -44,6 +44,12 @@ record TargetEnvironment(Map<String, String> variables, String origin) {
     return new TargetEnvironment(variables, file.toString());
   }
 
+  TargetEnvironment withEndpoints(String endpoints) {
+    Map<String, String> changed = new HashMap<>(variables);
+    changed.put("ENDPOINTS", endpoints);
+    return new TargetEnvironment(changed, origin);
+  }
+
   Target createTarget(String bucket) {
     if (!bucket.matches("[a-z0-9.-]{3,63}")) {
       throw new IllegalArgumentException("'" + bucket + "' is not a valid bucket name");
@@ -63,8 +69,9 @@ record TargetEnvironment(Map<String, String> variables, String origin) {
     return Pattern.compile("\\d+")
         .matcher(variables.getOrDefault("PIDS", ""))
         .results()
-        .map(
-            match -> new ServerProcess("pid-" + match.group(), Long.parseLong(match.group()), null))
+        .map(match ->
+            new ServerProcess(
+                "pid-" + match.group(), "server", Long.parseLong(match.group()), null))
         .toList();
   }
 

@@ -27,6 +27,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,6 +60,7 @@ public final class Session {
   private final int threads;
   private final PrintWriter progress;
   private boolean isVersioned;
+  private @Nullable Instant warmUpTime;
 
   public Session(
       Target target,
@@ -87,6 +89,27 @@ public final class Session {
   /** Makes {@link #runSteps} enable the bucket's versioning, and every data set check versions. */
   public void setVersioned(boolean isVersioned) {
     this.isVersioned = isVersioned;
+  }
+
+  /**
+   * Sets when the next {@link #runLoad} starts its warm-up, or null for at once. A late start
+   * shortens the warm-up, so that the measurement still starts on time.
+   */
+  public void setWarmUpTime(@Nullable Instant time) {
+    warmUpTime = time;
+  }
+
+  /** Returns at {@code time} with zero, or at once with how long ago that was. */
+  public Duration waitUntil(Instant time) {
+    Duration remaining = Duration.between(Instant.now(), time);
+    if (remaining.isNegative()) {
+      progress.printf(
+          Locale.ROOT, "Starting %.1f s after the scheduled time%n", -remaining.toMillis() / 1e3);
+      progress.flush();
+      return remaining.negated();
+    }
+    runner.pause(remaining);
+    return Duration.ZERO;
   }
 
   /** Ends the current phase and prevents further ones. Any thread may call this. */
@@ -137,7 +160,8 @@ public final class Session {
   /** Runs the measured phase. {@code endSignal} is called when the warm-up has ended. */
   public void runLoad(
       List<TrafficSpec> traffic, Duration warmUp, Supplier<CompletableFuture<?>> endSignal) {
-    PhaseReport report = runner.runPhase(LOAD_PHASE, traffic, warmUp, endSignal);
+    Duration lateness = warmUpTime == null ? Duration.ZERO : waitUntil(warmUpTime);
+    PhaseReport report = runner.runPhase(LOAD_PHASE, traffic, warmUp.minus(lateness), endSignal);
     phases.add(report);
     checkOutcome(LOAD_PHASE, report, report.countSucceeded() > 0 || report.countFailed() == 0);
   }

@@ -24,6 +24,10 @@ public record PhaseReport(
     Findings.Summary findings,
     List<TrafficReport> traffic) {
 
+  public long computeEndEpochMillis() {
+    return startEpochMillis + Math.round(seconds * 1e3);
+  }
+
   public long countSucceeded() {
     return traffic.stream().mapToLong(TrafficReport::succeeded).sum();
   }

@@ -110,6 +110,11 @@ public final class PhaseRunner {
     }
   }
 
+  /** Returns after {@code delay}, or at an interruption. */
+  public void pause(Duration delay) {
+    CompletableFuture.anyOf(interrupted, completeAfter(delay)).join();
+  }
+
   /** Ends the current phase and every later one. Any thread may call this. */
   public void interrupt() {
     interrupted.complete(null);

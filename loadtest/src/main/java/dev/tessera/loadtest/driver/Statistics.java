@@ -10,7 +10,7 @@ import org.HdrHistogram.Histogram;
 
 /** Counts and latencies of a period. Not thread-safe. */
 final class Statistics {
-  private static final int SIGNIFICANT_DIGITS = 2;
+  static final int SIGNIFICANT_DIGITS = 2;
 
   static final class OperationStatistics {
     final Histogram latencyMicros = new Histogram(SIGNIFICANT_DIGITS);

@@ -2,9 +2,13 @@ package dev.tessera.loadtest.driver;
 
 import dev.tessera.loadtest.workload.Operation;
 import dev.tessera.loadtest.workload.WriteOverlap;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -37,7 +41,11 @@ public record TrafficReport(
     OperationReport writes,
     List<Sample> timeline) {
 
-  /** Percentiles cover the requests that succeeded. */
+  /**
+   * Percentiles cover the requests that succeeded.
+   *
+   * @param histogram their latencies in microseconds, as a compressed HdrHistogram in Base64
+   */
   public record OperationReport(
       long succeeded,
       long failed,
@@ -48,7 +56,8 @@ public record TrafficReport(
       double p90Millis,
       double p99Millis,
       double p999Millis,
-      double maxMillis) {
+      double maxMillis,
+      String histogram) {
     static OperationReport of(Statistics.OperationStatistics statistics, double seconds) {
       Histogram latency = statistics.latencyMicros;
       return new OperationReport(
@@ -61,7 +70,29 @@ public record TrafficReport(
           getMillis(latency, 90),
           getMillis(latency, 99),
           getMillis(latency, 99.9),
-          getMillis(latency, 100));
+          getMillis(latency, 100),
+          encodeHistogram(latency));
+    }
+
+    /** Returns the latencies of all {@code reports} in microseconds. */
+    public static Histogram mergeLatencies(List<OperationReport> reports) {
+      Histogram merged = new Histogram(Statistics.SIGNIFICANT_DIGITS);
+      for (OperationReport report : reports) {
+        try {
+          merged.add(
+              Histogram.decodeFromCompressedByteBuffer(
+                  ByteBuffer.wrap(Base64.getDecoder().decode(report.histogram)), 0));
+        } catch (DataFormatException e) {
+          throw new IllegalArgumentException("histogram=" + report.histogram + " is damaged", e);
+        }
+      }
+      return merged;
+    }
+
+    private static String encodeHistogram(Histogram latency) {
+      byte[] bytes = new byte[latency.getNeededByteBufferCapacity()];
+      int length = latency.encodeIntoCompressedByteBuffer(ByteBuffer.wrap(bytes));
+      return Base64.getEncoder().encodeToString(Arrays.copyOf(bytes, length));
     }
   }
 
