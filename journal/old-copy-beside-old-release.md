@@ -7,6 +7,4 @@ After B's return, 4 objects had their old content and `status` was healthy, in 2
 
 **Cause,** from the logs and the code. The copy's other groups advance its minor generation beyond the one that B has seen, so B accepts its second start. Only B's history of the replica would show the short log, and f76dcc0 serves none.
 
-**Open.** No fix was attempted. A direction is to keep, for each unverified group, the generation at which it last took part, and to present that one to its voters.
-
-**Test.** `PartialRunTest.generationShowsAnOldCopyAfterItsSecondStart` is an expected failure. It shows the overtaken generation, not the mixed cluster.
+**Ended by 0.3.0,** whose nodes reject a peer of f76dcc0, so every peer serves its history. The expected-failure test, which showed only the overtaken generation, went with it.

@@ -111,28 +111,6 @@ class PartialRunTest {
     }
   }
 
-  /** A peer of f76dcc0 serves no history, so it has only its observation of the generation. */
-  @Test
-  @ExpectedFailure("The minor generation of the copy overtakes that of the real disk")
-  void generationShowsAnOldCopyAfterItsSecondStart() throws IOException {
-    for (TestNode node : group.getOthers(joined)) {
-      node.stop();
-    }
-    await().atMost(TestGroup.TIMEOUT).until(this::tryCutPower);
-    waitForGenerations();
-    Progress real = joined.identity.createReport(0).progress();
-    Observation seen = new Observation(real.incarnation(), real.current());
-    restoreDisk();
-    coordinator.startHost();
-    group.restartNode(joined);
-    waitUntil(() -> joined.identity.createReport(0).progress().isRolledBackFrom(seen));
-    waitUntil(() -> real.current().isBelow(getGeneration()));
-
-    group.restartNode(joined);
-
-    assertThat(joined.identity.createReport(0).progress().isRolledBackFrom(seen)).isTrue();
-  }
-
   /** Stops the coordinator and copies the disk, if that names the coordinator as a contact. */
   private boolean tryCutPower() throws IOException {
     NodeIdentity identity = joined.identity;
