@@ -35,7 +35,9 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
+        <include>CONTRIBUTING.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>monitoring/**</include>
       </includes>
     </fileSet>

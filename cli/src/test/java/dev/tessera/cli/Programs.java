@@ -1,5 +1,6 @@
 package dev.tessera.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.security.auth.module.UnixSystem;
@@ -8,16 +9,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Optional third-party programs. A test that needs a missing one is skipped. */
+/**
+ * Third-party programs. A test that needs a missing one is skipped, or with {@code
+ * -DrequirePrograms} fails.
+ */
 public final class Programs {
   private Programs() {}
 
   /** Skips the current test unless {@code command} succeeds. */
   public static void assumeWorking(String... command) {
     List<String> viaEnv = Stream.concat(Stream.of("env"), Stream.of(command)).toList();
-    assumeTrue(
-        Launcher.runProcess(new ProcessBuilder(viaEnv)).exitStatus() == 0,
-        "Cannot run " + String.join(" ", command));
+    boolean isWorking = Launcher.runProcess(new ProcessBuilder(viaEnv)).exitStatus() == 0;
+    String message = "Cannot run " + String.join(" ", command);
+    if (Boolean.getBoolean("requirePrograms")) {
+      assertThat(isWorking).as(message).isTrue();
+    }
+    assumeTrue(isWorking, message);
   }
 
   /** Returns the DOM of a page on 127.0.0.1 after its scripts have run in headless Chromium. */

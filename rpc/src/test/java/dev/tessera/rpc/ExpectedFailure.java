@@ -7,9 +7,9 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test that asserts the correct behavior for an open bug of docs/known-issues.md. The
- * test runs, and is reported as skipped if it throws an {@link AssertionError}. It fails the build
- * if it passes or throws anything else.
+ * Marks a test that asserts the correct behavior for an open bug of docs/known-issues.md. The test
+ * runs, and is reported as skipped if it throws an {@link AssertionError}. It fails the build if it
+ * passes or throws anything else.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)

@@ -33,6 +33,7 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
       throw new TestAbortedException("Expected failure: " + description, failure);
     }
     throw new AssertionError(
-        "The test passed. Remove @ExpectedFailure and its row in docs/known-issues.md: " + description);
+        "The test passed. Remove @ExpectedFailure and its row in docs/known-issues.md: "
+            + description);
   }
 }

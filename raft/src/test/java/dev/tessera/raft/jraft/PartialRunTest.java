@@ -6,10 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tessera.raft.identity.NodeIdentity;
-import dev.tessera.raft.identity.Observation;
 import dev.tessera.raft.identity.Position;
-import dev.tessera.raft.identity.Progress;
-import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import java.io.File;
 import java.io.IOException;
