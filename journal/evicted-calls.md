@@ -1,6 +1,6 @@
 # A retry applies again once its call is forgotten
 
-**Found** in the documented limits. Open. The retry can undo a later write. Both cases were shown by tests on the production classes, not on real processes.
+**Found** in the documented limits. The first case is open. The retry can undo a later write. Both cases were shown by tests on the production classes, not on real processes.
 
 ## After 35 minutes
 
@@ -23,4 +23,7 @@ Forked processes of the SDK for C++ [share IDs](reused-invocation-id.md), and a 
 It also refused a new call whose first attempt was lost. Once any retry with an ID has had a result, every new call with it needs a retry too, so the second attempt let such a call reset that entry.
 Of two concurrent calls without a fault, one then got 503 for all its attempts. Both were removed. Refusing the 65th call was not built: it would fail jobs that have met no fault at all.
 
-**Tests.** `ReusedIdTest.appliesACallOnceAfterManyOthersWithItsId` is an expected failure. `refusesTheRetryOfTheOldestRetainedCall` shows the bound, and `appliesConcurrentNewCallsAfterManyOthersWithTheirId` failed with the second attempt.
+**Fix, from wire version 4.** An evicted call moves to two rows of its own: one named by its content, which a retry finds, and one by its signature, which a repetition finds. A request reads them only while the shared row is full.
+Each row evicts the oldest call whose attempt number a later one has too, so a request that matches by number alone still finds a call. Only a call that shares both its content and its signature with 64 others each is forgotten.
+
+**Tests.** `ReusedIdTest.appliesACallOnceAfterManyOthersWithItsId` was an expected failure. `refusesTheRepetitionOfTheOldestOfManyEqualCalls` needs the row of the signature, and `appliesConcurrentNewCallsAfterManyOthersWithTheirId` failed with the second attempt.

@@ -34,5 +34,9 @@
       <artifactId>tessera-rpc</artifactId>
       <type>test-jar</type>
     </dependency>
+    <dependency>
+      <groupId>com.dynatrace.hash4j</groupId>
+      <artifactId>hash4j</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -15,7 +15,6 @@ import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.gateway.metadata.directory.DateLimits;
 import dev.tessera.gateway.metadata.directory.WriteDeadline;
 import dev.tessera.metadata.state.ApplyResult;
-import dev.tessera.metadata.state.CallHistory;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.metadata.state.GroupStateMachine;
@@ -62,6 +61,8 @@ import java.util.function.Supplier;
  */
 final class FakeMetadata {
   private static final long TERM = 1;
+  private static final GroupCommand ROTATION =
+      new GroupCommand.RotateCalls(0, WriteRequest.Invocation.RETENTION_MILLIS);
 
   private final NavigableMap<ObjectKey, ObjectRecord> currentObjects =
       new ConcurrentSkipListMap<>();
@@ -113,6 +114,7 @@ final class FakeMetadata {
             new WitnessIdentity(node, 1),
             List.of(node),
             new RangeChange.Initialize(List.of(KeyRange.ALL))));
+    applyCommand(ROTATION);
   }
 
   void putObject(ObjectKey key, ObjectRecord object) {
@@ -142,11 +144,9 @@ final class FakeMetadata {
 
   /** Advances the group's clock, and removes the rows of calls that have expired by then. */
   synchronized void expireCalls(long clockMillis) {
+    applyCommand(ROTATION);
     applyCommand(new GroupCommand.Tick(clockMillis));
-    CallHistory.Page page = CallHistory.readPage(machine.getStore(), new byte[0]);
-    if (page != null) {
-      applyCommand(new GroupCommand.ExpireCalls(new byte[0], page.lastRow()));
-    }
+    applyCommand(ROTATION);
   }
 
   MetadataClient createClient(EventLoop loop) {

@@ -24,7 +24,7 @@ class ReusedIdTest extends GatewayFixture {
   private static final String VERSIONING =
       "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>";
 
-  /** The number of calls with one ID and key that a group remembers. */
+  /** The number of calls with one ID and key that share a row. */
   private static final int RETAINED_CALL_COUNT = 64;
 
   private Instant signingTime = Instant.now();
@@ -291,7 +291,6 @@ class ReusedIdTest extends GatewayFixture {
 
   @ParameterizedTest(name = "attemptNumber={0}")
   @ValueSource(ints = {1, 2})
-  @ExpectedFailure("The row has evicted the call, so its repetition or retry equals a new call")
   void appliesACallOnceAfterManyOthersWithItsId(int attemptNumber) throws IOException {
     sendPut(1, "first");
     sendOtherCalls(RETAINED_CALL_COUNT);
@@ -300,6 +299,21 @@ class ReusedIdTest extends GatewayFixture {
     sendPut(attemptNumber, "first");
 
     assertThat(getText("key")).isNotEqualTo("first");
+  }
+
+  @Test
+  void refusesTheRepetitionOfTheOldestOfManyEqualCalls() throws IOException {
+    Instant firstTime = signingTime;
+    for (int index = 0; index < 3 * RETAINED_CALL_COUNT; index++) {
+      assertThat(sendPut(1, "first")).isEqualTo("200");
+      advanceSigningTime();
+    }
+    put("key", "later");
+    signingTime = firstTime;
+    reusesConnection = false;
+
+    assertThat(sendPut(1, "first")).isEqualTo(UNKNOWN);
+    assertThat(getText("key")).isEqualTo("later");
   }
 
   /** Once a retry has had a result, each new call with its ID can apply only as a retry. */

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.gateway.metadata.ClientConnection;
 import dev.tessera.gateway.metadata.WriteSource;
-import dev.tessera.metadata.state.CallHistory;
 import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.period.ExpiringRows;
+import dev.tessera.metadata.state.row.RowKeys;
+import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
@@ -36,16 +38,22 @@ class CallRowExpiryTest {
                     ClientConnection.ALWAYS_OPEN,
                     new Invocation(1, 1, 1, Invocation.Kind.WRITE))));
     simulator.runFor(1_000);
-    long clockMillis = owner.getState().clockMillis() + Invocation.RETENTION_MILLIS + 1;
-    owner
-        .getLeader()
-        .propose(GroupCommand.CODEC.encode(new GroupCommand.Tick(clockMillis)), owner.getTerm());
-    simulator.runFor(1_000);
-    assertThat(CallHistory.readPage(owner.getStore(), new byte[0]).hasExpiredRows()).isTrue();
 
-    owner.getLeader().transferLeadership(owner.getLeader().getSelf());
-    simulator.runFor(40_000);
+    for (int step = 0; step < 2; step++) {
+      assertThat(hasCallRows(owner)).as("step=%d", step).isTrue();
+      long clockMillis = owner.getState().clockMillis() + Invocation.RETENTION_MILLIS + 1;
+      owner
+          .getLeader()
+          .propose(GroupCommand.CODEC.encode(new GroupCommand.Tick(clockMillis)), owner.getTerm());
+      simulator.runFor(100);
+      owner.getLeader().transferLeadership(owner.getLeader().getSelf());
+      simulator.runFor(40_000);
+    }
 
-    assertThat(CallHistory.readPage(owner.getStore(), new byte[0])).isNull();
+    assertThat(hasCallRows(owner)).isFalse();
+  }
+
+  private static boolean hasCallRows(SimulatedGroup group) {
+    return RowKeys.getCallRows(KeyRange.ALL).hasRows(ExpiringRows.wrapView(group.getStore()));
   }
 }

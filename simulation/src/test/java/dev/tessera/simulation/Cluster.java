@@ -122,7 +122,7 @@ final class Cluster {
     witnesses.forEach(node -> infos.add(describeNode(node, NodeInfo.Role.WITNESS)));
     Volume volume = new Volume(VOLUME_ID, 1, placements.getFirst().initialVoters(), true);
     return new ClusterMap(
-        ++mapVersion, infos, List.copyOf(placements), List.of(volume), WireVersions.VERSION_3);
+        ++mapVersion, infos, List.copyOf(placements), List.of(volume), WireVersions.VERSION_4);
   }
 
   private static NodeInfo describeNode(WitnessNode node, NodeInfo.Role role) {

@@ -41,5 +41,7 @@ enum Fault {
   MOVE_RANGE,
   MOVE_RANGE_AND_BACK,
   DELETE_BUCKET,
-  RAISE_GENERATION
+  RAISE_GENERATION,
+  /** Each group starts a new period for the rows of calls, and then a range moves. */
+  ROTATE_CALLS
 }

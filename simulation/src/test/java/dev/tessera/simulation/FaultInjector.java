@@ -1,11 +1,13 @@
 package dev.tessera.simulation;
 
+import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.rpc.Futures;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,8 +111,18 @@ final class FaultInjector {
       }
       case ISOLATE_GATEWAY_WITH_LEADER -> isolateWithLeader(group, gateway, witness);
       case HIDE_WITNESS_CHANGE -> hideWitnessChange(group, gateway, witness);
+      case ROTATE_CALLS -> {
+        cluster.getGroups().forEach(FaultInjector::rotateCalls);
+        administrator.moveRange(workload.drawKey());
+      }
       case DELETE_BUCKET -> bucketDeleter.startAttempt();
     }
+  }
+
+  private static void rotateCalls(SimulatedGroup group) {
+    GroupCommand rotation =
+        new GroupCommand.RotateCalls(0, WriteRequest.Invocation.RETENTION_MILLIS);
+    group.getLeader().propose(GroupCommand.CODEC.encode(rotation), group.getTerm());
   }
 
   private void restartStorageBehindWitness(SimulatedGroup group, WitnessNode witness) {

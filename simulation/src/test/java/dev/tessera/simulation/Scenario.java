@@ -28,6 +28,7 @@ import static dev.tessera.simulation.Fault.REFILL_AHEAD_OF_LEADER;
 import static dev.tessera.simulation.Fault.REFILL_FROM_LAGGING_FOLLOWER;
 import static dev.tessera.simulation.Fault.RESTART_STORAGE_BEHIND_WITNESS;
 import static dev.tessera.simulation.Fault.RESTART_WITNESS;
+import static dev.tessera.simulation.Fault.ROTATE_CALLS;
 import static dev.tessera.simulation.Fault.STALL_REPLICAS;
 import static dev.tessera.simulation.Fault.TRANSFER_LEADERSHIP;
 
@@ -95,7 +96,9 @@ public enum Scenario {
   /** See {@link LeaderFaults}. */
   LEADER_FAILOVER(PAUSE_NODE, PARTITION_NODES),
   /** See {@link LostRow}. */
-  DIVERGED_LEADER(MOVE_RANGE);
+  DIVERGED_LEADER(MOVE_RANGE),
+  /** Calls are retried across new periods of their rows, moves and restarts. */
+  CALL_PERIODS(ROTATE_CALLS, ROTATE_CALLS, CRASH_LEADER);
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<Fault> faults;
@@ -111,6 +114,9 @@ public enum Scenario {
     Scenario scenario = values()[Math.min(Math.floorMod(seed, lastIndex + 3), lastIndex)];
     if (scenario == REPLICA_CHANGES) {
       return List.of(scenario, RECOVERY);
+    }
+    if (scenario == LAGGING_REPLICAS) {
+      return List.of(scenario, CALL_PERIODS);
     }
     if (scenario == PAUSES) {
       return List.of(scenario, LEADER_FAILOVER);

@@ -92,14 +92,7 @@ public final class GroupLeader {
         "The upload expiry",
         new UploadExpiry(term, this::writeMutations)::expireUploads);
     new VersionExpiry(term, this::writeMutations).start();
-    term.repeatTask(
-        FIRST_EXPIRY_DELAY_MILLIS,
-        CallExpiry.PERIOD_MILLIS,
-        "The call expiry",
-        () ->
-            term.getLog().isDiskExhausted()
-                ? completedFuture(Empty.INSTANCE)
-                : new CallExpiry(term).expireCalls());
+    new CallExpiry(term).start(FIRST_EXPIRY_DELAY_MILLIS);
     term.repeatTask(LOAD_WINDOW_MILLIS, "The move planning", balancer::planMoves);
     term.repeatTask(
         LOAD_WINDOW_MILLIS,

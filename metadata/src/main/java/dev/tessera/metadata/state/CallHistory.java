@@ -13,6 +13,7 @@ import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.protocol.object.DateRange;
 import dev.tessera.protocol.object.VersionInfo;
 import dev.tessera.rpc.Codec;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +34,13 @@ import org.jspecify.annotations.Nullable;
  * to have unique IDs. {@link ReusedIdRules} decides for clients of which none of that is proof.
  *
  * <p>A call has one row for each of its keys, which moves with that key. Rows are removed only by
- * age. A row of the same kind keeps the dates of a key's deleted object for {@link DateConflicts}.
+ * age, through the {@link CallTable}. A row of the same kind keeps the dates of a key's deleted
+ * object for {@link DateConflicts}.
  */
 public final class CallHistory {
   private static final int PAGE_ROW_COUNT = 4_096;
   private static final Codec<Call> CODEC = Codec.of(Call.class);
+  private static final Codec<Long> EXPIRY_CODEC = Codec.of(Long.class);
   private static final Call NO_CALL = new Call(0, 0, List.of(), null);
 
   /** The call hash of the row with a key's {@code deletedDates}. */
@@ -111,9 +115,12 @@ public final class CallHistory {
 
   private final KeyValueView view;
   private final long clockMillis;
+  private final boolean keepsEvictedCalls;
   private final NavigableMap<byte[], Call> changedCalls = new TreeMap<>(Arrays::compareUnsigned);
 
-  CallHistory(KeyValueView view, long clockMillis) {
+  /** Without {@code keepsEvictedCalls}, as before wire version 4, a full row forgets its oldest. */
+  CallHistory(KeyValueView view, long clockMillis, boolean keepsEvictedCalls) {
+    this.keepsEvictedCalls = keepsEvictedCalls;
     this.view = view;
     this.clockMillis = clockMillis;
   }
@@ -123,30 +130,38 @@ public final class CallHistory {
       Mutation mutation, Invocation invocation, Supplier<MutationEffect> effect) {
     byte[] row = RowKeys.getCallRow(mutation.key(), invocation.callHash());
     Call call = readCall(row);
+    if (call.equals(NO_CALL)) {
+      return invocation.kind() == Invocation.Kind.RENEWAL ? MutationResult.OK : null;
+    }
     if (invocation.kind() == Invocation.Kind.RENEWAL) {
-      if (!call.equals(NO_CALL)) {
-        putCall(row, call.finalAttemptNumber(), call.mutations());
-      }
+      putCall(row, call.finalAttemptNumber(), call.mutations());
       return MutationResult.OK;
     }
     int number = invocation.attemptNumber();
     boolean isOvertaken = number != 0 && number < call.finalAttemptNumber();
     List<AppliedMutation> mutations =
         invocation.mayReuseId()
-            ? call.mutations().stream()
-                .map(applied ->
-                    ReusedIdRules.updateNumber(applied, mutation, invocation, isOvertaken))
-                .toList()
+            ? ReusedIdRules.updateNumbers(call.mutations(), mutation, invocation, isOvertaken)
             : resolveReusedNumber(mutation, invocation, call.mutations());
     if (!mutations.equals(call.mutations())) {
       putCall(row, call.finalAttemptNumber(), mutations);
     }
+    List<AppliedMutation> evicted =
+        keepsEvictedCalls
+                && invocation.mayReuseId()
+                && mutations.size() >= ReusedIdRules.MAX_CALL_COUNT
+            ? updateEvictedCalls(mutation, invocation, isOvertaken)
+            : List.of();
     if (isOvertaken) {
       return MutationResult.of(MutationStatus.ATTEMPT_ABORTED);
     }
     MutationResult result =
         invocation.mayReuseId()
-            ? ReusedIdRules.findResult(mutation, invocation, mutations, effect)
+            ? ReusedIdRules.findResult(
+                mutation,
+                invocation,
+                Stream.concat(evicted.stream(), mutations.stream()).toList(),
+                effect)
             : findAppliedResult(mutation, invocation, mutations);
     // An abort is no final result, and its number would overtake the next calls of a reused ID.
     if (result != null
@@ -155,9 +170,56 @@ public final class CallHistory {
       putCall(row, number, mutations);
     }
     return result == null
-            && call.mutations().stream().anyMatch(stored -> stored.abortsRepetition(invocation))
+            && Stream.concat(evicted.stream(), call.mutations().stream())
+                .anyMatch(stored -> stored.abortsRepetition(invocation))
         ? MutationResult.of(MutationStatus.ATTEMPT_ABORTED)
         : result;
+  }
+
+  /** Returns the evicted calls that have the content or the signature of {@code invocation}. */
+  private List<AppliedMutation> updateEvictedCalls(
+      Mutation mutation, Invocation invocation, boolean isOvertaken) {
+    List<AppliedMutation> evicted = new ArrayList<>();
+    for (byte[] row :
+        listEvictionRows(mutation, invocation, invocation.hash(), invocation.signatureHash())) {
+      List<AppliedMutation> stored = readCall(row).mutations();
+      List<AppliedMutation> updated =
+          ReusedIdRules.updateNumbers(stored, mutation, invocation, isOvertaken);
+      if (!updated.equals(stored)) {
+        putCall(row, 0, updated);
+      }
+      evicted.addAll(updated);
+    }
+    return evicted;
+  }
+
+  /** Moves one of {@code mutations}, which exceed their row, to rows of its own. */
+  private void evictCall(
+      Mutation mutation, Invocation invocation, List<AppliedMutation> mutations) {
+    AppliedMutation evicted = ReusedIdRules.removeOldest(mutations);
+    for (byte[] row :
+        listEvictionRows(mutation, invocation, evicted.hash(), evicted.signatureHash())) {
+      List<AppliedMutation> stored = new ArrayList<>(readCall(row).mutations());
+      stored.remove(evicted);
+      stored.add(evicted);
+      if (stored.size() > ReusedIdRules.MAX_CALL_COUNT) {
+        ReusedIdRules.removeOldest(stored);
+      }
+      putCall(row, 0, stored);
+    }
+  }
+
+  /** A retry finds an evicted call by its content, and a repetition also by its signature. */
+  private static List<byte[]> listEvictionRows(
+      Mutation mutation, Invocation invocation, long contentHash, long signatureHash) {
+    long signature = signatureHash & ~Invocation.REUSED_CONNECTION_BIT;
+    return List.of(
+        RowKeys.getCallRow(mutation.key(), deriveHash(invocation.callHash(), contentHash, 1)),
+        RowKeys.getCallRow(mutation.key(), deriveHash(invocation.callHash(), signature, 2)));
+  }
+
+  private static long deriveHash(long callHash, long value, int purpose) {
+    return callHash + 0x9e3779b97f4a7c15L * (Long.rotateLeft(value, 17) + purpose);
   }
 
   /**
@@ -255,7 +317,9 @@ public final class CallHistory {
               && applied.attemptNumber() == added.attemptNumber()
               && applied.rejection() == added.rejection());
       mutations.add(added);
-      if (mutations.size() > ReusedIdRules.MAX_CALL_COUNT) {
+      if (mutations.size() > ReusedIdRules.MAX_CALL_COUNT && keepsEvictedCalls) {
+        evictCall(mutation, invocation, mutations);
+      } else if (mutations.size() > ReusedIdRules.MAX_CALL_COUNT) {
         mutations.removeFirst();
       }
     } else if (isApplied) {
@@ -274,6 +338,17 @@ public final class CallHistory {
 
   @Nullable DateRange findDeletedDates(ObjectKey key) {
     return readCall(RowKeys.getCallRow(key, DELETED_DATES_HASH)).deletedDates();
+  }
+
+  /** Returns the dates in the {@code value} of {@code row}, if that is a deleted object's. */
+  static @Nullable DateRange findDeletedDates(byte[] row, byte[] value) {
+    return ByteBuffer.wrap(row).getLong(row.length - Long.BYTES) == DELETED_DATES_HASH
+        ? CODEC.decode(value).deletedDates()
+        : null;
+  }
+
+  static long readExpiryMillis(byte[] value) {
+    return Codec.readFirstComponent(EXPIRY_CODEC, value);
   }
 
   void putDeletedDates(ObjectKey key, DateRange dates) {

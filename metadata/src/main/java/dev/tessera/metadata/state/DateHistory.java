@@ -58,9 +58,13 @@ public record DateHistory(
 
   /** Ignores a date far ahead of {@code limitMillis}, which one wrong clock has given an object. */
   DateHistory addDeletedDates(DateRange dates, long limitMillis) {
-    return dates.minMillis() > limitMillis + DateConflicts.RECENT_MILLIS
+    return isFarAhead(dates, limitMillis)
         ? this
         : raiseDeletedMillis(dates.selectMillis(limitMillis));
+  }
+
+  static boolean isFarAhead(DateRange dates, long limitMillis) {
+    return dates.minMillis() > limitMillis + DateConflicts.RECENT_MILLIS;
   }
 
   DateHistory raiseDeletedMillis(long millis) {

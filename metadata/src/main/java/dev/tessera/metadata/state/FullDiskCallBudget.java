@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 
 /**
  * Limits the rate at which calls that free no space store rows on a full disk. The rows expire, so
- * that also bounds their total, to about 50 MiB. Every upload is rejected then, so rejections have
+ * that also bounds their total, to about 70 MiB. Every upload is rejected then, so rejections have
  * their own token bucket, and cannot exhaust that of deletions.
  */
 public final class FullDiskCallBudget {

@@ -1,5 +1,6 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.metadata.state.period.CallPeriods;
 import dev.tessera.metadata.state.row.SettingsRows;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.metadata.WitnessIdentity;
@@ -131,7 +132,7 @@ public sealed interface GroupCommand {
 
   /**
    * Removes the expired rows of the {@link CallHistory} after {@code afterRow}, up to {@code
-   * lastRow}.
+   * lastRow}. Wire version 4 replaces it with {@link RotateCalls}.
    */
   @Tag(21)
   record ExpireCalls(byte[] afterRow, byte[] lastRow) implements GroupCommand {}
@@ -139,6 +140,13 @@ public sealed interface GroupCommand {
   /** Raises {@link MoveState#choiceCount}. Needs wire version 3. */
   @Tag(22)
   record AcknowledgeChoices(int choiceCount) implements GroupCommand {}
+
+  /**
+   * Applies {@link CallPeriods#rotatePeriods} at the group's clock. The first one makes the group
+   * store its calls by period. Needs wire version 4.
+   */
+  @Tag(23)
+  record RotateCalls(long periodMillis, long retentionMillis) implements GroupCommand {}
 
   /**
    * Changes no row. Each replica runs {@code reads} at this log index, so that the leader can

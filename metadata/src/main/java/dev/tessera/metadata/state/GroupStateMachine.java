@@ -31,6 +31,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   private final RequestHistory history =
       new RequestHistory(RowKeys.REQUEST_HISTORY, Integer.MAX_VALUE);
   private final RetryHistory retries = new RetryHistory();
+  private final CallTable callTable;
   private volatile @Nullable KeyValueStore store;
   private volatile GroupState state = GroupState.INITIAL;
 
@@ -47,6 +48,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   /** {@code readExecutor} runs the reads of {@link #getReplicatedReads}. */
   public GroupStateMachine(Listener listener, ObjectRowCache rowCache, Executor readExecutor) {
     this.replicatedReads = new ReplicatedReads(readExecutor);
+    this.callTable = new CallTable(readExecutor);
     this.rowCache = rowCache;
     cachedRows = rowCache.startGeneration(0);
     this.listener = listener;
@@ -109,6 +111,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     store = newStore;
     history.restore(newStore);
     retries.restore(newStore);
+    callTable.restore(newStore);
     byte[] outvotedRow = newStore.get(RowKeys.OUTVOTED_VERSION);
     outvotedVersion = outvotedRow == null ? 0 : ByteBuffer.wrap(outvotedRow).getLong();
     GroupState restored = GroupState.readFrom(newStore);
@@ -122,19 +125,30 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     WriteSet changes = new WriteSet();
     GroupCommand command = GroupCommand.CODEC.decode(entry);
     KeyValueView view =
-        cachedRows.wrapView(current, state.version(), state.record(), /* fillsObjects= */ false);
+        cachedRows.wrapView(
+            callTable.wrapView(current),
+            state.version(),
+            state.record(),
+            /* fillsObjects= */ false);
     ApplyResult result =
         new StateTransition(
-                state, view, new ValueBuffer(current::spillValue), history, retries, changes)
+                state,
+                view,
+                new ValueBuffer(current::spillValue),
+                history,
+                retries,
+                callTable,
+                changes)
             .applyCommand(command, index, term);
+    WriteSet placedChanges = callTable.placeRows(changes, result.state(), current);
     if (!invalidatesCache(command, result.state(), changes)) {
       cachedRows.addBatch(
           result.state().version(),
           command instanceof GroupCommand.Batch ? changes : new WriteSet());
-      current.write(changes, index);
+      current.write(placedChanges, index);
     } else {
       cachedRows.close();
-      current.write(changes, index);
+      current.write(placedChanges, index);
       cachedRows = rowCache.startGeneration(result.state().version());
     }
     if (command instanceof GroupCommand.ReadRange read) {

@@ -3,6 +3,7 @@ package dev.tessera.metadata.state;
 import dev.tessera.disk.KeyValueStore;
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
+import dev.tessera.metadata.state.period.ExpiringRows;
 import dev.tessera.metadata.state.query.QueryEvaluator;
 import dev.tessera.metadata.state.row.BucketFence;
 import dev.tessera.metadata.state.row.RowCodecs;
@@ -110,7 +111,7 @@ public final class RangeRows {
    */
   public static Page readVersionPage(
       KeyValueView view, KeyRange range, byte @Nullable [] afterRow) {
-    RowCollector page = new RowCollector(view, MAX_PAGE_BYTES);
+    RowCollector page = new RowCollector(ExpiringRows.wrapView(view), MAX_PAGE_BYTES);
     if (afterRow == null || afterRow[0] == RowKeys.BUCKET_FENCES) {
       page.addRows(RowKeys.getBucketFenceRows(range).startAfter(afterRow));
     }
@@ -126,7 +127,7 @@ public final class RangeRows {
 
   /** Returns the current state of as many of the first {@code rowKeys} as fit a chunk. */
   public static Chunk readVersionRows(KeyValueView view, List<byte[]> rowKeys) {
-    RowCollector page = new RowCollector(view, MAX_CHUNK_BYTES);
+    RowCollector page = new RowCollector(ExpiringRows.wrapView(view), MAX_CHUNK_BYTES);
     List<byte[]> removedRows = new ArrayList<>();
     for (int index = 0; index < rowKeys.size() && !page.isFull(); index++) {
       if (!page.addRow(rowKeys.get(index))) {

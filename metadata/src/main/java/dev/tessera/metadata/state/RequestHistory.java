@@ -79,6 +79,10 @@ public final class RequestHistory {
             });
   }
 
+  boolean isEmpty() {
+    return resultsById.isEmpty();
+  }
+
   @Nullable List<MutationResult> findResult(WriteRequest.Id id) {
     RequestResult result = resultsById.get(id);
     return result == null ? null : result.getResults();

@@ -55,6 +55,9 @@ public final class RetryHistory {
 
   /** Returns the result of a later attempt for the same mutation, or else for the same call. */
   @Nullable MutationResult findResult(Invocation invocation) {
+    if (results.isEmpty()) {
+      return null;
+    }
     List<MutationResult> stored = findLaterResult(invocation.hash(), invocation.attemptNumber());
     if (stored == null) {
       stored = findLaterResult(invocation.callHash(), invocation.attemptNumber());

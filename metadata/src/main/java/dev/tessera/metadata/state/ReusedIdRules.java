@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * right for both, and is aborted otherwise.
  */
 final class ReusedIdRules {
-  /** The calls with one ID that a row keeps, from the newest. */
+  /** The calls with one ID that a row keeps. Older ones get rows of their own. */
   static final int MAX_CALL_COUNT = 64;
 
   private ReusedIdRules() {}
@@ -60,11 +60,38 @@ final class ReusedIdRules {
   }
 
   /**
+   * Removes the oldest call whose attempt number and rejection a later one has too, or else the
+   * oldest. A retry that matches any of {@code mutations} by its number then still matches one.
+   */
+  static AppliedMutation removeOldest(List<AppliedMutation> mutations) {
+    for (int index = 0; index < mutations.size(); index++) {
+      AppliedMutation older = mutations.get(index);
+      for (AppliedMutation later : mutations.subList(index + 1, mutations.size())) {
+        if (later.attemptNumber() == older.attemptNumber()
+            && later.rejection() == older.rejection()) {
+          return mutations.remove(index);
+        }
+      }
+    }
+    return mutations.removeFirst();
+  }
+
+  static List<AppliedMutation> updateNumbers(
+      List<AppliedMutation> mutations,
+      Mutation mutation,
+      Invocation invocation,
+      boolean isOvertaken) {
+    return mutations.stream()
+        .map(applied -> updateNumber(applied, mutation, invocation, isOvertaken))
+        .toList();
+  }
+
+  /**
    * Returns {@code applied} as the retries of {@code invocation} must see it. A new call whose
    * attempt is overtaken by an earlier call's number can only apply as a retry, so that call no
    * longer counts for retries, unless its own request is sent again.
    */
-  static AppliedMutation updateNumber(
+  private static AppliedMutation updateNumber(
       AppliedMutation applied, Mutation mutation, Invocation invocation, boolean isOvertaken) {
     if (applied.isRepeatedBy(invocation)) {
       return applied.withAttemptNumber(invocation.attemptNumber());

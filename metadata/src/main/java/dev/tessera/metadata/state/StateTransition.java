@@ -32,6 +32,7 @@ final class StateTransition {
   private final ValueBuffer buffer;
   private final RequestHistory history;
   private final RetryHistory retries;
+  private final CallTable callTable;
   private final WriteSet changes;
   private EpochRecord record;
   private long version;
@@ -51,7 +52,9 @@ final class StateTransition {
       ValueBuffer buffer,
       RequestHistory history,
       RetryHistory retries,
+      CallTable callTable,
       WriteSet changes) {
+    this.callTable = callTable;
     this.retries = retries;
     this.view = view;
     this.buffer = buffer;
@@ -97,6 +100,8 @@ final class StateTransition {
               clockMillis,
               changes,
               deleted -> dates = dates.addDeletedDates(deleted, dateLimitMillis));
+      case GroupCommand.RotateCalls rotate ->
+          dates = callTable.rotatePeriods(rotate, view, clockMillis, dateLimitMillis, dates);
       case GroupCommand.AcknowledgeChoices choices ->
           moves = moves.raiseChoiceCount(choices.choiceCount());
       case GroupCommand.MergeSettings merge ->
@@ -131,7 +136,7 @@ final class StateTransition {
     if (batch.ordersTimes()) {
       raiseDateLimit(batch.minWallClockMillis());
     }
-    CallHistory calls = new CallHistory(view, clockMillis);
+    CallHistory calls = new CallHistory(view, clockMillis, callTable.hasRotated());
     BatchTransaction transaction =
         new BatchTransaction(
             view, buffer, record, minGeneration, batch, calls, dateLimitMillis, dates);

@@ -93,7 +93,10 @@ final class RandomCommands {
           new GroupCommand.Tick(
               clockMillis + random.nextLong(WriteRequest.Invocation.RETENTION_MILLIS),
               wallClockMillis);
-      case 1 -> new GroupCommand.ExpireCalls(new byte[0], RowKeys.getCallRows(BUCKET).end());
+      case 1 ->
+          random.nextBoolean()
+              ? new GroupCommand.RotateCalls(1, WriteRequest.Invocation.RETENTION_MILLIS)
+              : new GroupCommand.ExpireCalls(new byte[0], RowKeys.getCallRows(BUCKET).end());
       case 2 -> new GroupCommand.TrimGarbage(group.getState().garbage().endIndex());
       default ->
           new GroupCommand.MergeSettings(

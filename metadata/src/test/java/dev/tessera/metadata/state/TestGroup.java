@@ -163,7 +163,7 @@ public final class TestGroup implements GroupStateMachine.Listener {
   void assertSameMemory(TestGroup expected) {
     assertThat(machine)
         .usingRecursiveComparison()
-        .ignoringFields("listener", "store", "rowCache", "cachedRows")
+        .ignoringFields("listener", "store", "rowCache", "cachedRows", "callTable.filtersByNumber")
         .isEqualTo(expected.machine);
   }
 
@@ -210,7 +210,7 @@ public final class TestGroup implements GroupStateMachine.Listener {
   }
 
   public int countCallRows() {
-    return countRows(RowKeys.CALLS);
+    return countRows(RowKeys.CALLS) + countRows(RowKeys.CALLS_BY_PERIOD);
   }
 
   /** Applies {@code mutation}, and returns the ID of the version that it names. */

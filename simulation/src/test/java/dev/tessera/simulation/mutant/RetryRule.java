@@ -2,6 +2,7 @@ package dev.tessera.simulation.mutant;
 
 import static dev.tessera.simulation.Invariant.EXACTLY_ONCE;
 import static dev.tessera.simulation.Invariant.IDENTICAL_ROWS;
+import static dev.tessera.simulation.Scenario.CALL_PERIODS;
 import static dev.tessera.simulation.Scenario.LAGGING_REPLICAS;
 import static dev.tessera.simulation.Scenario.MOVES;
 import static dev.tessera.simulation.mutant.Patch.replaceValue;
@@ -27,6 +28,15 @@ enum RetryRule implements Rule {
   UNIQUE_ID_PROVES_RETRY(
       new Patch("CallHistory", "return invocation.hasUniqueId()", "$0 && !$OFF")),
   REUSED_ID_CHANGES_NOTHING(replaceValue("ReusedIdRules", "effect.get()", "MutationEffect.NONE")),
+  EARLIER_PERIODS_SEARCHED(
+      new Patch("CallTable", "index >= 0;", "index >= ($OFF ? periods.periods().size() - 1 : 0);")),
+  STORED_CALLS_FILTERED(skipStatement("PeriodFilter", "loadedRows.addHash(")),
+
+  ALL_PERIODS_MOVE(
+      new Patch(
+          "ExpiringRows",
+          "for (Period period : periods.periods().reversed())",
+          "for (Period period : $OFF ? List.of(periods.getLast()) : periods.periods().reversed())")),
   CALLS_SAVED(skipStatement("StateTransition", "calls.saveTo(changes);")),
   CALLS_MOVE_WITH_RANGE(skipStatement("RangeRows", "page.addRows(RowKeys.getCallRows(range)")),
   DIRTY_CALL_COPY(skipStatement("StateTransition", "versionRows.addAll(calls.listChangedRows());"));
@@ -41,6 +51,9 @@ enum RetryRule implements Rule {
               new Mutant(EXPIRY_QUEUE_RESTORED, LAGGING_REPLICAS, IDENTICAL_ROWS),
               new Mutant(UNIQUE_ID_PROVES_RETRY, MOVES, EXACTLY_ONCE),
               new Mutant(REUSED_ID_CHANGES_NOTHING, MOVES, EXACTLY_ONCE),
+              new Mutant(EARLIER_PERIODS_SEARCHED, CALL_PERIODS, EXACTLY_ONCE),
+              new Mutant(STORED_CALLS_FILTERED, CALL_PERIODS, EXACTLY_ONCE),
+              new Mutant(ALL_PERIODS_MOVE, CALL_PERIODS, EXACTLY_ONCE),
               new Mutant(CALLS_SAVED, MOVES, EXACTLY_ONCE),
               new Mutant(CALLS_MOVE_WITH_RANGE, MOVES, EXACTLY_ONCE),
               new Mutant(DIRTY_CALL_COPY, MOVES, EXACTLY_ONCE)),

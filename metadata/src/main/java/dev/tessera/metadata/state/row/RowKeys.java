@@ -3,7 +3,6 @@ package dev.tessera.metadata.state.row;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessera.disk.KeyValueView;
-import dev.tessera.metadata.state.CallHistory;
 import dev.tessera.metadata.state.FullDiskCallBudget;
 import dev.tessera.metadata.state.GroupStateMachine;
 import dev.tessera.protocol.KeyRange;
@@ -35,7 +34,13 @@ public final class RowKeys {
   public static final byte REQUEST_HISTORY = 'H';
   public static final byte RETRY_HISTORY = 'I';
 
-  /** The {@link CallHistory}, whose row keys have the layout of {@link #VERSIONS}. */
+  /** Its value is the group's {@code CallPeriods}. */
+  public static final byte[] CALL_PERIODS = {'D'};
+
+  /** From wire version 4, the rows of {@link #CALLS} behind the number of their period. */
+  public static final byte CALLS_BY_PERIOD = 'E';
+
+  /** The {@code CallHistory}, whose row keys have the layout of {@link #VERSIONS}. */
   public static final byte CALLS = 'K';
 
   /** Current objects. */
@@ -123,9 +128,7 @@ public final class RowKeys {
   }
 
   public static byte[] getCallRow(ObjectKey key, long callHash) {
-    byte[] row = encodeVersion(key, callHash);
-    row[0] = CALLS;
-    return row;
+    return encodeSuffixed(CALLS, key, callHash);
   }
 
   public static byte[] getMarkerRow(ObjectKey key) {
@@ -187,13 +190,11 @@ public final class RowKeys {
   }
 
   public static byte[] getUploadRow(ObjectKey key, String uploadId) {
-    return encodeUpload(UPLOADS, key, uploadId).toByteArray();
+    return encodeUpload(UPLOADS, key, uploadId, 0).array();
   }
 
   public static byte[] getPartRow(ObjectKey key, String uploadId, int partNumber) {
-    ByteArrayOutputStream row = encodeUpload(PARTS, key, uploadId);
-    row.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(partNumber).array());
-    return row.toByteArray();
+    return encodeUpload(PARTS, key, uploadId, Integer.BYTES).putInt(partNumber).array();
   }
 
   public static ObjectKey getPartKey(byte[] partRow) {
@@ -213,38 +214,48 @@ public final class RowKeys {
 
   private static RowRange getEscapedRows(byte table, KeyRange range) {
     return new RowRange(
-        encodeKey(table, range.start().bytes()).toByteArray(),
-        encodeKey(table, range.end().bytes()).toByteArray());
+        allocateRow(table, range.start().bytes(), 0).array(),
+        allocateRow(table, range.end().bytes(), 0).array());
   }
 
   private static byte[] encodeVersion(ObjectKey key, long suffix) {
-    ByteArrayOutputStream row = encodeKey(VERSIONS, key.bytes());
-    row.writeBytes(ByteBuffer.allocate(Long.BYTES).putLong(suffix).array());
-    return row.toByteArray();
+    return encodeSuffixed(VERSIONS, key, suffix);
   }
 
-  private static ByteArrayOutputStream encodeUpload(byte table, ObjectKey key, String uploadId) {
-    ByteArrayOutputStream row = encodeKey(table, key.bytes());
-    writeTerminated(uploadId.getBytes(UTF_8), row);
-    return row;
+  private static byte[] encodeSuffixed(byte table, ObjectKey key, long suffix) {
+    return allocateRow(table, key.bytes(), Long.BYTES).putLong(suffix).array();
   }
 
-  private static ByteArrayOutputStream encodeKey(byte table, byte[] key) {
-    ByteArrayOutputStream row = new ByteArrayOutputStream(key.length + 64);
-    row.write(table);
-    writeTerminated(key, row);
-    return row;
+  private static ByteBuffer encodeUpload(
+      byte table, ObjectKey key, String uploadId, int suffixLength) {
+    byte[] id = uploadId.getBytes(UTF_8);
+    return writeTerminated(
+        id, allocateRow(table, key.bytes(), measureTerminated(id) + suffixLength));
+  }
+
+  /** Returns a row key that lacks only its last {@code suffixLength} bytes. */
+  private static ByteBuffer allocateRow(byte table, byte[] key, int suffixLength) {
+    return writeTerminated(
+        key, ByteBuffer.allocate(1 + measureTerminated(key) + suffixLength).put(table));
+  }
+
+  private static int measureTerminated(byte[] bytes) {
+    int length = bytes.length + 2;
+    for (byte value : bytes) {
+      length += value == 0 ? 1 : 0;
+    }
+    return length;
   }
 
   /** Writes zero as (0, 255) and ends with (0, 0), which keeps the order whatever follows. */
-  private static void writeTerminated(byte[] bytes, ByteArrayOutputStream output) {
-    for (byte value : bytes) {
-      output.write(value);
-      if (value == 0) {
-        output.write(0xff);
+  private static ByteBuffer writeTerminated(byte[] bytes, ByteBuffer output) {
+    int start = 0;
+    for (int index = 0; index < bytes.length; index++) {
+      if (bytes[index] == 0) {
+        output.put(bytes, start, index + 1 - start).put((byte) 0xff);
+        start = index + 1;
       }
     }
-    output.write(0);
-    output.write(0);
+    return output.put(bytes, start, bytes.length - start).putShort((short) 0);
   }
 }

@@ -34,7 +34,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** A leader's scan of the rows of SDK calls, on the real state machine. */
+/** A leader's expiry of the rows of SDK calls, on the real state machine. */
 class CallExpiryTest implements RpcClient {
   private static final int PAGE_ROW_COUNT = 4_096;
 
@@ -72,15 +72,30 @@ class CallExpiryTest implements RpcClient {
   @Test
   void keepsExactlyTheRowsOfTheRetentionUnderConstantLoad() {
     int callsPerPeriod = 600;
-    int retainedPeriodCount = (int) (Invocation.RETENTION_MILLIS / CallExpiry.PERIOD_MILLIS);
+    int retainedPeriodCount = (int) (Invocation.RETENTION_MILLIS / CallExpiry.SCAN_PERIOD_MILLIS);
     for (int period = 1; period <= 3 * retainedPeriodCount; period++) {
       writeCalls(callsPerPeriod);
-      group.apply(new GroupCommand.Tick(period * CallExpiry.PERIOD_MILLIS));
+      group.apply(new GroupCommand.Tick(period * CallExpiry.SCAN_PERIOD_MILLIS));
       runScan();
       assertThat(group.countCallRows())
           .as("period=%d", period)
           .isEqualTo(callsPerPeriod * Math.min(period, retainedPeriodCount));
     }
+  }
+
+  @Test
+  void proposesARotationOnlyWhenOneIsDueAndKeepsAtMostThreePeriods() {
+    long stepMillis = Invocation.RETENTION_MILLIS / 10;
+    for (int step = 0; step < 50; step++) {
+      group.apply(new GroupCommand.Tick(step * stepMillis));
+      expiry.rotatePeriods();
+      scheduler.advanceClock(1);
+      writeCalls(100);
+      assertThat(group.countCallRows())
+          .as("step=%d", step)
+          .isBetween(100 * Math.min(step + 1, 11), 100 * 16);
+    }
+    assertThat(deletedCounts).hasSizeLessThanOrEqualTo(20);
   }
 
   @Override
