@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.disk.InMemoryKeyValueStore;
 import dev.tessera.gateway.admission.Admission;
-import dev.tessera.gateway.admission.WritePermit;
+import dev.tessera.gateway.admission.Caller;
+import dev.tessera.gateway.admission.Permit;
 import dev.tessera.gateway.metadata.BucketClosedException;
 import dev.tessera.gateway.metadata.ClientConnection;
 import dev.tessera.gateway.metadata.MetadataClient;
@@ -376,19 +377,24 @@ final class FakeMetadata {
     return new Admission(
         new NettyScheduler(loop), () -> 0, new Admission.GatewayLoad(), new SimpleMeterRegistry()) {
       @Override
-      public WritePermit admitWrite(ObjectKey key) {
+      public Permit admitWrite(Caller caller, ObjectKey key, int cost) {
         lastAdmittedKey = key;
         return !admitting
             ? null
-            : new WritePermit() {
+            : new Permit() {
+              private boolean isWaiting;
+
               @Override
               public void beginWait() {
-                beforeWait.run();
-                waitCount.incrementAndGet();
+                if (!isWaiting) {
+                  isWaiting = true;
+                  beforeWait.run();
+                  waitCount.incrementAndGet();
+                }
               }
 
               @Override
-              public void release(boolean succeeded) {}
+              public void release(Throwable cause) {}
             };
       }
     };

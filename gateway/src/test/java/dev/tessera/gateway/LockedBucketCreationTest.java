@@ -3,7 +3,6 @@ package dev.tessera.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.WireVersions;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.core.sync.RequestBody;
 
@@ -42,14 +41,6 @@ class LockedBucketCreationTest extends GatewayFixture {
   void neverLocksAnExistingEmptyBucket() {
     assertError(409, "BucketAlreadyOwnedByYou", () -> createLockedBucket(BUCKET));
     assertThat(s3.getBucketVersioning(request -> request.bucket(BUCKET)).status()).isNull();
-  }
-
-  @Test
-  void createsNothingUntilTheUpgradeIsFinalized() {
-    metadata.wireVersion = WireVersions.VERSION_3 - 1;
-
-    assertError(503, "ServiceUnavailable", () -> createLockedBucket(LOCKED));
-    assertThat(registry.current).doesNotContainKey(LOCKED);
   }
 
   private void createLockedBucket(String name) {

@@ -10,7 +10,6 @@ import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.object.Attribute;
 import dev.tessera.protocol.object.ObjectRecord;
-import dev.tessera.rpc.WireVersions;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import software.amazon.awssdk.core.sync.RequestBody;
 
 /** A write commits between the read and the commit of a copy onto the same key. */
 class SelfCopyTest extends GatewayFixture {
@@ -101,20 +99,6 @@ class SelfCopyTest extends GatewayFixture {
     setVersioning("Enabled");
     assertThat(copyDuring(createPut(replacement), "?versionId=null")).startsWith("200");
     assertThat(getText("key")).isEqualTo("old");
-  }
-
-  @Test
-  void onlyRestoresVersionsUntilTheUpgradeIsFinalized() throws IOException {
-    setVersioning("Enabled");
-    String id =
-        s3.putObject(request -> request.bucket(BUCKET).key("key"), RequestBody.fromString("good"))
-            .versionId();
-    put("key", "bad");
-    metadata.wireVersion = WireVersions.VERSION_3 - 1;
-
-    assertThat(copy("")).isEqualTo(UNAVAILABLE);
-    assertThat(copy("?versionId=" + id)).startsWith("200");
-    assertThat(getText("key")).isEqualTo("good");
   }
 
   @Test

@@ -5,117 +5,83 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
-import dev.tessera.s3.S3Error;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sheds the requests that exceed the cluster's capacity, on one event loop. An {@link
- * InFlightLimit} applies to each of these:
+ * Sheds the requests that exceed the cluster's capacity, on one event loop.
  *
- * <ul>
- *   <li>A prefix's writes from admission to result, which covers the blob and metadata stages
- *       alike. It applies only at a high request rate, because it cannot tell slow clients from a
- *       queue.
- *   <li>A prefix's writes that wait only for the cluster. It applies at any rate, because a flood
- *       that is spread over hundreds of event loops has a low rate on each of them.
- *   <li>The waiting writes of all prefixes. Only a few of each prefix count, so that one flooded
- *       prefix does not get the others shed.
- *   <li>The reads that wait for their metadata.
- * </ul>
+ * <p>There is one rule: a request is shed if the {@link QueueLimit} of one of its scopes is full
+ * for its priority. A scope counts only requests that wait for the cluster. The scopes are the
+ * loop's reads, the loop's writes, and the writes of each prefix. Only a few writes of a prefix
+ * count in the loop's scope, so that a flooded prefix gets no other one shed.
  *
- * <p>The last two do not apply on a saturated event loop. A rejection costs it nearly as much as a
- * response, and is retried, so shedding would replace most responses by rejections.
+ * <p>Users below their fair share have the higher priority, so the heaviest are shed first. Among
+ * equals, it rises with each rejection, so no request starves.
  */
 public class Admission {
+  /** The cost of a listing, as a multiple of a point read. */
+  public static final int LISTING_COST = 8;
+
   private static final long WINDOW_MILLIS = 100;
-  private static final int HOT_WRITES_PER_WINDOW = 50;
-  private static final long TARGET_WRITE_MILLIS = 50;
-
-  /** Fewer writes in flight make smaller batches, which lowers the capacity itself. */
-  private static final int MIN_WRITE_LIMIT = 256;
-
-  static final int MAX_WRITE_LIMIT = 1_024;
+  private static final long READ_TARGET_MILLIS = 50;
 
   /** Far above the latency of a saturated group, so that small batches cannot cause it. */
-  private static final long TARGET_WAIT_MILLIS = 250;
+  private static final long WRITE_TARGET_MILLIS = 250;
 
-  /** Above the concurrency of one ordinary client. */
-  private static final int MIN_WAIT_LIMIT = 16;
+  private static final int MAX_LOOP_LIMIT = 32_768;
 
-  private static final int MAX_WAIT_LIMIT = 32_768;
+  /** With any priority, one prefix leaves half of the writes that an event loop may queue. */
+  static final int MAX_PREFIX_LIMIT = 8_192;
 
-  private static final long TARGET_READ_MILLIS = 50;
-
-  /** The last two limits apply only above this count, which exempts closed loops and bulk loads. */
+  /** A loop's scopes apply only above this count, which exempts closed loops and bulk loads. */
   static final int MIN_GATEWAY_LIMIT = 4_096;
 
-  /** Above the utilization at which a gateway starts to use another event loop. */
-  private static final double SATURATED_UTILIZATION = 0.8;
+  /** No number of rejections outranks it. */
+  private static final int LIGHT_USER_PRIORITY = RejectionCounts.MAX_COUNT + 1;
 
-  /** One such window suspends shedding at once, before the smoothed value has followed. */
-  private static final double FULL_WINDOW_UTILIZATION = 0.9;
+  /** The hash of a prefix is not negative. */
+  private static final int NO_PREFIX = -1;
 
-  /** Without smoothing, the clients' backoff after one window of shedding would cause the next. */
-  private static final double UTILIZATION_SMOOTHING_MILLIS = 500;
+  /** What a gateway's event loops share. One of them may have all connections. */
+  public static final class GatewayLoad {
+    private final LongAdder waitingReadCount = new LongAdder();
+    private final LongAdder waitingWriteCount = new LongAdder();
+    private final RejectionCounts rejections = new RejectionCounts();
+  }
 
-  /** After this many unsaturated windows in a row, earlier windows no longer suspend shedding. */
-  private static final int RECOVERY_WINDOW_COUNT = 3;
+  /** The loop's reads, or its writes. */
+  private record LoopScope(
+      QueueLimit limit, LongAdder gatewayWaitingCount, UserCosts users, Counter shedRequests) {
+    LoopScope(long targetMillis, LongAdder gatewayWaitingCount, Counter shedRequests) {
+      this(
+          new QueueLimit(targetMillis, MAX_LOOP_LIMIT),
+          gatewayWaitingCount,
+          new UserCosts(),
+          shedRequests);
+    }
 
-  /** Each prefix has its own limits, so that its latencies get no other prefix shed. */
-  private static final class PrefixLoad {
-    private final InFlightLimit writeLimit =
-        new InFlightLimit(TARGET_WRITE_MILLIS, MIN_WRITE_LIMIT, MAX_WRITE_LIMIT);
-    private final InFlightLimit waitLimit =
-        new InFlightLimit(TARGET_WAIT_MILLIS, MIN_WAIT_LIMIT, MAX_WAIT_LIMIT);
-    private int writeCount;
-    private int waitCount;
-    private int offeredCount;
-    private int previousOfferedCount;
-
-    /** Returns whether anything remains to be remembered. */
-    boolean startWindow() {
-      writeLimit.startWindow();
-      waitLimit.startWindow();
-      previousOfferedCount = offeredCount;
-      offeredCount = 0;
-      return writeCount > 0 || previousOfferedCount > HOT_WRITES_PER_WINDOW;
+    void addWaitingRequests(int count) {
+      limit.addWaitingRequests(count);
+      gatewayWaitingCount.add(count);
     }
   }
 
-  /** The sums over a gateway's event loops, of which one may have all connections. */
-  public static final class GatewayLoad {
-    private final LongAdder readCount = new LongAdder();
-    private final LongAdder totalWaitCount = new LongAdder();
-  }
-
   private final Scheduler scheduler;
-  private final LongSupplier busyClock;
-  private final GatewayLoad gatewayLoad;
-  private final Counter shedWrites;
-  private final Counter shedReads;
-  private final InFlightLimit totalWaitLimit =
-      new InFlightLimit(TARGET_WAIT_MILLIS, MIN_WAIT_LIMIT, MAX_WAIT_LIMIT);
-  private final InFlightLimit readLimit =
-      new InFlightLimit(TARGET_READ_MILLIS, MIN_WAIT_LIMIT, MAX_WAIT_LIMIT);
+  private final LoopSaturation saturation;
+  private final RejectionCounts rejections;
+  private final LoopScope reads;
+  private final LoopScope writes;
 
-  /** The prefixes that are hot, or have a write in flight or in this window. */
-  private final Map<Integer, PrefixLoad> loadsByHash = new HashMap<>();
+  /** The prefixes that have had a waiting write in this window, or whose limit is lowered. */
+  private final Map<Integer, QueueLimit> limitsByPrefixHash = new HashMap<>();
 
   private long windowStartMillis;
-  private long windowStartBusyNanos;
-  private double utilization;
-  private long unsaturatedWindowCount;
-  private int totalWaitCount;
-  private int readCount;
 
   /**
    * All event loops of a gateway share {@code gatewayLoad}.
@@ -124,131 +90,168 @@ public class Admission {
    */
   public Admission(
       Scheduler scheduler, LongSupplier busyClock, GatewayLoad gatewayLoad, MeterRegistry metrics) {
-    this.busyClock = busyClock;
-    this.windowStartBusyNanos = busyClock.getAsLong();
-    this.gatewayLoad = gatewayLoad;
-    this.shedReads = metrics.counter("tessera.reads.shed");
     this.scheduler = scheduler;
-    this.shedWrites = metrics.counter("tessera.writes.shed");
-    this.windowStartMillis = scheduler.getMillis();
+    saturation = new LoopSaturation(busyClock);
+    rejections = gatewayLoad.rejections;
+    reads =
+        new LoopScope(
+            READ_TARGET_MILLIS,
+            gatewayLoad.waitingReadCount,
+            metrics.counter("tessera.reads.shed"));
+    writes =
+        new LoopScope(
+            WRITE_TARGET_MILLIS,
+            gatewayLoad.waitingWriteCount,
+            metrics.counter("tessera.writes.shed"));
+    windowStartMillis = scheduler.getMillis();
   }
 
-  /** Starts {@code read}, or fails with {@code SlowDown} if it is shed. */
-  public <T> CompletableFuture<T> runRead(Supplier<CompletableFuture<T>> read) {
-    long startMillis = advanceWindow();
-    if (readLimit.isReachedBy(readCount) && allowsShedding(gatewayLoad.readCount)) {
-      shedReads.increment();
-      return CompletableFuture.failedFuture(
-          S3Error.SLOW_DOWN.withMessage("Reduce the request rate."));
-    }
-    CompletableFuture<T> result = read.get();
-    addReads(1);
-    result.whenComplete((_, failure) -> {
-      addReads(-1);
-      // The timeouts of an unavailable group do not indicate a queue.
-      if (failure == null || !(Futures.unwrap(failure) instanceof RpcException)) {
-        readLimit.recordLatency(scheduler.getMillis() - startMillis);
-      }
-    });
-    return result;
-  }
-
-  /** Returns null if a write to {@code key} is shed. Ask before storing any of its bytes. */
-  public @Nullable WritePermit admitWrite(ObjectKey key) {
+  /**
+   * Returns the permit of a read, which waits for the cluster from now on, or null if it is shed.
+   *
+   * @param cost what the read adds to its user's share, as a multiple of a point read
+   */
+  public @Nullable Permit admitRead(Caller caller, int cost) {
     long nowMillis = advanceWindow();
-    PrefixLoad load = loadsByHash.computeIfAbsent(KeyHashes.hashParent(key), _ -> new PrefixLoad());
-    boolean hot = Math.max(++load.offeredCount, load.previousOfferedCount) > HOT_WRITES_PER_WINDOW;
-    boolean writeLimitReached = load.writeLimit.isReachedBy(load.writeCount);
-    boolean totalLimitReached =
-        totalWaitLimit.isReachedBy(totalWaitCount) && allowsShedding(gatewayLoad.totalWaitCount);
-    if (load.waitLimit.isReachedBy(load.waitCount)
-        || (hot && writeLimitReached)
-        || totalLimitReached) {
-      shedWrites.increment();
+    if (isFull(reads, 0) && shedRequest(caller, reads, null)) {
       return null;
     }
-    load.writeCount++;
-    return new Permit(load, hot, nowMillis);
+    CountedPermit permit = new CountedPermit(reads, caller.hashUser(), cost, NO_PREFIX);
+    permit.beginWait(nowMillis);
+    return permit;
   }
 
-  private boolean allowsShedding(LongAdder gatewayWaitCount) {
-    return utilization < SATURATED_UTILIZATION && gatewayWaitCount.sum() >= MIN_GATEWAY_LIMIT;
+  /**
+   * Returns the permit of a write to {@code key}, or null if it is shed. Ask before storing any of
+   * its bytes.
+   *
+   * @param cost what the write adds to its user's share, as a multiple of one key's write
+   */
+  public @Nullable Permit admitWrite(Caller caller, ObjectKey key, int cost) {
+    advanceWindow();
+    int prefixHash = KeyHashes.hashParent(key);
+    return shedRequest(caller, writes, limitsByPrefixHash.get(prefixHash))
+        ? null
+        : new CountedPermit(writes, caller.hashUser(), cost, prefixHash);
   }
 
-  private void addReads(int count) {
-    readCount += count;
-    gatewayLoad.readCount.add(count);
+  /** Applies the rule, and returns whether the request is shed. */
+  private boolean shedRequest(Caller caller, LoopScope scope, @Nullable QueueLimit prefixLimit) {
+    int targetHash = caller.hashTarget();
+    int knownCount = rejections.getCount(targetHash);
+    int rejectionCount =
+        Math.clamp(caller.getAttemptNumber() - 1L, knownCount, RejectionCounts.MAX_COUNT);
+    if (rejectionCount == 0 && prefixLimit != null) {
+      prefixLimit.recordFirstAttempt();
+    }
+    int priority =
+        rejectionCount
+            + (scope.users.isBelowFairShare(caller.hashUser()) ? LIGHT_USER_PRIORITY : 0);
+    boolean isShed = isFull(scope, priority);
+    isShed |= prefixLimit != null && prefixLimit.isFull(priority);
+    if (isShed) {
+      rejections.setCount(targetHash, rejectionCount + 1, scheduler.getMillis());
+      scope.shedRequests.increment();
+    } else if (knownCount > 0) {
+      rejections.removeCount(targetHash);
+    }
+    return isShed;
   }
 
-  private void addWaitingWrites(int count) {
-    totalWaitCount += count;
-    gatewayLoad.totalWaitCount.add(count);
+  /**
+   * A rejection costs a saturated loop nearly as much as a response, and is retried, so shedding
+   * would replace most responses by rejections.
+   */
+  private boolean isFull(LoopScope scope, int priority) {
+    return scope.limit.isFull(priority)
+        && !saturation.isSaturated()
+        && QueueLimit.isReached(scope.gatewayWaitingCount.sum(), MIN_GATEWAY_LIMIT, priority);
   }
 
   /** Starts a window if one is due, and returns the current time. */
   private long advanceWindow() {
     long nowMillis = scheduler.getMillis();
     if (nowMillis - windowStartMillis >= WINDOW_MILLIS) {
-      List.of(totalWaitLimit, readLimit).forEach(InFlightLimit::startWindow);
-      loadsByHash.values().removeIf(load -> !load.startWindow());
-      long busyNanos = busyClock.getAsLong() - windowStartBusyNanos;
-      utilization =
-          (utilization * UTILIZATION_SMOOTHING_MILLIS + busyNanos / 1e6)
-              / (UTILIZATION_SMOOTHING_MILLIS + (double) (nowMillis - windowStartMillis));
-      double windowUtilization = busyNanos / 1e6 / (nowMillis - windowStartMillis);
-      unsaturatedWindowCount =
-          windowUtilization < SATURATED_UTILIZATION ? unsaturatedWindowCount + 1 : 0;
-      if (windowUtilization > FULL_WINDOW_UTILIZATION) {
-        utilization = Math.max(utilization, SATURATED_UTILIZATION);
-      } else if (unsaturatedWindowCount >= RECOVERY_WINDOW_COUNT
-          && utilization >= SATURATED_UTILIZATION) {
-        utilization = windowUtilization;
-      }
-      windowStartBusyNanos += busyNanos;
+      reads.limit.startWindow();
+      writes.limit.startWindow();
+      limitsByPrefixHash.values().forEach(QueueLimit::startWindow);
+      limitsByPrefixHash.values().removeIf(QueueLimit::isIdle);
+      saturation.startWindow(nowMillis - windowStartMillis);
       windowStartMillis = nowMillis;
     }
     return nowMillis;
   }
 
-  private final class Permit implements WritePermit {
-    private final PrefixLoad load;
-    private final boolean hot;
-    private final long startMillis;
+  private QueueLimit getPrefixLimit(int prefixHash) {
+    return limitsByPrefixHash.computeIfAbsent(
+        prefixHash, _ -> new QueueLimit(WRITE_TARGET_MILLIS, MAX_PREFIX_LIMIT));
+  }
+
+  private final class CountedPermit implements Permit {
+    private final LoopScope scope;
+    private final int userHash;
+    private final int cost;
+    private final int prefixHash;
+    private @Nullable QueueLimit prefixLimit;
     private long waitStartMillis;
+    private boolean isReleased;
 
-    /** The prefix's {@code waitCount} with this write, or 0 before {@link #beginWait}. */
-    private int waitPosition;
+    /** The number of its prefix's waiting writes with this one; 1 for a read; 0 before the wait. */
+    private int position;
 
-    Permit(PrefixLoad load, boolean hot, long startMillis) {
-      this.load = load;
-      this.hot = hot;
-      this.startMillis = startMillis;
+    CountedPermit(LoopScope scope, int userHash, int cost, int prefixHash) {
+      this.scope = scope;
+      this.userHash = userHash;
+      this.cost = cost;
+      this.prefixHash = prefixHash;
     }
 
     @Override
     public void beginWait() {
-      if (waitPosition == 0) {
-        waitPosition = ++load.waitCount;
-        addWaitingWrites(waitPosition <= MIN_WAIT_LIMIT ? 1 : 0);
-        waitStartMillis = scheduler.getMillis();
+      if (position == 0 && !isReleased) {
+        beginWait(scheduler.getMillis());
       }
     }
 
+    void beginWait(long nowMillis) {
+      waitStartMillis = nowMillis;
+      position = 1;
+      if (prefixHash != NO_PREFIX) {
+        prefixLimit = getPrefixLimit(prefixHash);
+        prefixLimit.addWaitingRequests(1);
+        position = prefixLimit.getWaitingCount();
+      }
+      if (position <= QueueLimit.MIN_LIMIT) {
+        scope.addWaitingRequests(1);
+      }
+      scope.users.addCost(userHash, cost);
+    }
+
     @Override
-    public void release(boolean succeeded) {
-      load.writeCount--;
-      if (waitPosition > 0) {
-        addWaitingWrites(load.waitCount-- <= MIN_WAIT_LIMIT ? -1 : 0);
-        if (succeeded && waitPosition <= MIN_WAIT_LIMIT) {
-          totalWaitLimit.recordLatency(scheduler.getMillis() - waitStartMillis);
+    public void release(@Nullable Throwable failure) {
+      if (isReleased) {
+        throw new IllegalStateException("The permit at position=" + position + " is released");
+      }
+      isReleased = true;
+      if (position == 0) {
+        return;
+      }
+      long latencyMillis = scheduler.getMillis() - waitStartMillis;
+      scope.users.addCost(userHash, -cost);
+      if (prefixLimit == null || prefixLimit.getWaitingCount() <= QueueLimit.MIN_LIMIT) {
+        scope.addWaitingRequests(-1);
+      }
+      // The timeouts of an unavailable group indicate no queue in the rest of the cluster.
+      if (position <= QueueLimit.MIN_LIMIT
+          && (failure == null || !(Futures.unwrap(failure) instanceof RpcException))) {
+        scope.limit.recordLatency(latencyMillis);
+      }
+      if (prefixLimit != null) {
+        prefixLimit.addWaitingRequests(-1);
+        // The latency of a write with few others ahead of it indicates no queue.
+        if (position > QueueLimit.MIN_LIMIT / 2) {
+          prefixLimit.recordLatency(latencyMillis);
         }
-      }
-      if (hot) {
-        load.writeLimit.recordLatency(scheduler.getMillis() - startMillis);
-      }
-      // The latency of a write with few others ahead of it indicates no queue.
-      if (waitPosition > MIN_WAIT_LIMIT / 2) {
-        load.waitLimit.recordLatency(scheduler.getMillis() - waitStartMillis);
       }
     }
   }

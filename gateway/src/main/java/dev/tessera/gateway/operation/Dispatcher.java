@@ -9,12 +9,14 @@ import dev.tessera.gateway.operation.bucket.FixedSettings;
 import dev.tessera.gateway.operation.listing.ListObjectsOperation;
 import dev.tessera.gateway.operation.listing.UploadListing;
 import dev.tessera.gateway.operation.listing.VersionListing;
+import dev.tessera.gateway.operation.object.BatchDeletions;
 import dev.tessera.gateway.operation.object.Copies;
+import dev.tessera.gateway.operation.object.DeleteObjectOperation;
 import dev.tessera.gateway.operation.object.FormUploads;
 import dev.tessera.gateway.operation.object.GetObjectOperation;
 import dev.tessera.gateway.operation.object.MultipartUploads;
 import dev.tessera.gateway.operation.object.ObjectLocks;
-import dev.tessera.gateway.operation.object.ObjectWrites;
+import dev.tessera.gateway.operation.object.PutObjectOperation;
 import dev.tessera.gateway.operation.request.Authenticator;
 import dev.tessera.gateway.operation.request.Authorizer;
 import dev.tessera.gateway.operation.request.BucketChanges;
@@ -51,7 +53,7 @@ public final class Dispatcher implements RequestHandler {
   private final Authenticator authenticator;
   private final BucketOperations buckets;
   private final FixedSettings fixedSettings;
-  private final ObjectWrites writes;
+  private final BatchDeletions batchDeletions;
   private final VersionListing versionListing;
   private final BucketSettingsOperations bucketSettings;
   private final ObjectLocks locks;
@@ -108,13 +110,13 @@ public final class Dispatcher implements RequestHandler {
     versionListing = new VersionListing(store);
     buckets = new BucketOperations(store, bucketSettings, backends.buckets(), settings.region);
     fixedSettings = new FixedSettings(store, buckets);
-    writes = new ObjectWrites(store);
+    batchDeletions = new BatchDeletions(store);
     uploadListing = new UploadListing(store);
     uploads = new MultipartUploads(store);
-    copies = new Copies(store, writes, uploads);
+    copies = new Copies(store, uploads);
     tagging = new Tagging(store);
     cors = new Cors(store, backends.buckets());
-    forms = new FormUploads(store, authenticator, writes);
+    forms = new FormUploads(store, authenticator);
     tokenService = new TokenService(authenticator, new SessionTokens());
     finisher = new RequestFinisher(store, cors, recorder);
   }
@@ -197,15 +199,15 @@ public final class Dispatcher implements RequestHandler {
       case GET_OBJECT, HEAD_OBJECT, GET_OBJECT_ATTRIBUTES ->
           new GetObjectOperation(store, request).execute();
       case LIST_OBJECTS, LIST_OBJECTS_V2 -> new ListObjectsOperation(store, request).execute();
+      case PUT_OBJECT -> PutObjectOperation.create(store, request).execute();
+      case DELETE_OBJECT -> new DeleteObjectOperation(store, request).execute();
       default -> sendOutcome(request, startRareOperation(request, operation));
     }
   }
 
   private CompletableFuture<S3Response> startRareOperation(Request request, Operation operation) {
     return switch (operation) {
-      case PUT_OBJECT -> writes.putObject(request);
-      case DELETE_OBJECT -> writes.deleteObject(request);
-      case DELETE_OBJECTS -> writes.deleteObjects(request);
+      case DELETE_OBJECTS -> batchDeletions.deleteObjects(request);
       case POST_OBJECT -> forms.postObject(request);
       case COPY_OBJECT -> copies.copyObject(request);
       case UPLOAD_PART_COPY -> copies.copyPart(request);
@@ -243,7 +245,13 @@ public final class Dispatcher implements RequestHandler {
       case GET_OBJECT_ACL -> fixedSettings.getObjectAcl(request);
       case PUT_OBJECT_ACL, PUT_BUCKET_ACL -> fixedSettings.putAcl(request);
       case PREFLIGHT -> cors.respondToPreflight(request);
-      case GET_OBJECT, HEAD_OBJECT, GET_OBJECT_ATTRIBUTES, LIST_OBJECTS, LIST_OBJECTS_V2 ->
+      case GET_OBJECT,
+          HEAD_OBJECT,
+          GET_OBJECT_ATTRIBUTES,
+          LIST_OBJECTS,
+          LIST_OBJECTS_V2,
+          PUT_OBJECT,
+          DELETE_OBJECT ->
           throw new IllegalArgumentException("operation=" + operation + " has an operation object");
     };
   }

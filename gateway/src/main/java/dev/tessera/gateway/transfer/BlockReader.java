@@ -4,14 +4,11 @@ import static dev.tessera.gateway.transfer.TransferBudgets.MAX_UNRESERVED_BYTES;
 
 import dev.tessera.gateway.transfer.MemoryBudget.Reservation;
 import dev.tessera.protocol.blob.BlobRef;
-import dev.tessera.rpc.Futures;
 import dev.tessera.s3.payload.ByteSource;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * so a slow client holds little more than it has sent. When memory is low, blocks end early instead
  * of waiting for it, those of slow clients first (journal/slow-clients.md).
  */
-final class BlockReader {
+final class BlockReader implements ByteSource.Listener {
   /** The most bytes of one source that are being read, hashed or stored. */
   private static final int MAX_BUFFERED_BYTES = 4 * BlobRef.MAX_LENGTH;
 
@@ -34,11 +31,20 @@ final class BlockReader {
   /** Bytes for one blob. The consumer releases {@code data}, and calls {@link #releaseBlock}. */
   record Block(ByteBuf data, List<Reservation> reservations) {}
 
+  /** The consumer of the blocks. None of its methods throws. */
+  interface Upload {
+    /** Reading stops once this returns true. */
+    boolean isDone();
+
+    void writeBlock(Block block);
+
+    void fail(Throwable failure);
+  }
+
   private final TransferResources resources;
   private final ByteSource source;
   private final int maxShortBlockCount;
-  private final CompletableFuture<?> upload;
-  private final Consumer<Block> consumer;
+  private final Upload upload;
   private final ReadDelay readDelay;
   private final List<ByteBuf> chunks = new ArrayList<>(1);
   private final List<Reservation> reservations = new ArrayList<>(1);
@@ -49,6 +55,10 @@ final class BlockReader {
   /** The bytes that have arrived since the last slow chunk. */
   private long fastBytes;
 
+  /** What the current read has requested, and when. */
+  private int requestedBytes;
+
+  private long requestMillis;
   private boolean hasFullReadAhead;
   private boolean reading;
   private boolean finished;
@@ -57,19 +67,14 @@ final class BlockReader {
    * Creates a reader whose methods throw nothing: any exception fails {@code upload}.
    *
    * @param maxShortBlockCount a block ends early only if it has this fraction of the source
-   * @param upload reading stops once this is complete
    */
   BlockReader(
-      TransferResources resources,
-      ByteSource source,
-      int maxShortBlockCount,
-      CompletableFuture<?> upload,
-      Consumer<Block> consumer) {
+      TransferResources resources, ByteSource source, int maxShortBlockCount, Upload upload) {
     this.resources = resources;
     this.source = source;
     this.maxShortBlockCount = maxShortBlockCount;
     this.upload = upload;
-    this.consumer = consumer;
+
     readDelay = new ReadDelay(resources.getMillis());
   }
 
@@ -191,31 +196,42 @@ final class BlockReader {
    * Reads {@code byteCount} bytes, or to the end. The source of a copy returns one blob at a time.
    */
   private void readFully(int byteCount, long startMillis) {
-    Futures.startOperation(() -> source.read(byteCount))
-        .whenComplete((chunk, failure) -> {
-          if (failure == null) {
-            int length = chunk.readableBytes();
-            long nowMillis = resources.getMillis();
-            chunks.add(chunk);
-            readBytes += length;
-            blockBytes += length;
-            if (length < byteCount && !source.isFinished()) {
-              readFully(byteCount - length, nowMillis);
-              return;
-            }
-            readDelay.startPause(nowMillis);
-            boolean fast =
-                nowMillis - startMillis
-                    <= Math.max(length, MAX_UNRESERVED_BYTES) / MIN_FAST_BYTES_PER_MILLI;
-            setFastBytes(fast && !source.isFinished() ? fastBytes + length : 0);
-          }
-          finishRead(failure);
-        });
+    requestedBytes = byteCount;
+    requestMillis = startMillis;
+    try {
+      source.startRead(byteCount, this);
+    } catch (RuntimeException | Error failure) {
+      finishRead(failure);
+    }
+  }
+
+  @Override
+  public void onBytesRead(ByteBuf chunk) {
+    int length = chunk.readableBytes();
+    long nowMillis = resources.getMillis();
+    chunks.add(chunk);
+    readBytes += length;
+    blockBytes += length;
+    if (length < requestedBytes && !source.isFinished()) {
+      readFully(requestedBytes - length, nowMillis);
+      return;
+    }
+    readDelay.startPause(nowMillis);
+    boolean isFast =
+        nowMillis - requestMillis
+            <= Math.max(length, MAX_UNRESERVED_BYTES) / MIN_FAST_BYTES_PER_MILLI;
+    setFastBytes(isFast && !source.isFinished() ? fastBytes + length : 0);
+    finishRead(null);
+  }
+
+  @Override
+  public void onReadFailed(Throwable failure) {
+    finishRead(failure);
   }
 
   private void finishRead(@Nullable Throwable failure) {
     if (failure != null) {
-      upload.completeExceptionally(failure);
+      upload.fail(failure);
     } else if (!upload.isDone() && (source.isFinished() || blockBytes == BlobRef.MAX_LENGTH)) {
       finished = source.isFinished();
       emitBlock();
@@ -234,7 +250,7 @@ final class BlockReader {
     chunks.clear();
     reservations.clear();
     blockBytes = 0;
-    consumer.accept(block);
+    upload.writeBlock(block);
   }
 
   private void releaseReservations(List<Reservation> released) {

@@ -2,30 +2,30 @@ package dev.tessera.gateway.transfer;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.gateway.blob.BlobWriteListener;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.object.Content;
 import dev.tessera.protocol.object.ObjectChecksum;
 import dev.tessera.rpc.Futures;
 import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.payload.ByteSource;
 import dev.tessera.s3.payload.PayloadDigests;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stores each block of a source as a blob. Reading, hashing and writing overlap for successive
  * blocks. The last block is stored only after every digest has been verified.
  */
-public final class ContentWriter {
+public final class ContentWriter implements BlockReader.Upload {
   /** The limit of one PUT, copy or part. */
   public static final long MAX_LENGTH = 5L << 30;
 
@@ -37,24 +37,39 @@ public final class ContentWriter {
 
   private static final byte[] NO_BYTES = new byte[0];
 
+  /** Follows one upload. Exactly one of the last two methods is called, and neither throws. */
+  public interface Listener {
+    /** Called once the source is finished. */
+    Map<String, String> getTrailers();
+
+    /** Reports that the remaining time depends neither on the client nor on the content's size. */
+    void onSmallContentRead();
+
+    void onContentStored(StoredContent stored);
+
+    void onContentFailed(Throwable failure);
+  }
+
   private final TransferResources resources;
+  private final ByteSource source;
   private final PayloadDigests digests;
-  private final Supplier<Map<String, String>> trailers;
   private final Limits limits;
+  private final Listener listener;
   private final BlockReader reader;
   private final UploadPriority priority;
-  private final Runnable onQuickRemainder;
 
-  private final NavigableMap<Long, BlobRef> blobsByOffset = new TreeMap<>();
-  private final CompletableFuture<StoredContent> result = new CompletableFuture<>();
+  /** In the order of their offsets. */
+  private final List<BlockWrite> writes = new ArrayList<>(1);
 
-  /** Completes when all blocks so far are hashed; with the verified result after the last one. */
-  private CompletableFuture<Optional<PayloadDigests.Result>> hashing =
-      completedFuture(Optional.empty());
+  /** Completes when all blocks so far are hashed. Null while none has gone to a worker thread. */
+  private @Nullable CompletableFuture<?> hashing;
 
+  private PayloadDigests.@Nullable Result verified;
   private byte[] inlineBytes = NO_BYTES;
   private long size;
   private int blocksInFlight;
+  private boolean isDone;
+  private @Nullable Throwable failure;
 
   /**
    * The accepted sizes, and the size up to which the content is kept inline.
@@ -80,163 +95,225 @@ public final class ContentWriter {
     }
   }
 
-  private ContentWriter(
+  public ContentWriter(
       TransferResources resources,
       ByteSource source,
       PayloadDigests digests,
-      Supplier<Map<String, String>> trailers,
       Limits limits,
-      Runnable onQuickRemainder) {
+      Listener listener) {
     this.resources = resources;
+    this.source = source;
     this.digests = digests;
-    this.trailers = trailers;
     this.limits = limits;
+    this.listener = listener;
     priority = new UploadPriority(source);
-    this.onQuickRemainder = onQuickRemainder;
-    reader =
-        new BlockReader(resources, source, limits.maxShortBlockCount, result, this::writeBlock);
+    reader = new BlockReader(resources, source, limits.maxShortBlockCount, this);
   }
 
-  /**
-   * Stores {@code source}.
-   *
-   * @param trailers called once the source is finished
-   * @param onQuickRemainder runs once at most a small block remains to be stored, so that the time
-   *     from then on depends neither on the client nor on the size; it may run twice
-   */
-  public static CompletableFuture<StoredContent> writeContent(
-      TransferResources resources,
-      ByteSource source,
-      PayloadDigests digests,
-      Supplier<Map<String, String>> trailers,
-      Limits limits,
-      Runnable onQuickRemainder) {
-    ContentWriter writer =
-        new ContentWriter(resources, source, digests, trailers, limits, onQuickRemainder);
-    writer.checkMaxSize(source.getLength());
-    writer.reader.continueReading();
-    return writer.result;
+  /** Stores the source. Like every callback of this class, it throws nothing. */
+  public void start() {
+    if (source.getLength() > limits.maxBytes) {
+      fail(createTooLarge());
+    } else {
+      reader.continueReading();
+    }
   }
 
-  /** Like every callback of this class, it throws nothing: an exception fails {@link #result}. */
-  private void writeBlock(BlockReader.Block block) {
-    long offset = size;
+  @Override
+  public boolean isDone() {
+    return isDone;
+  }
+
+  @Override
+  public void fail(Throwable cause) {
+    if (!isDone) {
+      isDone = true;
+      failure = cause;
+      listener.onContentFailed(cause);
+    }
+  }
+
+  @Override
+  public void writeBlock(BlockReader.Block block) {
+    size += block.data().readableBytes();
+    BlockWrite write = new BlockWrite(block, size, reader.isFinished());
+    writes.add(write);
     blocksInFlight++;
-    Futures.startOperation(() -> hashBlock(block.data()))
-        .whenComplete((verified, failure) -> {
-          if (failure != null) {
-            result.completeExceptionally(failure);
-          }
-          Futures.startOperation(
-                  () -> storeBlock(block.data(), offset, failure == null && verified.isPresent()))
-              .whenComplete((_, storeFailure) -> finishBlock(block, storeFailure));
-        });
+    write.start();
   }
 
-  private CompletableFuture<Optional<PayloadDigests.Result>> hashBlock(ByteBuf block) {
-    size += block.readableBytes();
-    checkMaxSize(size);
-    boolean lastBlockRead = reader.isFinished();
-    if (lastBlockRead && size < limits.minBytes) {
-      result.completeExceptionally(
-          S3Error.ENTITY_TOO_SMALL.withMessage(
-              "size=" + size + " is below the minimum of " + limits.minBytes + " bytes."));
-    }
-    if (lastBlockRead && reader.getReadDelay().isExcessive()) {
-      result.completeExceptionally(
-          S3Error.SLOW_DOWN.withMessage(
-              "The end of the body waited over "
-                  + ReadDelay.MAX_DELAY_MILLIS
-                  + " ms for the gateway."));
-    }
-    if (lastBlockRead && size <= BlobRef.MAX_SMALL_LENGTH && !result.isDone()) {
-      onQuickRemainder.run();
-    }
-    Optional<Map<String, String>> finalTrailers =
-        lastBlockRead ? Optional.of(trailers.get()) : Optional.empty();
-    hashing =
-        hashing.thenCompose(_ ->
-            resources.runTask(
-                block.readableBytes(),
-                () -> {
-                  digests.addBytes(block);
-                  return finalTrailers.map(digests::verifyDigests);
-                }));
-    return hashing;
-  }
-
-  private CompletableFuture<?> storeBlock(ByteBuf block, long offset, boolean last) {
-    if (last && offset == 0 && size <= limits.inlineBytes) {
-      inlineBytes = ByteBufUtil.getBytes(block);
-    } else if (block.isReadable() && !result.isDone()) {
-      return writeBlob(block).thenAccept(blob -> addBlob(blob, offset));
-    }
-    block.release();
-    return completedFuture(true);
-  }
-
-  private void addBlob(BlobRef blob, long offset) {
-    blobsByOffset.put(offset, blob);
-    if (priority.markStored(offset + blob.length())) {
-      reader.allowFullReadAhead();
+  private void checkSize(boolean isLast) {
+    if (size > limits.maxBytes) {
+      throw createTooLarge();
+    } else if (isLast && size < limits.minBytes) {
+      throw S3Error.ENTITY_TOO_SMALL.withMessage(
+          "size=" + size + " is below the minimum of " + limits.minBytes + " bytes.");
+    } else if (isLast && reader.getReadDelay().isExcessive()) {
+      throw S3Error.SLOW_DOWN.withMessage(
+          "The end of the body waited over " + ReadDelay.MAX_DELAY_MILLIS + " ms for the gateway.");
     }
   }
 
-  private CompletableFuture<BlobRef> writeBlob(ByteBuf block) {
-    if (reader.isFinished() && size <= BlobRef.MAX_SMALL_LENGTH) {
-      return resources.blobs().writeBlob(block);
-    }
-    return resources
-        .budgets()
-        .writeWindow()
-        .submitWrite(
-            block,
-            priority.computePriority(size, resources.loop().ticker().nanoTime()),
-            resources.loop(),
-            this::startWrite);
+  private S3Exception createTooLarge() {
+    return S3Error.ENTITY_TOO_LARGE.withMessage(
+        "The content exceeds the maximum of " + limits.maxBytes + " bytes.");
   }
 
-  private CompletableFuture<BlobRef> startWrite(ByteBuf block) {
-    if (result.isDone()) {
-      block.release();
-      return CompletableFuture.failedFuture(result.exceptionNow());
-    }
-    priority.markStarted();
-
-    return resources.blobs().writeBlob(block);
+  private boolean isSmallAndRead() {
+    return reader.isFinished() && size <= BlobRef.MAX_SMALL_LENGTH;
   }
 
-  private void finishBlock(BlockReader.Block block, @Nullable Throwable failure) {
-    if (failure != null) {
-      result.completeExceptionally(failure);
+  private void finishContent() {
+    StoredContent stored;
+    try {
+      stored = createResult();
+    } catch (RuntimeException | Error defect) {
+      fail(defect);
+      return;
     }
-    reader.releaseBlock(block);
-    if (--blocksInFlight == 0 && reader.isFinished() && !result.isDone()) {
-      try {
-        onQuickRemainder.run();
-        result.complete(createResult());
-      } catch (RuntimeException | Error defect) {
-        result.completeExceptionally(defect);
-      }
-    }
-  }
-
-  private void checkMaxSize(long byteCount) {
-    if (byteCount > limits.maxBytes) {
-      result.completeExceptionally(
-          S3Error.ENTITY_TOO_LARGE.withMessage(
-              "The content exceeds the maximum of " + limits.maxBytes + " bytes."));
-    }
+    isDone = true;
+    listener.onContentStored(stored);
   }
 
   private StoredContent createResult() {
-    PayloadDigests.Result verified = hashing.resultNow().orElseThrow();
+    List<BlobRef> blobs = new ArrayList<>(writes.size());
+    for (BlockWrite write : writes) {
+      if (write.blob != null) {
+        blobs.add(write.blob);
+      }
+    }
+    PayloadDigests.Result result = requireNonNull(verified);
     return new StoredContent(
-        new Content(inlineBytes, List.copyOf(blobsByOffset.values())),
+        new Content(inlineBytes, List.copyOf(blobs)),
         size,
-        verified.etag(),
-        verified.algorithm() == null
+        result.etag(),
+        result.algorithm() == null
             ? null
-            : new ObjectChecksum(verified.algorithm().name(), requireNonNull(verified.checksum())));
+            : new ObjectChecksum(result.algorithm().name(), requireNonNull(result.checksum())));
+  }
+
+  /** One block, which is hashed and then stored. */
+  private final class BlockWrite implements BlobWriteListener {
+    private final long endOffset;
+    private final boolean isLast;
+
+    /** Null once it is finished, because an upload can have thousands. */
+    private BlockReader.@Nullable Block block;
+
+    private @Nullable BlobRef blob;
+
+    BlockWrite(BlockReader.Block block, long endOffset, boolean isLast) {
+      this.block = block;
+      this.endOffset = endOffset;
+      this.isLast = isLast;
+    }
+
+    void start() {
+      ByteBuf data = requireNonNull(block).data();
+      try {
+        checkSize(isLast);
+        if (isSmallAndRead()) {
+          listener.onSmallContentRead();
+        }
+        Map<String, String> trailers = isLast ? listener.getTrailers() : Map.of();
+        if (hashing != null || !TransferResources.fitsOnLoop(data.readableBytes())) {
+          hashInOrder(data, trailers);
+          return;
+        }
+        hashBytes(data, trailers);
+      } catch (RuntimeException | Error cause) {
+        fail(cause);
+      }
+      storeBytes(data);
+    }
+
+    private void hashInOrder(ByteBuf data, Map<String, String> trailers) {
+      CompletableFuture<?> previous = hashing == null ? completedFuture(true) : hashing;
+      hashing =
+          previous.thenCompose(
+              _ -> resources.runTask(data.readableBytes(), () -> hashBytes(data, trailers)));
+      hashing.whenComplete((_, cause) -> {
+        if (cause != null) {
+          fail(cause);
+        }
+        storeBytes(data);
+      });
+    }
+
+    private boolean hashBytes(ByteBuf data, Map<String, String> trailers) {
+      digests.addBytes(data);
+      if (isLast) {
+        verified = digests.verifyDigests(trailers);
+      }
+      return true;
+    }
+
+    private void storeBytes(ByteBuf data) {
+      boolean isInline = isLast && writes.size() == 1 && size <= limits.inlineBytes;
+      try {
+        if (isDone || isInline || !data.isReadable()) {
+          inlineBytes = isInline ? ByteBufUtil.getBytes(data) : NO_BYTES;
+          data.release();
+          finish();
+        } else if (isSmallAndRead()) {
+          resources.blobs().startWrite(data, this);
+        } else {
+          Futures.onComplete(writeThroughWindow(data), this::onBlobWritten, this::failBlock);
+        }
+      } catch (RuntimeException | Error defect) {
+        failBlock(defect);
+      }
+    }
+
+    private CompletableFuture<BlobRef> writeThroughWindow(ByteBuf data) {
+      return resources
+          .budgets()
+          .writeWindow()
+          .submitWrite(
+              data,
+              priority.computePriority(size, resources.loop().ticker().nanoTime()),
+              resources.loop(),
+              this::writeAdmittedBlob);
+    }
+
+    private CompletableFuture<BlobRef> writeAdmittedBlob(ByteBuf data) {
+      if (failure != null) {
+        data.release();
+        return failedFuture(failure);
+      }
+      priority.markStarted();
+      return resources.blobs().writeBlob(data);
+    }
+
+    @Override
+    public void onBlobWritten(BlobRef written) {
+      blob = written;
+      if (priority.markStored(endOffset)) {
+        reader.allowFullReadAhead();
+      }
+      finish();
+    }
+
+    @Override
+    public void onBlobWriteFailed(RuntimeException cause) {
+      failBlock(cause);
+    }
+
+    private void failBlock(Throwable cause) {
+      fail(cause);
+      finish();
+    }
+
+    private void finish() {
+      BlockReader.Block finished = block;
+      if (finished == null) {
+        return;
+      }
+      block = null;
+      reader.releaseBlock(finished);
+      if (--blocksInFlight == 0 && reader.isFinished() && !isDone) {
+        finishContent();
+      }
+    }
   }
 }

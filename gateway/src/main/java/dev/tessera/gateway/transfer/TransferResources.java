@@ -21,6 +21,11 @@ public record TransferResources(
   /** Hashing this much takes about 0.15 ms. Less is not worth two thread handoffs. */
   private static final int MAX_LOOP_WORK_BYTES = 64 << 10;
 
+  /** Returns whether the event loop itself hashes or parses {@code byteCount} bytes. */
+  static boolean fitsOnLoop(int byteCount) {
+    return byteCount <= MAX_LOOP_WORK_BYTES;
+  }
+
   /** Returns the time on the loop's monotonic clock. */
   long getMillis() {
     return TimeUnit.NANOSECONDS.toMillis(loop.ticker().nanoTime());
@@ -63,7 +68,7 @@ public record TransferResources(
    * Runs {@code task} over {@code byteCount} bytes, off the loop if large. Completes on the loop.
    */
   public <T> CompletableFuture<T> runTask(int byteCount, Supplier<T> task) {
-    if (byteCount <= MAX_LOOP_WORK_BYTES) {
+    if (fitsOnLoop(byteCount)) {
       return CompletableFuture.supplyAsync(task, Runnable::run);
     }
     return CompletableFuture.supplyAsync(task, workers).whenCompleteAsync((_, _) -> {}, loop);

@@ -141,6 +141,46 @@ class ClusterOverloadTest {
     assertThat(shedCount).isZero();
   }
 
+  /** The other users together take a quarter of the capacity. */
+  @ParameterizedTest
+  @EnumSource
+  void shedsOnlyTheUserWhoseFloodIsSpreadOverManyPrefixes(RequestType type) {
+    runLoad(type, 5_000, () -> 2 * CAPACITY_PER_MILLI, CAPACITY_PER_MILLI);
+
+    runLoad(
+        type,
+        5_000,
+        () -> {
+          for (int count = 0; count < CAPACITY_PER_MILLI / 4; count++) {
+            int user = 1 + random.nextInt(100);
+            assertThat(offerRequest(type, "user-" + user, user, 1)).as("user=%d", user).isTrue();
+          }
+          return 2 * CAPACITY_PER_MILLI;
+        },
+        CAPACITY_PER_MILLI);
+
+    assertThat(finishedCount).isEqualTo(5_000 * CAPACITY_PER_MILLI);
+    assertThat(longestMillis).isLessThan(400);
+  }
+
+  @Test
+  void weighsTheShareOfAUserByTheCostOfItsRequests() {
+    int[] acceptedCounts = new int[2];
+    runLoad(
+        RequestType.READ,
+        20_000,
+        () -> {
+          for (int count = 0; count < 4 * CAPACITY_PER_MILLI; count++) {
+            int user = count % 2;
+            acceptedCounts[user] += offerRequest(RequestType.READ, "", user, 1 + 7 * user) ? 1 : 0;
+          }
+          return 0;
+        },
+        CAPACITY_PER_MILLI);
+
+    assertThat(acceptedCounts[0]).isGreaterThan(4 * acceptedCounts[1]);
+  }
+
   private void runLoad(
       RequestType type, int durationMillis, IntSupplier offeredPerMilli, int finishedPerMilli) {
     shedCount = 0;
@@ -159,18 +199,22 @@ class ClusterOverloadTest {
   }
 
   private boolean offerRequest(RequestType type, String prefix) {
+    return offerRequest(type, prefix, 0, 1);
+  }
+
+  private boolean offerRequest(RequestType type, String prefix, int user, int cost) {
     Admission loop = loops.get(random.nextInt(activeLoopCount));
     CompletableFuture<Boolean> result = new CompletableFuture<>();
-    if (type == RequestType.WRITE) {
-      WritePermit permit = loop.admitWrite(ObjectKey.of(1, prefix + "/IMG_1.jpg"));
-      if (permit == null) {
-        return false;
-      }
-      permit.beginWait();
-      result.whenComplete((_, failure) -> permit.release(failure == null));
-    } else if (loop.runRead(() -> result).isCompletedExceptionally()) {
+    Caller caller = TestCaller.ofUser(user);
+    Permit permit =
+        type == RequestType.WRITE
+            ? loop.admitWrite(caller, ObjectKey.of(1, prefix + "/IMG_1.jpg"), cost)
+            : loop.admitRead(caller, cost);
+    if (permit == null) {
       return false;
     }
+    permit.beginWait();
+    result.whenComplete((_, failure) -> permit.release(failure));
     long startMillis = scheduler.getMillis();
     result.thenRun(() -> {
       finishedCount++;

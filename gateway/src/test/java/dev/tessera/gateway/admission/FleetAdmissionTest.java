@@ -39,7 +39,7 @@ class FleetAdmissionTest {
     assertThat(initialMillis).isLessThan(2_000);
     assertThat(longestMillis).isLessThan(1_000);
     assertThat(acceptedCount).isGreaterThan(9_000 * CAPACITY_PER_MILLI);
-    assertThat(loops).allMatch(loop -> loop.admitWrite(OTHER) != null);
+    assertThat(loops).allMatch(loop -> loop.admitWrite(TestCaller.ofUser(0), OTHER, 1) != null);
     offerWrites(2_000, CAPACITY_PER_MILLI / 2, CAPACITY_PER_MILLI);
     assertThat(offerWrites(1_000, CAPACITY_PER_MILLI / 2, CAPACITY_PER_MILLI))
         .isEqualTo(1_000 * CAPACITY_PER_MILLI / 2);
@@ -82,14 +82,14 @@ class FleetAdmissionTest {
   }
 
   private boolean offerWrite(Admission loop) {
-    WritePermit permit = loop.admitWrite(HOT);
+    Permit permit = loop.admitWrite(TestCaller.ofUser(0), HOT, 1);
     if (permit == null) {
       return false;
     }
     permit.beginWait();
     long startMillis = scheduler.getMillis();
     backlog.add(() -> {
-      permit.release(true);
+      permit.release(null);
       longestMillis = Math.max(longestMillis, scheduler.getMillis() - startMillis);
     });
     return true;

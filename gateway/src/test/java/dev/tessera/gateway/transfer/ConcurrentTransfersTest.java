@@ -206,14 +206,31 @@ class ConcurrentTransfersTest {
   }
 
   private CompletableFuture<Content> startUpload(ByteSource source, Limits limits) {
-    return ContentWriter.writeContent(
-            createResources(),
-            source,
-            PayloadDigests.createUnchecked(null),
-            Map::of,
-            limits,
-            () -> {})
-        .thenApply(StoredContent::content);
+    CompletableFuture<Content> result = new CompletableFuture<>();
+    ContentWriter.Listener listener =
+        new ContentWriter.Listener() {
+          @Override
+          public Map<String, String> getTrailers() {
+            return Map.of();
+          }
+
+          @Override
+          public void onSmallContentRead() {}
+
+          @Override
+          public void onContentStored(StoredContent stored) {
+            result.complete(stored.content());
+          }
+
+          @Override
+          public void onContentFailed(Throwable failure) {
+            result.completeExceptionally(failure);
+          }
+        };
+    new ContentWriter(
+            createResources(), source, PayloadDigests.createUnchecked(null), limits, listener)
+        .start();
+    return result;
   }
 
   private TransferResources createResources() {

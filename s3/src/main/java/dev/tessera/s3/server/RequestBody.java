@@ -1,7 +1,5 @@
 package dev.tessera.s3.server;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.Decimals;
 import dev.tessera.s3.RequestHead;
@@ -12,6 +10,7 @@ import dev.tessera.s3.payload.AwsChunkedDecoder;
 import dev.tessera.s3.payload.ByteSource;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
@@ -43,7 +42,7 @@ public final class RequestBody implements ByteSource {
   private @Nullable Runnable lastByteListener;
   private @Nullable PendingRead pendingRead;
 
-  private record PendingRead(ByteBuf buffer, int maxBytes, CompletableFuture<ByteBuf> result) {}
+  private record PendingRead(ByteBuf buffer, int maxBytes, Listener listener) {}
 
   RequestBody(
       Connection connection, RequestHead request, long wireLength, ByteBufAllocator allocator) {
@@ -103,23 +102,41 @@ public final class RequestBody implements ByteSource {
 
   @Override
   public CompletableFuture<ByteBuf> read(int maxBytes) {
+    CompletableFuture<ByteBuf> result = new CompletableFuture<>();
+    startRead(
+        maxBytes,
+        new Listener() {
+          @Override
+          public void onBytesRead(ByteBuf bytes) {
+            result.complete(bytes);
+          }
+
+          @Override
+          public void onReadFailed(Throwable cause) {
+            result.completeExceptionally(cause);
+          }
+        });
+    return result;
+  }
+
+  @Override
+  public void startRead(int maxBytes, Listener listener) {
     if (failure != null) {
-      return failedFuture(failure);
+      listener.onReadFailed(failure);
+      return;
     }
     if (continueExpected) {
       continueExpected = false;
       connection.sendContinue();
     }
     long capacity = length == UNKNOWN_LENGTH ? INITIAL_CAPACITY_BYTES : length - decodedBytes;
-    PendingRead read =
-        new PendingRead(
-            allocator.directBuffer((int) Math.min(maxBytes, capacity)),
-            maxBytes,
-            new CompletableFuture<>());
-    pendingRead = read;
+    ByteBuf buffer =
+        capacity == 0
+            ? Unpooled.EMPTY_BUFFER
+            : allocator.directBuffer((int) Math.min(maxBytes, capacity));
+    pendingRead = new PendingRead(buffer, maxBytes, listener);
     fillPendingRead();
     connection.updateReading();
-    return read.result;
   }
 
   /** Takes ownership of {@code content}, which ends the request if {@code last}. */
@@ -156,7 +173,7 @@ public final class RequestBody implements ByteSource {
     if (read != null) {
       pendingRead = null;
       read.buffer.release();
-      read.result.completeExceptionally(failure);
+      read.listener.onReadFailed(failure);
     }
   }
 
@@ -195,7 +212,7 @@ public final class RequestBody implements ByteSource {
     }
     if (finished || isFull(read)) {
       pendingRead = null;
-      read.result.complete(read.buffer);
+      read.listener.onBytesRead(read.buffer);
     }
   }
 

@@ -87,6 +87,7 @@ public record Tagging(Store store) {
   private CompletableFuture<S3Response> setTags(Request request, List<Attribute> tags, int status) {
     VersionId id = VersionHeaders.findVersionId(request.head);
     return store
+        .writes()
         .admitAndCommit(request, request.head.key(), key -> new Mutation.SetTags(key, tags, id))
         .thenApply(result -> VersionHeaders.setVersion(new S3Response(status), result.version()));
   }

@@ -18,7 +18,6 @@ import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.WireVersions;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.S3Request;
@@ -88,9 +87,7 @@ public record BucketOperations(
   public CompletableFuture<S3Response> createBucket(Request request) {
     String name = request.head.bucket();
     boolean enablesLock = LockDocuments.parseFlag(request.head, LockDocuments.LOCK_ENABLED);
-    if (enablesLock) {
-      store.requireWireVersion(WireVersions.VERSION_3, "Creating a bucket with object lock");
-    }
+
     return store
         .bodies()
         .readBody(request, MAX_CONFIGURATION_BYTES, Function.identity())

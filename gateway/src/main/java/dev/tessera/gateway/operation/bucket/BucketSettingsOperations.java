@@ -144,7 +144,7 @@ public record BucketSettingsOperations(Store store) {
         .retries()
         .checkSettingsChange(request)
         .thenCompose(_ -> request.recheckAuthorization())
-        .thenCompose(_ -> store.writeMutation(request, mutation))
+        .thenCompose(_ -> store.writeSettings(request, mutation))
         .thenCompose(result ->
             result.status() == MutationStatus.CALL_APPLIED
                 // A read copies the settings to the ranges that the earlier attempt has missed.

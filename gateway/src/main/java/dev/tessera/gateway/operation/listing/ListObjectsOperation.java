@@ -3,6 +3,7 @@ package dev.tessera.gateway.operation.listing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.gateway.admission.Admission;
 import dev.tessera.gateway.metadata.ListingListener;
 import dev.tessera.gateway.operation.request.ReadOperation;
 import dev.tessera.gateway.operation.request.Request;
@@ -68,7 +69,7 @@ public final class ListObjectsOperation extends ReadOperation implements Listing
   }
 
   private void readPage(ObjectKey start) {
-    if (beginMetadataRead()) {
+    if (beginMetadataRead(Admission.LISTING_COST)) {
       try {
         store
             .metadata()

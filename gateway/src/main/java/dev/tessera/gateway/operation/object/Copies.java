@@ -8,15 +8,15 @@ import dev.tessera.gateway.operation.attribute.Checksums;
 import dev.tessera.gateway.operation.attribute.StoredHeaders;
 import dev.tessera.gateway.operation.attribute.Tagging;
 import dev.tessera.gateway.operation.attribute.WriteConditions;
-import dev.tessera.gateway.operation.object.ObjectWrites.NewObject;
 import dev.tessera.gateway.operation.request.Authorizer;
 import dev.tessera.gateway.operation.request.Failures;
+import dev.tessera.gateway.operation.request.FutureWrites;
 import dev.tessera.gateway.operation.request.LockDocuments;
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.Store;
+import dev.tessera.gateway.operation.request.UploadOperation;
 import dev.tessera.gateway.operation.request.VersionHeaders;
 import dev.tessera.gateway.transfer.ContentReader;
-import dev.tessera.gateway.transfer.ContentWriter.Limits;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.cluster.Action;
 import dev.tessera.protocol.metadata.Condition;
@@ -24,10 +24,9 @@ import dev.tessera.protocol.metadata.ResponseDetails;
 import dev.tessera.protocol.object.ObjectLock;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
+import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.VersionId;
-import dev.tessera.protocol.object.VersionInfo;
 import dev.tessera.rpc.Futures;
-import dev.tessera.rpc.WireVersions;
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.ByteRange;
 import dev.tessera.s3.Names;
@@ -49,7 +48,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** CopyObject and UploadPartCopy. A copy has its own blobs, so no blob ever has two owners. */
-public record Copies(Store store, ObjectWrites objectWrites, MultipartUploads uploads) {
+public record Copies(Store store, MultipartUploads uploads) {
   private record Source(String bucket, String name, @Nullable VersionId versionId) {}
 
   public CompletableFuture<S3Response> copyObject(Request request) {
@@ -92,24 +91,21 @@ public record Copies(Store store, ObjectWrites objectWrites, MultipartUploads up
               requestedAlgorithm == null && object.checksum() != null
                   ? Checksums.getAlgorithm(object.checksum())
                   : requestedAlgorithm;
+          VersionId sourceId = findVersionId(object);
           return withSourceBytes(
                   request,
                   object,
                   new ByteRange(0, object.summary().size()),
                   bytes ->
-                      objectWrites.writeObject(
+                      target.upload(
+                          store,
                           request,
-                          target,
-                          bytes,
-                          PayloadDigests.createUnchecked(algorithm),
-                          Limits.ofInlineThreshold(Store.MAX_INLINE_BYTES)))
-              .thenApply(copy ->
-                  VersionHeaders.setNewVersion(
-                      S3Response.ofXml(
-                          Checksums.writeValueAndType(
-                              createResult(request, "CopyObjectResult", copy.summary()),
-                              copy.checksum())),
-                      copy));
+                          new UploadOperation.Input(
+                              bytes,
+                              PayloadDigests.createUnchecked(algorithm),
+                              NewObject.LIMITS,
+                              sourceId)))
+              .thenApply(commit -> createCopyResponse(commit, sourceId));
         });
   }
 
@@ -125,28 +121,21 @@ public record Copies(Store store, ObjectWrites objectWrites, MultipartUploads up
               rangeHeader == null
                   ? new ByteRange(0, size)
                   : ByteRange.parseCopyRange(rangeHeader, size);
+          VersionId sourceId = findVersionId(object);
           return withSourceBytes(
                   request,
                   object,
                   range,
-                  bytes -> uploads.writePart(request, bytes, PayloadDigests::createUnchecked))
-              .thenApply(part ->
-                  S3Response.ofXml(
-                      Checksums.writeValue(
-                          createResult(request, "CopyPartResult", part.summary()),
-                          part.checksum())));
+                  bytes ->
+                      uploads.writePart(request, bytes, sourceId, PayloadDigests::createUnchecked))
+              .thenApply(commit -> createPartResponse(commit, sourceId));
         });
   }
 
   /** A copy onto the key of its source must not undo a write that commits while it reads. */
-  private Condition addSourceCondition(Condition condition, Source source, ObjectRecord object) {
-    VersionInfo version = object.getVersion();
-    // No write without a version ID changes or replaces such a version.
-    boolean isRestore = !version.isLatest() && !version.id().isNull();
-    if (isRestore && !store.metadata().allowsWireVersion(WireVersions.VERSION_3)) {
-      return condition;
-    }
-    store.requireWireVersion(WireVersions.VERSION_3, "A copy of an object to itself");
+  private static Condition addSourceCondition(
+      Condition condition, Source source, ObjectRecord object) {
+
     return condition.withSource(Condition.Source.of(source.versionId, object));
   }
 
@@ -173,21 +162,8 @@ public record Copies(Store store, ObjectWrites objectWrites, MultipartUploads up
                               request, Preconditions.ofCopySource(request.head), object)) {
                         throw Preconditions.createFailure();
                       }
-                      // The response must not keep the blob references of the whole source.
-                      request.copySourceVersionId =
-                          object.version() == null ? null : object.version().id();
-                      return write
-                          .apply(object)
-                          .thenApply(response -> setSourceVersion(request, response));
+                      return write.apply(object);
                     })));
-  }
-
-  private static S3Response setSourceVersion(Request request, S3Response response) {
-    VersionId id =
-        request.earlierResponse == null
-            ? request.copySourceVersionId
-            : request.earlierResponse.sourceVersionId();
-    return id == null ? response : response.setHeader("x-amz-copy-source-version-id", id.format());
   }
 
   private <T> CompletableFuture<T> withSourceBytes(
@@ -234,12 +210,48 @@ public record Copies(Store store, ObjectWrites objectWrites, MultipartUploads up
     }
   }
 
-  private static XmlWriter createResult(Request request, String root, ObjectSummary summary) {
-    ResponseDetails earlier = request.earlierResponse;
+  /** The response keeps only this, and not the blob references of the whole source. */
+  private static @Nullable VersionId findVersionId(ObjectRecord source) {
+    return source.version() == null ? null : source.version().id();
+  }
+
+  private static S3Response createCopyResponse(
+      FutureWrites.Commit commit, @Nullable VersionId sourceId) {
+    ObjectRecord copy = NewObject.getCommittedObject(commit.mutation(), commit.result());
+    ResponseDetails details = selectDetails(commit, copy.summary(), sourceId);
+    XmlWriter xml = createResult("CopyObjectResult", details, copy.summary());
+    return VersionHeaders.setNewVersion(
+        createResponse(Checksums.writeValueAndType(xml, copy.checksum()), details), copy);
+  }
+
+  private static S3Response createPartResponse(
+      FutureWrites.Commit commit, @Nullable VersionId sourceId) {
+    PartRecord part = MultipartUploads.getCommittedPart(commit);
+    ResponseDetails details = selectDetails(commit, part.summary(), sourceId);
+    XmlWriter xml = createResult("CopyPartResult", details, part.summary());
+    return createResponse(Checksums.writeValue(xml, part.checksum()), details);
+  }
+
+  /** A retry reports what the attempt that has applied would have reported. */
+  private static ResponseDetails selectDetails(
+      FutureWrites.Commit commit, ObjectSummary summary, @Nullable VersionId sourceId) {
+    ResponseDetails earlier = commit.result().earlierResponse();
+    return earlier != null
+        ? earlier
+        : new ResponseDetails(summary.lastModifiedMillis(), sourceId, "");
+  }
+
+  private static XmlWriter createResult(
+      String root, ResponseDetails details, ObjectSummary summary) {
     return new XmlWriter(root)
-        .writeLastModified(
-            earlier == null ? summary.lastModifiedMillis() : earlier.lastModifiedMillis())
+        .writeLastModified(details.lastModifiedMillis())
         .writeEtag(summary.etag());
+  }
+
+  private static S3Response createResponse(XmlWriter xml, ResponseDetails details) {
+    S3Response response = S3Response.ofXml(xml);
+    VersionId id = details.sourceVersionId();
+    return id == null ? response : response.setHeader("x-amz-copy-source-version-id", id.format());
   }
 
   private static Source parseSource(Request request) {

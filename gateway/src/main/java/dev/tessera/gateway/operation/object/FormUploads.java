@@ -5,17 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tessera.gateway.operation.attribute.Checksums;
 import dev.tessera.gateway.operation.attribute.StoredHeaders;
 import dev.tessera.gateway.operation.attribute.Tagging;
-import dev.tessera.gateway.operation.object.ObjectWrites.NewObject;
 import dev.tessera.gateway.operation.request.Authenticator;
 import dev.tessera.gateway.operation.request.Authorizer;
 import dev.tessera.gateway.operation.request.LockDocuments;
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.Store;
+import dev.tessera.gateway.operation.request.UploadOperation;
 import dev.tessera.gateway.operation.request.VersionHeaders;
 import dev.tessera.gateway.transfer.ContentWriter;
 import dev.tessera.protocol.cluster.Action;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.object.Attribute;
+import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.Names;
 import dev.tessera.s3.Operation;
@@ -37,7 +38,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** PostObject: an upload from an HTML form, which carries its signature in its fields. */
-public record FormUploads(Store store, Authenticator authenticator, ObjectWrites objectWrites) {
+public record FormUploads(Store store, Authenticator authenticator) {
   public CompletableFuture<S3Response> postObject(Request request) {
     UnsupportedHeaders.checkFormHeaders(request.head);
     String contentType = request.head.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
@@ -80,15 +81,15 @@ public record FormUploads(Store store, Authenticator authenticator, ObjectWrites
     String redirect =
         AmzHeaders.toHeaderValue(
             "success_action_redirect", fields.getOrDefault("success_action_redirect", ""));
-    return objectWrites
-        .writeObject(
-            request,
-            new NewObject(
-                name,
-                StoredHeaders.extractHeaders(put),
-                tags,
-                Condition.NONE,
-                LockDocuments.parseHeaders(put, store)),
+    NewObject target =
+        new NewObject(
+            name,
+            StoredHeaders.extractHeaders(put),
+            tags,
+            Condition.NONE,
+            LockDocuments.parseHeaders(put, store));
+    UploadOperation.Input input =
+        new UploadOperation.Input(
             form,
             PayloadDigests.create(
                 put,
@@ -98,8 +99,11 @@ public record FormUploads(Store store, Authenticator authenticator, ObjectWrites
             new ContentWriter.Limits(
                 policy.minFileBytes(),
                 Math.min(policy.maxFileBytes(), ContentWriter.MAX_LENGTH),
-                Store.MAX_INLINE_BYTES))
-        .thenApply(object -> {
+                NewObject.LIMITS.inlineBytes()));
+    return target
+        .upload(store, request, input)
+        .thenApply(commit -> {
+          ObjectRecord object = NewObject.getCommittedObject(commit.mutation(), commit.result());
           String etag = object.summary().etag();
           S3Response response =
               redirect.isEmpty()

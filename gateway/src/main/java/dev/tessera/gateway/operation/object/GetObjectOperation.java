@@ -77,7 +77,7 @@ public final class GetObjectOperation extends ReadOperation
 
   private void readMetadata() {
     dateLimits = store.metadata().getDateLimits();
-    if (beginMetadataRead()) {
+    if (beginMetadataRead(1)) {
       changeState(State.PROCESSING, State.READING_METADATA);
       try {
         store.metadata().startRead(ObjectLookup.createQuery(requireNonNull(key), versionId), this);

@@ -9,12 +9,16 @@ import dev.tessera.gateway.operation.attribute.Tagging;
 import dev.tessera.gateway.operation.attribute.WriteConditions;
 import dev.tessera.gateway.operation.listing.ListingQuery;
 import dev.tessera.gateway.operation.listing.UploadListing;
+import dev.tessera.gateway.operation.request.BodyReader;
 import dev.tessera.gateway.operation.request.Failures;
+import dev.tessera.gateway.operation.request.FutureWrites;
 import dev.tessera.gateway.operation.request.LockDocuments;
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.Store;
+import dev.tessera.gateway.operation.request.UploadOperation;
 import dev.tessera.gateway.operation.request.VersionHeaders;
 import dev.tessera.gateway.transfer.ContentWriter.Limits;
+import dev.tessera.gateway.transfer.StoredContent;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
@@ -23,6 +27,7 @@ import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.UploadRecord;
+import dev.tessera.protocol.object.VersionId;
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
@@ -80,8 +85,9 @@ public record MultipartUploads(Store store) {
         .bodies()
         .readEmptyBody(request)
         .thenCompose(_ ->
-            store.admitAndCommit(
-                request, head.key(), key -> new Mutation.CreateUpload(key, upload)))
+            store
+                .writes()
+                .admitAndCommit(request, head.key(), key -> new Mutation.CreateUpload(key, upload)))
         .thenApply(result -> {
           ResponseDetails earlier = result.earlierResponse();
           S3Response response =
@@ -100,43 +106,59 @@ public record MultipartUploads(Store store) {
     return writePart(
             request,
             request.exchange.getBody(),
-            algorithm -> ObjectWrites.createBodyDigests(request, algorithm))
-        .thenApply(part ->
-            Checksums.setValueHeader(
-                new S3Response(200).setEtag(part.summary().etag()), part.checksum()));
+            null,
+            algorithm -> BodyReader.createUploadDigests(request, algorithm))
+        .thenApply(commit -> {
+          PartRecord part = getCommittedPart(commit);
+          return Checksums.setValueHeader(
+              new S3Response(200).setEtag(part.summary().etag()), part.checksum());
+        });
   }
 
-  /** Stores {@code source} as a part. {@code digests} receives the upload's checksum algorithm. */
-  CompletableFuture<PartRecord> writePart(
+  /**
+   * Stores {@code source} as a part.
+   *
+   * @param sourceVersionId the version that a copy reads, or null
+   * @param digests receives the upload's checksum algorithm
+   */
+  CompletableFuture<FutureWrites.Commit> writePart(
       Request request,
       ByteSource source,
+      @Nullable VersionId sourceVersionId,
       Function<@Nullable ChecksumAlgorithm, PayloadDigests> digests) {
     S3Request head = request.head;
     int number = getPartNumber(head);
     return getUpload(head, false, UnaryOperator.identity())
         .thenCompose(upload -> {
           String algorithm = upload.record().checksumAlgorithm();
-          return store.uploadContent(
-              request,
-              head.key(),
-              source,
-              digests.apply(algorithm == null ? null : ChecksumAlgorithm.valueOf(algorithm)),
-              Limits.ofPart(number),
-              stored -> {
-                PartRecord part =
-                    new PartRecord(
-                        number,
-                        stored.createSummary(store.getCurrentMillis()),
-                        stored.content().blobs(),
-                        stored.checksum());
-                return store
-                    .commitMutation(
-                        request,
-                        head.key(),
-                        key -> new Mutation.PutPart(key, getUploadId(head), part))
-                    .thenApply(_ -> part);
-              });
+          UploadOperation.Input input =
+              new UploadOperation.Input(
+                  source,
+                  digests.apply(algorithm == null ? null : ChecksumAlgorithm.valueOf(algorithm)),
+                  Limits.ofPart(number),
+                  sourceVersionId);
+          return store
+              .writes()
+              .uploadAndCommit(
+                  request,
+                  head.key(),
+                  input,
+                  (key, stored) ->
+                      new Mutation.PutPart(key, getUploadId(head), createPart(number, stored)));
         });
+  }
+
+  /** {@code commit} is a result of {@link #writePart}. */
+  static PartRecord getCommittedPart(FutureWrites.Commit commit) {
+    return ((Mutation.PutPart) commit.mutation()).part();
+  }
+
+  private PartRecord createPart(int number, StoredContent stored) {
+    return new PartRecord(
+        number,
+        stored.createSummary(store.getCurrentMillis()),
+        stored.content().blobs(),
+        stored.checksum());
   }
 
   public CompletableFuture<S3Response> abortUpload(Request request) {
@@ -145,8 +167,10 @@ public record MultipartUploads(Store store) {
         .bodies()
         .readEmptyBody(request)
         .thenCompose(_ ->
-            store.admitAndCommit(
-                request, request.head.key(), key -> new Mutation.AbortUpload(key, uploadId)))
+            store
+                .writes()
+                .admitAndCommit(
+                    request, request.head.key(), key -> new Mutation.AbortUpload(key, uploadId)))
         .thenApply(_ -> new S3Response(204));
   }
 
@@ -219,6 +243,7 @@ public record MultipartUploads(Store store) {
         .thenCompose(upload -> {
           ObjectRecord object = completion.assembleObject(upload, head, store.getCurrentMillis());
           return store
+              .writes()
               .admitAndCommit(
                   request, head.key(), key -> new Mutation.CompleteUpload(key, object, condition))
               .thenApply(result -> object.withVersion(result.version()))

@@ -106,6 +106,7 @@ public record ObjectLocks(Store store, BucketSettingsOperations settings) {
   private CompletableFuture<S3Response> commitChange(
       Request request, Function<ObjectKey, Mutation> mutation) {
     return store
+        .writes()
         .admitAndCommit(request, request.head.key(), mutation)
         .thenApply(result -> VersionHeaders.setVersion(new S3Response(200), result.version()));
   }

@@ -151,7 +151,7 @@ public final class Authenticator {
     return key != null ? completedFuture(key) : refreshAccessKeys.get().thenApply(_ -> getKey(id));
   }
 
-  private @Nullable AccessKey findCachedKey(String id) {
+  @Nullable AccessKey findCachedKey(String id) {
     try {
       return accessKeys.apply(id);
     } catch (RpcException outdatedKeySet) {

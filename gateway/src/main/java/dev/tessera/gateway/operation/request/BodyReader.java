@@ -9,16 +9,19 @@ import dev.tessera.gateway.transfer.MemoryBudget.Reservation;
 import dev.tessera.gateway.transfer.TransferResources;
 import dev.tessera.s3.Operation;
 import dev.tessera.s3.S3Error;
-import dev.tessera.s3.S3Exception;
+import dev.tessera.s3.S3Request;
+import dev.tessera.s3.payload.ChecksumAlgorithm;
 import dev.tessera.s3.payload.DeclaredChecksum;
 import dev.tessera.s3.payload.PayloadDigests;
 import dev.tessera.s3.server.RequestBody;
 import dev.tessera.s3.xml.XmlElement;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads request bodies that fit in memory. */
 public record BodyReader(TransferResources transfers, MetadataClient metadata) {
@@ -30,6 +33,43 @@ public record BodyReader(TransferResources transfers, MetadataClient metadata) {
 
   /** A gateway sends a write within 10 s of its deadline's start, and 20 s of its last byte. */
   private static final long MAX_DEADLINE_SHIFT_MILLIS = 10_000;
+
+  /** Creates the digests of an uploaded body, with the checksum {@code algorithm} if not null. */
+  public static PayloadDigests createUploadDigests(
+      Request request, @Nullable ChecksumAlgorithm algorithm) {
+    S3Request head = request.head;
+    // Without either header HTTP defines the body as empty, which would erase the object.
+    if (!head.headers().contains(HttpHeaderNames.CONTENT_LENGTH)
+        && !head.headers().contains(HttpHeaderNames.TRANSFER_ENCODING)) {
+      throw S3Error.MISSING_CONTENT_LENGTH.withMessage("An upload requires Content-Length.");
+    }
+    DeclaredChecksum declared = DeclaredChecksum.findChecksum(head);
+    return PayloadDigests.create(
+        head,
+        request.signing.sha256(),
+        declared,
+        algorithm == null && declared == null
+            ? DeclaredChecksum.findRequestedAlgorithm(head)
+            : algorithm);
+  }
+
+  /** Creates the digests of any other body. */
+  public static PayloadDigests createDocumentDigests(Request request) {
+    // The checksum header of a completion describes the object, not the request body.
+    DeclaredChecksum checksum =
+        request.operation == Operation.COMPLETE_MULTIPART_UPLOAD
+            ? null
+            : DeclaredChecksum.findChecksum(request.head);
+    return PayloadDigests.create(request.head, request.signing.sha256(), checksum, null);
+  }
+
+  /** Throws if a body of {@code length} bytes exceeds {@code maxBytes}. */
+  public static void checkLength(long length, int maxBytes) {
+    if (length > maxBytes) {
+      throw S3Error.MAX_MESSAGE_LENGTH_EXCEEDED.withMessage(
+          "The body of this request has at most " + maxBytes + " bytes.");
+    }
+  }
 
   /** Reads and verifies a body of at most {@code maxBytes}, and passes it to {@code parser}. */
   public <T> CompletableFuture<T> readBody(
@@ -47,16 +87,8 @@ public record BodyReader(TransferResources transfers, MetadataClient metadata) {
   private <T> CompletableFuture<T> parseBody(
       Request request, int maxBytes, Function<byte[], T> parser) {
     RequestBody body = request.exchange.getBody();
-    if (body.getLength() > maxBytes) {
-      throw createBodyTooLarge(maxBytes);
-    }
-    // The checksum header of a completion describes the object, not the request body.
-    DeclaredChecksum checksum =
-        request.operation == Operation.COMPLETE_MULTIPART_UPLOAD
-            ? null
-            : DeclaredChecksum.findChecksum(request.head);
-    PayloadDigests digests =
-        PayloadDigests.create(request.head, request.signing.sha256(), checksum, null);
+    checkLength(body.getLength(), maxBytes);
+    PayloadDigests digests = createDocumentDigests(request);
     int bufferBytes = (body.getLength() < 0 ? maxBytes : (int) body.getLength()) + 1;
     return transfers
         .reserveRequestDocument(bufferBytes)
@@ -65,9 +97,7 @@ public record BodyReader(TransferResources transfers, MetadataClient metadata) {
                 .thenCompose(buffer -> {
                   byte[] bytes = ByteBufUtil.getBytes(buffer);
                   buffer.release();
-                  if (bytes.length > maxBytes) {
-                    throw createBodyTooLarge(maxBytes);
-                  }
+                  checkLength(bytes.length, maxBytes);
                   return reserveUntilResponse(request, estimateParsedBytes(bytes))
                       .thenCompose(_ ->
                           transfers.runTask(
@@ -121,10 +151,5 @@ public record BodyReader(TransferResources transfers, MetadataClient metadata) {
     }
     return HEAP_BYTES_PER_BODY_BYTE * document.length
         + HEAP_BYTES_PER_TAG * Math.min(tagCount, 2 * XmlElement.MAX_ELEMENT_COUNT);
-  }
-
-  private static S3Exception createBodyTooLarge(int maxBytes) {
-    return S3Error.MAX_MESSAGE_LENGTH_EXCEEDED.withMessage(
-        "The body of this request has at most " + maxBytes + " bytes.");
   }
 }

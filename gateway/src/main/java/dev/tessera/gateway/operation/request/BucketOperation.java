@@ -38,8 +38,13 @@ public abstract class BucketOperation {
     if (BucketResolver.allowsRetry(failure, bucketAttemptCount)) {
       awaitBucket(store.buckets().resolveUsableBucket(request.head.bucket(), ++bucketAttemptCount));
     } else {
-      request.sendError(failure);
+      finishWithError(failure);
     }
+  }
+
+  /** Ends the operation with a {@code failure} that no other bucket ID would avoid. */
+  protected void finishWithError(Throwable failure) {
+    request.sendError(failure);
   }
 
   private void awaitBucket(CompletableFuture<Bucket> resolved) {

@@ -1,6 +1,9 @@
 package dev.tessera.gateway.operation.request;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import dev.tessera.gateway.admission.Admission;
+import dev.tessera.gateway.admission.Permit;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.directory.DateLimits;
 import dev.tessera.gateway.trace.Stage;
@@ -9,9 +12,9 @@ import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.object.LostDates;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.VersionId;
+import dev.tessera.rpc.Futures;
 import dev.tessera.s3.Preconditions;
 import dev.tessera.s3.S3Request;
-import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,9 +29,13 @@ public record ObjectLookup(MetadataClient metadata, BucketResolver buckets, Admi
     Supplier<CompletableFuture<ObjectRecord>> read =
         () -> getObject(request, head.bucket(), head.key(), VersionHeaders.findVersionId(head));
     // A write is shed only by its own admission, because SlowDown promises that it did not apply.
-    return head.method().equals(HttpMethod.GET) || head.method().equals(HttpMethod.HEAD)
-        ? admission.runRead(read)
-        : read.get();
+    if (request.exchange.getRequest().mayWrite()) {
+      return read.get();
+    }
+    Permit permit = admission.admitRead(request, 1);
+    return permit == null
+        ? failedFuture(Failures.createSlowDown())
+        : Futures.startOperation(read).whenComplete((_, failure) -> permit.release(failure));
   }
 
   /**

@@ -1,13 +1,14 @@
 package dev.tessera.gateway.operation.request;
 
+import dev.tessera.gateway.admission.Admission;
+import dev.tessera.gateway.admission.Permit;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.trace.Stage;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** An operation that reads metadata, and holds an admission permit while it waits for that. */
 public abstract class ReadOperation extends BucketOperation implements Requester {
-  private @Nullable CompletableFuture<Boolean> permit;
+  private @Nullable Permit permit;
 
   protected ReadOperation(Store store, Request request) {
     super(store, request);
@@ -18,29 +19,28 @@ public abstract class ReadOperation extends BucketOperation implements Requester
     return request.isWaiting();
   }
 
-  /** Returns whether the read may start. If not, the request has been answered. */
-  protected final boolean beginMetadataRead() {
-    CompletableFuture<Boolean> result = new CompletableFuture<>();
-    if (store.admission().runRead(() -> result).isDone()) {
+  /**
+   * Returns whether the read may start. If not, the request has been answered.
+   *
+   * @param cost see {@link Admission#admitRead}
+   */
+  protected final boolean beginMetadataRead(int cost) {
+    permit = store.admission().admitRead(request, cost);
+    if (permit == null) {
       fail(Failures.createSlowDown());
       return false;
     }
-    permit = result;
     request.trace.enterStage(Stage.METADATA_READ);
     return true;
   }
 
   protected final void endMetadataRead(@Nullable Throwable failure) {
-    CompletableFuture<Boolean> held = permit;
+    Permit held = permit;
     if (held == null) {
       throw new IllegalStateException("No metadata read is in progress");
     }
     permit = null;
     request.trace.enterStage(Stage.PROCESSING);
-    if (failure == null) {
-      held.complete(true);
-    } else {
-      held.completeExceptionally(failure);
-    }
+    held.release(failure);
   }
 }

@@ -7,7 +7,6 @@ import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.cluster.FormerBucketId;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.object.ObjectRecord;
-import dev.tessera.rpc.WireVersions;
 import java.util.OptionalLong;
 
 /**
@@ -23,9 +22,7 @@ record RecreationDates(BucketRegistry registry, MetadataClient metadata) {
    * closed, or nothing if no two clocks agree.
    */
   OptionalLong computeLastDateMillis(Bucket bucket) {
-    if (!metadata.allowsWireVersion(WireVersions.VERSION_3)) {
-      return OptionalLong.of(0);
-    }
+
     OptionalLong nowMillis = metadata.correctTime(System.currentTimeMillis());
     if (nowMillis.isEmpty()) {
       return nowMillis;

@@ -2,6 +2,7 @@ package dev.tessera.gateway.operation.request;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.gateway.admission.Caller;
 import dev.tessera.gateway.metadata.ClientConnection;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteSource;
@@ -10,13 +11,12 @@ import dev.tessera.gateway.operation.retry.ClientProfile;
 import dev.tessera.gateway.session.Session;
 import dev.tessera.gateway.trace.RequestTrace;
 import dev.tessera.protocol.cluster.AccessKey;
-import dev.tessera.protocol.metadata.ResponseDetails;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.protocol.object.LostDates;
-import dev.tessera.protocol.object.VersionId;
 import dev.tessera.s3.Operation;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
+import dev.tessera.s3.SdkHeaders;
 import dev.tessera.s3.auth.PayloadSigning;
 import dev.tessera.s3.server.Exchange;
 import dev.tessera.s3.server.S3Response;
@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one request, filled in as it is parsed and authenticated. */
-public final class Request implements Requester, ClientConnection {
+public final class Request implements Requester, ClientConnection, Caller {
   public final Exchange exchange;
   public final long startNanos = System.nanoTime();
   public final RequestTrace trace = new RequestTrace(startNanos);
@@ -59,14 +59,8 @@ public final class Request implements Requester, ClientConnection {
   /** An earlier proof does not count, because the leader cannot order this request by it. */
   long minProofNanos = NO_PROOF;
 
-  /** The version that a copy has read, or null if its source has none. */
-  public @Nullable VersionId copySourceVersionId;
-
   /** The lost dates of the object that the request has read last. */
   List<LostDates> lostDates = List.of();
-
-  /** Set if an earlier attempt of the SDK call has applied, and its response differs. */
-  public @Nullable ResponseDetails earlierResponse;
 
   /** Completes when the operation has ended, with or without success. */
   public final CompletableFuture<Boolean> responseReady = new CompletableFuture<>();
@@ -75,6 +69,9 @@ public final class Request implements Requester, ClientConnection {
   private final Responder responder;
   private final List<Runnable> authorizationChecks = new ArrayList<>(2);
   private boolean hasOutcome;
+
+  /** The state of the access key that has passed all {@link #authorizationChecks}. */
+  private @Nullable AccessKey authorizedKey;
 
   public Request(
       Exchange exchange, S3Request head, Authenticator authenticator, Responder responder) {
@@ -140,25 +137,40 @@ public final class Request implements Requester, ClientConnection {
   /** Runs {@code check}, which throws to deny, now and in each {@link #recheckAuthorization}. */
   public void checkAuthorization(Runnable check) {
     check.run();
+    if (authorizationChecks.isEmpty()) {
+      authorizedKey = accessKey;
+    }
     authorizationChecks.add(check);
   }
 
   /** Fails unless the access key, in its current state, still allows this request. */
   public CompletableFuture<?> recheckAuthorization() {
-    AccessKey previous = getAccessKey();
-    return authenticator
-        .findKey(previous.id())
-        .thenAccept(current -> {
-          if (!current.secret().equals(previous.secret())) {
-            throw S3Error.ACCESS_DENIED.withMessage("The secret key changed during the request.");
-          }
-          if (retryState != null) {
-            retryState.checkDuration();
-          }
-          checkSessionExpiration();
-          accessKey = current;
-          authorizationChecks.forEach(Runnable::run);
-        });
+    return authenticator.findKey(getAccessKey().id()).thenAccept(this::authorizeWithKey);
+  }
+
+  /** Like {@link #recheckAuthorization}, but throws. Returns false if that call has to wait. */
+  boolean tryRecheckAuthorization() {
+    AccessKey current = authenticator.findCachedKey(getAccessKey().id());
+    if (current != null) {
+      authorizeWithKey(current);
+    }
+    return current != null;
+  }
+
+  private void authorizeWithKey(AccessKey current) {
+    if (!current.secret().equals(getAccessKey().secret())) {
+      throw S3Error.ACCESS_DENIED.withMessage("The secret key changed during the request.");
+    }
+    if (retryState != null) {
+      retryState.checkDuration();
+    }
+    checkSessionExpiration();
+    if (!current.equals(authorizedKey)) {
+      accessKey = current;
+      authorizedKey = null;
+      authorizationChecks.forEach(Runnable::run);
+      authorizedKey = current;
+    }
   }
 
   RetryState getRetryState() {
@@ -174,7 +186,19 @@ public final class Request implements Requester, ClientConnection {
     return getRetryState().client;
   }
 
-  /** Returns a hash of the session's name, or else of the access key. */
+  @Override
+  public int getAttemptNumber() {
+    return retryState != null
+        ? retryState.client.attemptNumber()
+        : SdkHeaders.parseAttemptNumber(head.headers());
+  }
+
+  @Override
+  public int hashTarget() {
+    return exchange.getRequest().uri().hashCode();
+  }
+
+  @Override
   public int hashUser() {
     return 31 * getAccessKey().id().hashCode() + (session == null ? 0 : session.name().hashCode());
   }

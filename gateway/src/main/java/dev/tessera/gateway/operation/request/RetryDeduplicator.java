@@ -103,15 +103,17 @@ public final class RetryDeduplicator {
    * Returns what identifies {@code mutation} in the call's row, or null without an invocation ID.
    *
    * @param qualifier see {@link CallTarget#qualifier}
+   * @param sourceId the version that a copy has read, or null
    */
-  @Nullable Invocation findInvocation(Request request, Mutation mutation, String qualifier) {
+  @Nullable Invocation findInvocation(
+      Request request, Mutation mutation, String qualifier, @Nullable VersionId sourceId) {
     if (!request.getClient().hasId()) {
       return null;
     }
     boolean isCopy =
         request.operation == Operation.COPY_OBJECT
             || request.operation == Operation.UPLOAD_PART_COPY;
-    VersionId sourceId = request.copySourceVersionId;
+
     ResponseDetails response =
         switch (mutation) {
           case Mutation.PutObject put when isCopy ->

@@ -1,29 +1,24 @@
 package dev.tessera.gateway.operation.request;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.tessera.gateway.admission.Admission;
-import dev.tessera.gateway.admission.WritePermit;
+import dev.tessera.gateway.admission.Permit;
 import dev.tessera.gateway.metadata.MetadataClient;
-import dev.tessera.gateway.operation.retry.CallTarget;
+import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.gateway.trace.Stage;
-import dev.tessera.gateway.transfer.ContentWriter;
-import dev.tessera.gateway.transfer.StoredContent;
 import dev.tessera.gateway.transfer.TransferResources;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.AuditEvent;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
+import dev.tessera.protocol.metadata.WriteRequest.Invocation;
+import dev.tessera.rpc.Futures;
 import dev.tessera.s3.S3Error;
-import dev.tessera.s3.payload.ByteSource;
-import dev.tessera.s3.payload.PayloadDigests;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** An event loop's backends, and the steps of a write: admission, storing bytes and the commit. */
+/** An event loop's backends, and the steps that its writes share. */
 public record Store(
     MetadataClient metadata,
     BucketResolver buckets,
@@ -32,8 +27,9 @@ public record Store(
     TransferResources transfers,
     Admission admission,
     ChangeAuditor auditor) {
-  /** An object up to this size is stored in its metadata record, without a blob. */
-  public static final int MAX_INLINE_BYTES = 1024;
+  public FutureWrites writes() {
+    return new FutureWrites(this);
+  }
 
   public BodyReader bodies() {
     return new BodyReader(transfers, metadata);
@@ -41,14 +37,6 @@ public record Store(
 
   public ObjectLookup objects() {
     return new ObjectLookup(metadata, buckets, admission);
-  }
-
-  /** Throws until every node supports {@code version}, which {@code operation} needs. */
-  public void requireWireVersion(int version, String operation) {
-    if (!metadata.allowsWireVersion(version)) {
-      throw Failures.createUnavailable(
-          operation + " is unavailable until the operator has run tessera upgrade finalize.");
-    }
   }
 
   /**
@@ -63,131 +51,63 @@ public record Store(
   }
 
   /**
-   * Runs {@code write}, whose request has been read, unless writes to the prefix of {@code name}
-   * are being shed.
+   * Runs {@code write}, which commits {@code keyCount} keys of a request that has been read, unless
+   * writes to the prefix of {@code name} are being shed.
    */
-  public <T> CompletableFuture<T> admitWrite(
-      Request request, String name, Supplier<CompletableFuture<T>> write) {
-    return withPermit(
-        request,
-        name,
-        permit -> {
-          permit.beginWait();
-          return write.get();
-        });
-  }
-
-  private <T> CompletableFuture<T> withPermit(
-      Request request, String name, Function<WritePermit, CompletableFuture<T>> write) {
+  public <T> CompletableFuture<T> admitBatch(
+      Request request, String name, int keyCount, Supplier<CompletableFuture<T>> write) {
     return buckets
         .resolveBucket(request.head.bucket())
         .thenCompose(bucket -> {
-          WritePermit permit = admission.admitWrite(ObjectKey.of(bucket.id(), name));
-          if (permit == null) {
-            throw Failures.createSlowDown();
-          }
-          return completedFuture(permit)
-              .thenCompose(write)
-              .whenComplete((_, failure) -> permit.release(failure == null));
+          Permit permit = admitWrite(request, ObjectKey.of(bucket.id(), name), keyCount);
+          return Futures.startOperation(
+                  () -> {
+                    permit.beginWait();
+                    return write.get();
+                  })
+              .whenComplete((_, failure) -> permit.release(failure));
         });
   }
 
-  /** Commits {@code mutation}, after its audit record if it needs one. */
-  public CompletableFuture<MutationResult> writeMutation(Request request, Mutation mutation) {
-    return writeMutation(request, mutation, "");
+  /** Commits a change of a bucket's settings, and returns its result whatever the status. */
+  public CompletableFuture<MutationResult> writeSettings(Request request, Mutation mutation) {
+    return writeAuditedMutation(
+        request,
+        mutation,
+        retries.findInvocation(request, mutation, "", null),
+        ChangeAuditor.listEvents(request, mutation));
   }
 
-  private CompletableFuture<MutationResult> writeMutation(
-      Request request, Mutation mutation, String qualifier) {
-    List<AuditEvent> events = ChangeAuditor.listEvents(request, mutation);
-    return events.isEmpty()
-        ? sendMutation(request, mutation, qualifier)
-        : auditor.recordAndWrite(request, events, () -> sendMutation(request, mutation, qualifier));
+  /** Returns the permit of a write, or throws {@code SlowDown}. */
+  Permit admitWrite(Request request, ObjectKey key, int cost) {
+    Permit permit = admission.admitWrite(request, key, cost);
+    if (permit == null) {
+      throw Failures.createSlowDown();
+    }
+    return permit;
   }
 
-  /** Commits under the request's deadline, unless its client has already given up. */
-  private CompletableFuture<MutationResult> sendMutation(
-      Request request, Mutation mutation, String qualifier) {
+  /** Commits {@code mutation} after the audit log has saved its {@code events}. */
+  CompletableFuture<MutationResult> writeAuditedMutation(
+      Request request,
+      Mutation mutation,
+      @Nullable Invocation invocation,
+      List<AuditEvent> events) {
+    return auditor.recordAndWrite(
+        request,
+        events,
+        () -> metadata.writeMutation(mutation, createWriteSource(request, mutation, invocation)));
+  }
+
+  /** Call it just before {@code mutation} is sent. It throws if the client has already given up. */
+  WriteSource createWriteSource(
+      Request request, Mutation mutation, @Nullable Invocation invocation) {
     if (!request.isWaiting()) {
       throw S3Error.REQUEST_TIMEOUT.withMessage("The connection closed before the commit.");
     }
     request.minProofNanos =
         buckets.getMinProofNanos(request.head.bucket(), mutation.key().getBucketId());
     request.trace.enterStage(Stage.COMMIT);
-    return metadata.writeMutation(
-        mutation,
-        request.createWriteSource(
-            request.mutationConnection, retries.findInvocation(request, mutation, qualifier)));
-  }
-
-  /** Commits a mutation of the request's key, and fails unless the result is {@code OK}. */
-  public CompletableFuture<MutationResult> commitMutation(
-      Request request, String name, Function<ObjectKey, Mutation> mutation) {
-    return commitMutation(request, CallTarget.ofKey(name), mutation);
-  }
-
-  /** The same for {@code target}, which may be an entry of DeleteObjects. */
-  public CompletableFuture<MutationResult> commitMutation(
-      Request request, CallTarget target, Function<ObjectKey, Mutation> mutation) {
-    String name = target.name();
-    return buckets
-        .withBucket(
-            request.head.bucket(),
-            bucket ->
-                Objects.<CompletableFuture<?>>requireNonNullElse(
-                        retries.checkFormerIds(request, bucket.id(), target), completedFuture(true))
-                    .thenCompose(_ -> request.recheckAuthorization())
-                    .thenCompose(_ ->
-                        OverwriteGuard.writeMutation(
-                            request,
-                            bucket,
-                            name,
-                            buckets
-                                .getRecreationDates()
-                                .markDateConflict(
-                                    bucket, mutation.apply(ObjectKey.of(bucket.id(), name))),
-                            guarded -> writeMutation(request, guarded, target.qualifier()))))
-        .thenApply(result -> {
-          Failures.checkStatus(result.status());
-          request.earlierResponse = result.earlierResponse();
-          return result;
-        });
-  }
-
-  /**
-   * Like {@link #commitMutation}, for a write that has stored no bytes and so was not admitted yet.
-   */
-  public CompletableFuture<MutationResult> admitAndCommit(
-      Request request, String name, Function<ObjectKey, Mutation> mutation) {
-    return admitWrite(request, name, () -> commitMutation(request, name, mutation));
-  }
-
-  /** Stores {@code source} for the object {@code name}, then runs {@code commit}. */
-  public <T> CompletableFuture<T> uploadContent(
-      Request request,
-      String name,
-      ByteSource source,
-      PayloadDigests digests,
-      ContentWriter.Limits limits,
-      Function<StoredContent, CompletableFuture<T>> commit) {
-    return withPermit(
-        request,
-        name,
-        permit -> {
-          Runnable endUpload = transfers.blobs().beginUpload();
-          request.trace.enterStage(Stage.CLIENT_BODY);
-          return ContentWriter.writeContent(
-                  transfers,
-                  source,
-                  digests,
-                  request.exchange.getBody()::getTrailers,
-                  limits,
-                  () -> {
-                    request.trace.enterStage(Stage.BLOB_WRITE);
-                    permit.beginWait();
-                  })
-              .thenCompose(commit)
-              .whenComplete((result, failure) -> endUpload.run());
-        });
+    return request.createWriteSource(request.mutationConnection, invocation);
   }
 }

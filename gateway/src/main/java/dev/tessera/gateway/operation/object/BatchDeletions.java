@@ -2,43 +2,26 @@ package dev.tessera.gateway.operation.object;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tessera.gateway.operation.attribute.Checksums;
-import dev.tessera.gateway.operation.attribute.StoredHeaders;
-import dev.tessera.gateway.operation.attribute.Tagging;
 import dev.tessera.gateway.operation.attribute.WriteConditions;
 import dev.tessera.gateway.operation.request.Authorizer;
 import dev.tessera.gateway.operation.request.BatchEntries;
 import dev.tessera.gateway.operation.request.EarlierEntries;
 import dev.tessera.gateway.operation.request.Failures;
-import dev.tessera.gateway.operation.request.LockDocuments;
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.Store;
 import dev.tessera.gateway.operation.request.VersionHeaders;
 import dev.tessera.gateway.operation.retry.CallTarget;
-import dev.tessera.gateway.transfer.ContentWriter.Limits;
-import dev.tessera.gateway.transfer.StoredContent;
-import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
-import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
-import dev.tessera.protocol.object.Attribute;
-import dev.tessera.protocol.object.ObjectLock;
-import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.protocol.object.VersionInfo;
 import dev.tessera.rpc.Futures;
 import dev.tessera.s3.Names;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
-import dev.tessera.s3.S3Request;
-import dev.tessera.s3.payload.ByteSource;
-import dev.tessera.s3.payload.ChecksumAlgorithm;
-import dev.tessera.s3.payload.DeclaredChecksum;
-import dev.tessera.s3.payload.PayloadDigests;
 import dev.tessera.s3.server.S3Response;
 import dev.tessera.s3.xml.XmlElement;
 import dev.tessera.s3.xml.XmlWriter;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -46,88 +29,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** PutObject, DeleteObject and DeleteObjects. */
-public record ObjectWrites(Store store) {
+/** DeleteObjects. */
+public record BatchDeletions(Store store) {
 
   /** No object has this entity tag. */
   private static final Condition FALSE_CONDITION = new Condition("none", false);
-
-  /** Creates the digests of an uploaded body, with the checksum {@code algorithm} if not null. */
-  static PayloadDigests createBodyDigests(Request request, @Nullable ChecksumAlgorithm algorithm) {
-    S3Request head = request.head;
-    // Without either header HTTP defines the body as empty, which would erase the object.
-    if (!head.headers().contains(HttpHeaderNames.CONTENT_LENGTH)
-        && !head.headers().contains(HttpHeaderNames.TRANSFER_ENCODING)) {
-      throw S3Error.MISSING_CONTENT_LENGTH.withMessage("An upload requires Content-Length.");
-    }
-    DeclaredChecksum declared = DeclaredChecksum.findChecksum(head);
-    return PayloadDigests.create(
-        head,
-        request.signing.sha256(),
-        declared,
-        algorithm == null && declared == null
-            ? DeclaredChecksum.findRequestedAlgorithm(head)
-            : algorithm);
-  }
-
-  public CompletableFuture<S3Response> putObject(Request request) {
-    S3Request head = request.head;
-    return writeObject(
-            request,
-            new NewObject(
-                head.key(),
-                StoredHeaders.extractHeaders(head),
-                Tagging.parseHeader(head),
-                WriteConditions.parseCondition(head),
-                LockDocuments.parseHeaders(head, store)),
-            request.exchange.getBody(),
-            createBodyDigests(request, null),
-            Limits.ofInlineThreshold(Store.MAX_INLINE_BYTES))
-        .thenApply(object ->
-            Checksums.setHeaders(
-                VersionHeaders.setNewVersion(new S3Response(200), object)
-                    .setEtag(object.summary().etag()),
-                object.checksum()));
-  }
-
-  /** Everything about an object to create except its bytes. */
-  record NewObject(
-      String name,
-      List<Attribute> headers,
-      List<Attribute> tags,
-      Condition condition,
-      @Nullable ObjectLock lock) {}
-
-  /** Stores {@code source} and commits it as an object. */
-  CompletableFuture<ObjectRecord> writeObject(
-      Request request, NewObject target, ByteSource source, PayloadDigests digests, Limits limits) {
-    return store.uploadContent(
-        request,
-        target.name,
-        source,
-        digests,
-        limits,
-        stored -> commitObject(request, target, stored));
-  }
-
-  public CompletableFuture<S3Response> deleteObject(Request request) {
-    Condition condition = WriteConditions.parseCondition(request.head);
-    VersionId id = VersionHeaders.findVersionId(request.head);
-    return store
-        .bodies()
-        .readEmptyBody(request)
-        .thenCompose(_ ->
-            store.admitAndCommit(
-                request,
-                request.head.key(),
-                key -> createDeletion(request, request.head.key(), key, id, condition)))
-        .thenApply(result ->
-            VersionHeaders.setVersion(
-                new S3Response(204),
-                result.version() == null && id != null
-                    ? new VersionInfo(id, false, 0)
-                    : result.version()));
-  }
 
   public CompletableFuture<S3Response> deleteObjects(Request request) {
     return store
@@ -159,9 +65,10 @@ public record ObjectWrites(Store store) {
             return deleteAll.apply(Set.of());
           }
           CompletableFuture<S3Response> result =
-              store.admitWrite(
+              store.admitBatch(
                   request,
                   allowedEntries.getFirst().getText("Key"),
+                  allowedEntries.size(),
                   () ->
                       store
                           .retries()
@@ -178,32 +85,6 @@ public record ObjectWrites(Store store) {
         .filter(entry ->
             Authorizer.allowsDeletion(request, entry.getText("Key"), entry.findText("VersionId")))
         .toList();
-  }
-
-  private CompletableFuture<ObjectRecord> commitObject(
-      Request request, NewObject target, StoredContent stored) {
-    ObjectRecord object =
-        new ObjectRecord(
-            stored.createSummary(store.getCurrentMillis()),
-            stored.content(),
-            target.headers,
-            target.tags,
-            stored.checksum(),
-            null,
-            null,
-            target.lock);
-    return store
-        .commitMutation(
-            request, target.name, key -> new Mutation.PutObject(key, object, target.condition))
-        .thenApply(result -> object.withVersion(result.version()));
-  }
-
-  private Mutation createDeletion(
-      Request request, String name, ObjectKey key, @Nullable VersionId id, Condition condition) {
-    return id == null
-        ? new Mutation.DeleteObject(key, condition, store.getCurrentMillis())
-        : new Mutation.DeleteVersion(
-            key, id, condition, Authorizer.bypassesGovernance(request, name));
   }
 
   /** The result of one entry of DeleteObjects, with the version that it added or removed. */
@@ -229,14 +110,17 @@ public record ObjectWrites(Store store) {
           CompletableFuture<MutationResult> commit =
               Futures.startOperation(() -> {
                 Authorizer.authorizeDeletion(request, name, object.findText("VersionId"));
-                return store.commitMutation(
-                    request,
-                    target,
-                    key -> {
-                      // This runs after the access key has been read again.
-                      Authorizer.authorizeDeletion(request, name, object.findText("VersionId"));
-                      return createDeletion(request, name, key, id, condition);
-                    });
+                return store
+                    .writes()
+                    .commitEntry(
+                        request,
+                        target,
+                        key -> {
+                          // This runs after the access key has been read again.
+                          Authorizer.authorizeDeletion(request, name, object.findText("VersionId"));
+                          return DeleteObjectOperation.createDeletion(
+                              store, request, key, id, condition);
+                        });
               });
           // A missing bucket fails the whole call, which is then recorded once.
           return commit.exceptionallyCompose(failure ->

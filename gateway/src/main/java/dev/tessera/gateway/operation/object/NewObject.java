@@ -1,0 +1,61 @@
+package dev.tessera.gateway.operation.object;
+
+import dev.tessera.gateway.operation.request.FutureWrites;
+import dev.tessera.gateway.operation.request.Request;
+import dev.tessera.gateway.operation.request.Store;
+import dev.tessera.gateway.operation.request.UploadOperation;
+import dev.tessera.gateway.transfer.ContentWriter;
+import dev.tessera.gateway.transfer.StoredContent;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
+import dev.tessera.protocol.object.Attribute;
+import dev.tessera.protocol.object.ObjectLock;
+import dev.tessera.protocol.object.ObjectRecord;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Everything about an object to create except its bytes. */
+record NewObject(
+    String name,
+    List<Attribute> headers,
+    List<Attribute> tags,
+    Condition condition,
+    @Nullable ObjectLock lock) {
+  /** An object up to 1 KiB is stored in its metadata record, without a blob. */
+  static final ContentWriter.Limits LIMITS = ContentWriter.Limits.ofInlineThreshold(1024);
+
+  /** Returns the object that the {@code result} of {@link #createMutation} has stored. */
+  static ObjectRecord getCommittedObject(Mutation mutation, MutationResult result) {
+    return ((Mutation.PutObject) mutation).object().withVersion(result.version());
+  }
+
+  Mutation createMutation(ObjectKey key, StoredContent stored, long nowMillis) {
+    return new Mutation.PutObject(
+        key,
+        new ObjectRecord(
+            stored.createSummary(nowMillis),
+            stored.content(),
+            headers,
+            tags,
+            stored.checksum(),
+            null,
+            null,
+            lock),
+        condition);
+  }
+
+  /** Stores {@code input} as this object. */
+  CompletableFuture<FutureWrites.Commit> upload(
+      Store store, Request request, UploadOperation.Input input) {
+    return store
+        .writes()
+        .uploadAndCommit(
+            request,
+            name,
+            input,
+            (key, stored) -> createMutation(key, stored, store.getCurrentMillis()));
+  }
+}

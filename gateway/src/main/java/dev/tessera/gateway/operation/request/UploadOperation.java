@@ -1,0 +1,90 @@
+package dev.tessera.gateway.operation.request;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.gateway.operation.retry.CallTarget;
+import dev.tessera.gateway.trace.Stage;
+import dev.tessera.gateway.transfer.ContentWriter;
+import dev.tessera.gateway.transfer.StoredContent;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.object.VersionId;
+import dev.tessera.s3.payload.ByteSource;
+import dev.tessera.s3.payload.PayloadDigests;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A write that stores content, and then commits a mutation that refers to it. */
+public abstract class UploadOperation extends WriteOperation implements ContentWriter.Listener {
+  /**
+   * The bytes to store.
+   *
+   * @param copySourceVersionId the version that {@code source} reads, or null
+   */
+  public record Input(
+      ByteSource source,
+      PayloadDigests digests,
+      ContentWriter.Limits limits,
+      @Nullable VersionId copySourceVersionId) {
+    public Input(ByteSource source, PayloadDigests digests, ContentWriter.Limits limits) {
+      this(source, digests, limits, null);
+    }
+  }
+
+  private final Input input;
+  private @Nullable Runnable endUpload;
+  private @Nullable StoredContent content;
+
+  protected UploadOperation(Store store, Request request, String name, Input input) {
+    super(store, request, CallTarget.ofKey(name));
+    this.input = input;
+  }
+
+  protected abstract Mutation createMutation(ObjectKey key, StoredContent stored);
+
+  @Override
+  protected final void readInput() {
+    endUpload = store.transfers().blobs().beginUpload();
+    request.trace.enterStage(Stage.CLIENT_BODY);
+    new ContentWriter(store.transfers(), input.source, input.digests, input.limits, this).start();
+  }
+
+  @Override
+  public final Map<String, String> getTrailers() {
+    return request.exchange.getBody().getTrailers();
+  }
+
+  @Override
+  public final void onSmallContentRead() {
+    request.trace.enterStage(Stage.BLOB_WRITE);
+    beginClusterWait();
+  }
+
+  @Override
+  public final void onContentStored(StoredContent stored) {
+    content = stored;
+    commit();
+  }
+
+  @Override
+  public final void onContentFailed(Throwable failure) {
+    fail(failure);
+  }
+
+  @Override
+  protected final Mutation createMutation(ObjectKey key) {
+    return createMutation(key, requireNonNull(content));
+  }
+
+  @Override
+  protected final @Nullable VersionId getCopySourceVersionId() {
+    return input.copySourceVersionId;
+  }
+
+  @Override
+  protected final void releaseResources() {
+    if (endUpload != null) {
+      endUpload.run();
+    }
+  }
+}
