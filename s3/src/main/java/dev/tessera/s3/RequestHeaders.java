@@ -71,6 +71,16 @@ public final class RequestHeaders {
       return false;
     }
     int start = getOffset(index, NAME_START);
+    if (prefix instanceof AsciiString ascii
+        && Arrays.equals(
+            bytes,
+            start,
+            start + length,
+            ascii.array(),
+            ascii.arrayOffset(),
+            ascii.arrayOffset() + length)) {
+      return true;
+    }
     for (int offset = 0; offset < length; offset++) {
       char received = (char) bytes[start + offset];
       char expected = prefix.charAt(offset);

@@ -24,7 +24,7 @@ import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +50,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
 
   private final Channel channel;
   private final ClientProbe probe;
-  private final Supplier<LoopState> loopSelector;
+  private final UnaryOperator<LoopState> loopSelector;
   private final ListenerState listener;
   private final long idleTimeoutMillis;
   private final @Nullable ConnectionSlot slot;
@@ -77,7 +77,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   Connection(
       Channel channel,
       LoopState loop,
-      Supplier<LoopState> loopSelector,
+      UnaryOperator<LoopState> loopSelector,
       ListenerState listener,
       long idleTimeoutMillis,
       @Nullable ConnectionSlot slot) {
@@ -357,8 +357,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
         loop.countFinishedRequest();
       }
       suspended = decoder.hasInput();
-      if (!loopSelector.get().equals(loop)) {
-        runOnLoop(this::moveToSelectedLoop);
+      LoopState target = loopSelector.apply(loop);
+      if (!target.equals(loop)) {
+        runOnLoop(() -> moveToLoop(target));
       }
     } else {
       channel.close();
@@ -368,8 +369,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   /**
    * Moves an idle connection. It gets no event from here until the other loop has registered it.
    */
-  private void moveToSelectedLoop() {
-    LoopState target = loopSelector.get();
+  private void moveToLoop(LoopState target) {
     if (exchange != null || suspended || !isConnected() || target.equals(loop)) {
       return;
     }

@@ -1,10 +1,14 @@
 package dev.tessera.s3.server;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
 
 /**
- * Keeps the connections of a busy server on as few event loops as its load allows. A loop that is
- * mostly idle pays for a wake-up, cold caches and its own small batches with every request.
+ * Keeps the connections of a busy server on as few event loops as its load allows, and loads those
+ * equally. A loop that is mostly idle pays for a wake-up and cold caches with every request, and
+ * the busiest loop sets the tail latency.
  */
 final class LoopBalancer {
   static final long PERIOD_MILLIS = 50;
@@ -30,8 +34,13 @@ final class LoopBalancer {
   private static final double SATURATED_UTILIZATION = 0.93;
   private static final int SHRINK_PERIOD_COUNT = 10;
 
+  /** The weight of a sample in a loop's mean utilization, and the gain of a {@link MovePlan}. */
+  private static final double SMOOTHING_FACTOR = 0.25;
+
   private final int loopCount;
-  private volatile int activeCount;
+  private final double[] meanUtilizations;
+  private int activeCount;
+  private volatile MovePlan plan;
   private volatile int pacingLevel;
   private int lowPeriodCount;
   private int periodsSincePeak = PEAK_PERIOD_COUNT;
@@ -39,9 +48,13 @@ final class LoopBalancer {
   /** The moving average of the share of the connections' time that one pacing level takes. */
   private double delayShare;
 
-  /** The share of one period that each loop had work, and the load of the whole server. */
+  /**
+   * The share of one period that each loop had work, the connections on which it finished a
+   * request, and the load of the whole server.
+   */
   record Sample(
       double[] utilizations,
+      long[] connectionCounts,
       long requestsPerSecond,
       long writesPerSecond,
       int connectionCount,
@@ -50,6 +63,8 @@ final class LoopBalancer {
   LoopBalancer(int loopCount) {
     this.loopCount = loopCount;
     this.activeCount = loopCount;
+    this.meanUtilizations = new double[loopCount];
+    this.plan = new MovePlan(0, meanUtilizations, new long[loopCount], loopCount, 0);
   }
 
   /**
@@ -60,10 +75,29 @@ final class LoopBalancer {
     return pacingLevel;
   }
 
-  /** Returns the loop for the next request of a connection. Callable from any thread. */
-  int selectLoop(int homeIndex, int connectionHash) {
-    int count = activeCount;
-    return homeIndex < count ? homeIndex : Math.floorMod(connectionHash, count);
+  /** Returns the plan of the current period. Callable from any thread. */
+  MovePlan getPlan() {
+    return plan;
+  }
+
+  /** Returns a function from one connection's loop to the loop for its next request. */
+  UnaryOperator<LoopState> createSelector(List<LoopState> loops) {
+    return new UnaryOperator<>() {
+      private long previousPeriod = plan.getPeriod() - 1;
+
+      @Override
+      public LoopState apply(LoopState current) {
+        MovePlan latest = plan;
+        if (latest.getPeriod() == previousPeriod) {
+          return current;
+        }
+
+        current.countServedConnection();
+        int index = latest.selectLoop(current.index, previousPeriod, ThreadLocalRandom.current());
+        previousPeriod = latest.getPeriod();
+        return loops.get(index);
+      }
+    };
   }
 
   void addSample(Sample sample) {
@@ -87,9 +121,28 @@ final class LoopBalancer {
       count--;
       lowPeriodCount = 0;
     }
-    activeCount = Math.min(count, loopCount);
+    updatePlan(sample, Math.min(count, loopCount));
     boolean isPaced = busy && periodsSincePeak < PEAK_PERIOD_COUNT && delayShare <= MAX_DELAY_SHARE;
     pacingLevel = !isPaced ? 0 : 8 * count <= 3 * loopCount ? 2 : 1;
+  }
+
+  /** New loops get their whole share at once. The means then restart from the planned state. */
+  private void updatePlan(Sample sample, int count) {
+    long period = plan.getPeriod() + 1;
+    if (count == activeCount) {
+      for (int index = 0; index < loopCount; index++) {
+        meanUtilizations[index] +=
+            SMOOTHING_FACTOR * (sample.utilizations()[index] - meanUtilizations[index]);
+      }
+      plan =
+          new MovePlan(
+              period, meanUtilizations, sample.connectionCounts(), count, SMOOTHING_FACTOR);
+    } else {
+      activeCount = count;
+      plan = new MovePlan(period, sample.utilizations(), sample.connectionCounts(), count, 1);
+      double mean = Arrays.stream(sample.utilizations()).sum() / count;
+      Arrays.setAll(meanUtilizations, index -> index < count ? mean : 0);
+    }
   }
 
   private void recordDemand(Sample sample) {
@@ -109,6 +162,7 @@ final class LoopBalancer {
 
     private final List<LoopState> loops;
     private final long[] busyNanos;
+    private final long[] servedCounts;
     private long requestCount;
     private long writeCount;
     private long sampleNanos = System.nanoTime();
@@ -116,6 +170,7 @@ final class LoopBalancer {
     Sampler(List<LoopState> loops) {
       this.loops = loops;
       this.busyNanos = new long[loops.size()];
+      this.servedCounts = new long[loops.size()];
     }
 
     Sample takeSample(int connectionCount) {
@@ -127,16 +182,20 @@ final class LoopBalancer {
       writeCount = 0;
       long pendingCount = 0;
       double[] utilizations = new double[loops.size()];
+      long[] connectionCounts = new long[loops.size()];
       for (int index = 0; index < loops.size(); index++) {
         long previousNanos = busyNanos[index];
         busyNanos[index] = loops.get(index).busyNanos.getAsLong();
         utilizations[index] = (double) (busyNanos[index] - previousNanos) / periodNanos;
+        connectionCounts[index] = loops.get(index).getServedConnectionCount() - servedCounts[index];
+        servedCounts[index] += connectionCounts[index];
         requestCount += loops.get(index).getRequestCount();
         writeCount += loops.get(index).getWriteCount();
         pendingCount += loops.get(index).getPendingCount();
       }
       return new Sample(
           utilizations,
+          connectionCounts,
           (requestCount - previousRequestCount) * 1_000_000_000 / periodNanos,
           (writeCount - previousWriteCount) * 1_000_000_000 / periodNanos,
           connectionCount,

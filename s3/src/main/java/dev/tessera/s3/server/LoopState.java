@@ -21,6 +21,7 @@ final class LoopState {
   private final AtomicLong requestCount = new AtomicLong();
   private final AtomicLong writeCount = new AtomicLong();
   private final AtomicLong finishedCount = new AtomicLong();
+  private final AtomicLong servedConnectionCount = new AtomicLong();
   private final long firstRequestId = new SecureRandom().nextLong();
   private final Queue<Channel> unflushedChannels = new ArrayDeque<>();
 
@@ -49,6 +50,16 @@ final class LoopState {
     for (Channel channel; (channel = unflushedChannels.poll()) != null; ) {
       channel.flush();
     }
+  }
+
+  /** Counts a connection's first finished request in a period of the balancer. */
+  void countServedConnection() {
+    servedConnectionCount.setOpaque(servedConnectionCount.getPlain() + 1);
+  }
+
+  /** Callable from any thread. */
+  long getServedConnectionCount() {
+    return servedConnectionCount.getOpaque();
   }
 
   void countWrite() {

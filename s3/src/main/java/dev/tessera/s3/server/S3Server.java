@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -250,12 +249,12 @@ public final class S3Server implements AutoCloseable {
             .filter(candidate -> candidate.eventLoop.inEventLoop())
             .findAny()
             .orElseThrow();
-    int hash = ThreadLocalRandom.current().nextInt();
+
     Connection connection =
         new Connection(
             channel,
             loop,
-            () -> loopStates.get(balancer.selectLoop(loop.index, hash)),
+            balancer.createSelector(loopStates),
             state,
             settings.idleTimeoutMillis(),
             slot);

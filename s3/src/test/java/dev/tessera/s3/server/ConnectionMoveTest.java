@@ -64,7 +64,7 @@ class ConnectionMoveTest {
                         new Connection(
                             channel,
                             states.getFirst(),
-                            () -> states.get(ThreadLocalRandom.current().nextInt(states.size())),
+                            _ -> states.get(ThreadLocalRandom.current().nextInt(states.size())),
                             new ListenerState(),
                             60_000,
                             new ConnectionLimiter(1, () -> 0).tryAcquireSlot(channel::close));
