@@ -5,15 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.rpc.Codec;
 import dev.tessera.rpc.MalformedMessageException;
+import dev.tessera.s3.LruMap;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.auth.HmacSha256;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Issues and reads temporary credentials on one event loop, and keeps no state for any of them.
+ * Issues and reads temporary credentials on one event loop. Its only state is a cache.
  *
  * <p>A token is the ID of an access key, a dot, and an encoded {@link Session}. The temporary
  * secret is an HMAC of the temporary ID and the token under that key's secret. A valid request
@@ -25,9 +27,36 @@ public final class SessionTokens {
   private static final int SECRET_BYTES = 20;
   private static final int MAX_TOKEN_LENGTH = 2 * PolicyParser.MAX_POLICY_BYTES;
 
+  private static final int MAX_CACHED_SESSION_COUNT = 4096;
+  private static final int MAX_CACHED_TEXT_LENGTH = 1024;
   private static final Codec<Session> CODEC = Codec.of(Session.class);
 
   private final SecureRandom random = new SecureRandom();
+
+  /** Only a valid signature adds an entry, so that strangers cannot evict any. */
+  private final LruMap<String, Claim> verifiedClaimsById = new LruMap<>(MAX_CACHED_SESSION_COUNT);
+
+  /**
+   * The temporary credentials that a request names, with the secret that it must be signed with.
+   */
+  public static final class Claim {
+    private final String id;
+    private final String token;
+    private final String parentSecret;
+    private final String secret;
+    private @Nullable Session session;
+
+    private Claim(AccessKey key, String id, String token) {
+      this.id = id;
+      this.token = token;
+      this.parentSecret = key.secret();
+      this.secret = deriveSecret(key, id, token);
+    }
+
+    public String getSecret() {
+      return secret;
+    }
+  }
 
   /** What {@code AssumeRole} returns. */
   public record Credentials(String accessKeyId, String secret, String token) {
@@ -62,7 +91,34 @@ public final class SessionTokens {
     return token.substring(0, dotIndex);
   }
 
-  public String deriveSecret(AccessKey key, String temporaryId, String token) {
+  /**
+   * Returns the claim of {@code id} and {@code token}, which names {@code key} in its current
+   * state.
+   */
+  public Claim findClaim(AccessKey key, String id, String token) {
+    Claim cached = verifiedClaimsById.get(id);
+    return cached != null && cached.token.equals(token) && cached.parentSecret.equals(key.secret())
+        ? cached
+        : new Claim(key, id, token);
+  }
+
+  /**
+   * Returns the session, which may have expired. Call it only after a signature with the claim's
+   * secret has been verified.
+   */
+  public Session acceptClaim(Claim claim, long nowSeconds) {
+    if (claim.session == null) {
+      Session session = decodeSession(claim.token);
+      session.checkTerms(nowSeconds);
+      claim.session = session;
+      if (claim.id.length() + claim.token.length() <= MAX_CACHED_TEXT_LENGTH) {
+        verifiedClaimsById.put(claim.id, claim);
+      }
+    }
+    return claim.session;
+  }
+
+  private static String deriveSecret(AccessKey key, String temporaryId, String token) {
 
     String input = "session-v1:" + temporaryId.length() + ":" + temporaryId + token;
     return HexFormat.of()
@@ -72,8 +128,7 @@ public final class SessionTokens {
             SECRET_BYTES);
   }
 
-  /** Decodes {@code token}. Call it only after a signature with its secret has been verified. */
-  public static Session decodeSession(String token) {
+  static Session decodeSession(String token) {
     try {
       return CODEC.decode(
           Base64.getUrlDecoder().decode(token.substring(token.lastIndexOf('.') + 1)));

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Streams a range of an object to a connection. It never waits for memory: a fast client gets large
- * slices that are read ahead, and any other gets one unreserved slice at a time
- * (journal/slow-clients.md).
+ * slices that are read ahead, and any other gets one slice at a time, which is small if memory is
+ * scarce (journal/slow-clients.md).
  */
 public final class Download implements ResponseStream {
   /**
@@ -45,6 +45,11 @@ public final class Download implements ResponseStream {
    * connection therefore gets only unreserved copies, so slow clients cannot hold the rest.
    */
   private static final double MAX_ZERO_COPY_UTILIZATION = 0.5;
+
+  /** Below this utilization of the budget, a slow client gets slices that last it this long. */
+  private static final double MAX_SLOW_SLICE_UTILIZATION = 0.25;
+
+  private static final long SLOW_SLICE_MILLIS = 1_000;
 
   /** The references of the largest single PUT, or of 14 GiB in full blobs. */
   private static final int MAX_UNRESERVED_REFERENCE_BYTES = 128 << 10;
@@ -69,6 +74,7 @@ public final class Download implements ResponseStream {
   private long sendStartMillis;
   private boolean waitingForStorage;
   private boolean slow;
+  private int slowSliceBytes;
 
   /** Gets one call: {@code onBlobRead} if the range fits in one buffer, or one of the others. */
   public interface Listener extends BlobReadListener {
@@ -148,16 +154,30 @@ public final class Download implements ResponseStream {
         && prefetches.size() < MAX_PREFETCHED_SLICES
         && prefetchedBytes
             <= (isMemoryLow() ? SLICE_BYTES / 2 : MAX_PREFETCHED_BYTES - SLICE_BYTES)) {
-      Slice slice = reader.takeNextSlice(SLICE_BYTES);
-      if (!budget.tryReserveBytes(slice.length())) {
-        reader.rewindBytes(slice.length());
+      if (!tryPrefetchReserved(SLICE_BYTES)) {
         break;
       }
-      prefetchSlice(slice, budget);
+    }
+    if (prefetches.isEmpty()
+        && slow
+        && slowSliceBytes > MAX_UNRESERVED_BYTES
+        && budget.getUtilization() < MAX_SLOW_SLICE_UTILIZATION) {
+      tryPrefetchReserved(slowSliceBytes);
     }
     if (prefetches.isEmpty()) {
       prefetchSlice(reader.takeNextSlice(MAX_UNRESERVED_BYTES), null);
     }
+  }
+
+  private boolean tryPrefetchReserved(int maxBytes) {
+    Slice slice = reader.takeNextSlice(maxBytes);
+    boolean isReserved = budget.tryReserveBytes(slice.length());
+    if (isReserved) {
+      prefetchSlice(slice, budget);
+    } else {
+      reader.rewindBytes(slice.length());
+    }
+    return isReserved;
   }
 
   private void prefetchSlice(Slice slice, @Nullable MemoryBudget source) {
@@ -202,6 +222,8 @@ public final class Download implements ResponseStream {
     sampleMillis += resources.getMillis() - sendStartMillis;
     if (sampleMillis >= RATE_PERIOD_MILLIS || sampleBytes >= SLICE_BYTES) {
       slow = sampleMillis >= RATE_PERIOD_MILLIS;
+      slowSliceBytes =
+          (int) Math.min(SLICE_BYTES, sampleBytes * SLOW_SLICE_MILLIS / Math.max(1, sampleMillis));
       sampleMillis = 0;
       sampleBytes = 0;
     }

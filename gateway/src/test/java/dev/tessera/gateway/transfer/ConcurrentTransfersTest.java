@@ -183,6 +183,17 @@ class ConcurrentTransfersTest {
   }
 
   @Test
+  void readsLargeSlicesForASlowDownloadWhileMemoryIsFree() {
+    Content content = waitForResult(startUpload(16 * MIB, FAST_BYTES_PER_MILLI));
+    storage.readCount = 0;
+
+    assertThat(waitForResult(startDownload(content, 0, 16 * MIB, 1_024))).isTrue();
+
+    // Each blob of 4 MiB has five slices.
+    assertThat(storage.readCount).isEqualTo(20);
+  }
+
+  @Test
   void refusesWholeDownloadsOfTheLargestObjectBeyondTheBudgetButNotItsRanges() {
     int blobCount = 1 << 18;
     Content content =

@@ -85,7 +85,7 @@ final class ClaimParser {
     return new Signer(
         AsciiString.of(fields),
         Credential.parse(getField(fields, "Credential="), service, error),
-        SignedHeaders.parse(getField(fields, "SignedHeaders=")));
+        signers.parseSignedHeaders(getField(fields, "SignedHeaders=")));
   }
 
   private SignatureClaim parseQuery(S3Request request, String signature, long nowSeconds) {
@@ -121,7 +121,7 @@ final class ClaimParser {
           new Signer(
               cacheKey,
               Credential.parse(credential, service, error),
-              SignedHeaders.parse(signedHeaders));
+              signers.parseSignedHeaders(signedHeaders));
     }
     checkScopeDate(signer, timestamp, error);
     String payloadHash = request.getHeader(AmzHeaders.CONTENT_SHA256);

@@ -24,7 +24,7 @@ record SignedHeaders(AsciiString text, List<AsciiString> names) {
     if (!names.contains(HttpHeaderNames.HOST)) {
       throw S3Error.ACCESS_DENIED.withMessage("The host header must be signed.");
     }
-    return new SignedHeaders(AsciiString.of(text), names);
+    return new SignedHeaders(AsciiString.cached(text), names);
   }
 
   /** Rejects unsigned S3 headers, which could turn a presigned upload into a copy. */

@@ -63,12 +63,13 @@ public final class Authenticator {
     if (key == null) {
       return false;
     }
-    String secret = getSecret(key, id, token);
+    SessionTokens.Claim temporary = findTemporaryClaim(key, id, token);
+    String secret = getSecret(key, temporary);
     if (claim != null) {
-      acceptSignature(request, key, token, verifier.verifyClaim(request.head, claim, secret));
+      acceptSignature(request, key, temporary, verifier.verifyClaim(request.head, claim, secret));
     } else {
       request.head = LegacySignature.verifyUrl(request.head, secret, nowSeconds);
-      acceptSignature(request, key, token, PayloadSigning.ofLegacyRequest(request.head));
+      acceptSignature(request, key, temporary, PayloadSigning.ofLegacyRequest(request.head));
     }
     return true;
   }
@@ -80,12 +81,14 @@ public final class Authenticator {
     String id = claim.getAccessKeyId();
     String token = findSessionToken(id, request.head);
     return findKey(getSigningKeyId(id, token))
-        .thenAccept(key ->
-            acceptSignature(
-                request,
-                key,
-                token,
-                stsVerifier.verifyClaim(request.head, claim, getSecret(key, id, token))));
+        .thenAccept(key -> {
+          SessionTokens.Claim temporary = findTemporaryClaim(key, id, token);
+          acceptSignature(
+              request,
+              key,
+              temporary,
+              stsVerifier.verifyClaim(request.head, claim, getSecret(key, temporary)));
+        });
   }
 
   /** Verifies the signed policy among the {@code fields} of a POST form, and returns it. */
@@ -95,9 +98,10 @@ public final class Authenticator {
     String token = SessionTokens.isTemporaryId(id) ? fields.get(TOKEN_NAME) : null;
     return findKey(getSigningKeyId(id, token))
         .thenApply(key -> {
+          SessionTokens.Claim temporary = findTemporaryClaim(key, id, token);
           PostPolicy policy =
-              PostPolicy.verifyForm(fields, getSecret(key, id, token), Instant.now());
-          acceptSignature(request, key, token, PayloadSigning.UNSIGNED);
+              PostPolicy.verifyForm(fields, getSecret(key, temporary), Instant.now());
+          acceptSignature(request, key, temporary, PayloadSigning.UNSIGNED);
           return policy;
         });
   }
@@ -119,16 +123,23 @@ public final class Authenticator {
     return token == null ? id : SessionTokens.getParentKeyId(token);
   }
 
-  private String getSecret(AccessKey key, String id, @Nullable String token) {
-    return token == null ? key.secret() : tokens.deriveSecret(key, id, token);
+  private SessionTokens.@Nullable Claim findTemporaryClaim(
+      AccessKey key, String id, @Nullable String token) {
+    return token == null ? null : tokens.findClaim(key, id, token);
   }
 
-  private static void acceptSignature(
-      Request request, AccessKey key, @Nullable String token, PayloadSigning signing) {
-    if (token != null) {
-      request.session = SessionTokens.decodeSession(token);
+  private static String getSecret(AccessKey key, SessionTokens.@Nullable Claim temporary) {
+    return temporary == null ? key.secret() : temporary.getSecret();
+  }
+
+  private void acceptSignature(
+      Request request,
+      AccessKey key,
+      SessionTokens.@Nullable Claim temporary,
+      PayloadSigning signing) {
+    if (temporary != null) {
       long nowSeconds = System.currentTimeMillis() / 1000;
-      request.session.checkTerms(nowSeconds);
+      request.session = tokens.acceptClaim(temporary, nowSeconds);
       long expiredSeconds = nowSeconds - request.session.expirationSeconds();
       if (expiredSeconds >= 0 && expiredSeconds <= Invocation.RETENTION_MILLIS / 1000) {
         request.hasEndedCredentials = true;
