@@ -30,21 +30,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The S3 endpoint of a gateway process. */
 public final class Gateway implements AutoCloseable {
+  private static final int LOOPS_PER_HANDSHAKE_LOOP = 2;
 
   private static final int PACED_WARM_UP_ROUND_PERIOD = 4;
 
   private final GatewaySettings settings;
   private final EventLoopGroup loops;
+  private final @Nullable EventLoopGroup handshakeLoops;
   private final Function<EventLoop, Backends> backendFactory;
   private final Function<String, @Nullable AccessKey> accessKeys;
   private final MeterRegistry metrics;
@@ -76,6 +80,12 @@ public final class Gateway implements AutoCloseable {
       MeterRegistry metrics) {
     this.settings = settings;
     this.loops = loops;
+    int loopCount = (int) StreamSupport.stream(loops.spliterator(), false).count();
+    this.handshakeLoops =
+        settings.server().tls() == null
+            ? null
+            : EventLoops.createGroup(
+                "tls-handshake", Math.ceilDiv(loopCount, LOOPS_PER_HANDSHAKE_LOOP));
     this.backendFactory = backendFactory;
     this.accessKeys = accessKeys;
     this.metrics = metrics;
@@ -113,7 +123,7 @@ public final class Gateway implements AutoCloseable {
         new ServerSettings(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             null,
-            settings.server().maxConnections(),
+            settings.server().maxActiveConnections(),
             settings.server().idleTimeoutMillis());
     RequestRecorder.Sampler discardingSampler =
         sampler == null ? null : new RequestRecorder.Sampler(sampler.period(), (_, _) -> {});
@@ -183,6 +193,9 @@ public final class Gateway implements AutoCloseable {
       current.close();
     }
     workers.shutdown();
+    if (handshakeLoops != null) {
+      handshakeLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
   }
 
   private Backends getBackends(EventLoop loop) {
@@ -197,6 +210,7 @@ public final class Gateway implements AutoCloseable {
     return new S3Server(
         serverSettings,
         loops,
+        handshakeLoops,
         EventLoops.getServerChannelType(),
         () -> BusyClock.getCurrent()::getNanos,
         loop -> {

@@ -13,8 +13,11 @@ public record GatewaySettings(
 
   private static final long DEFAULT_IDLE_TIMEOUT_MILLIS = 60_000;
 
-  /** Outside the transfer budgets a connection buffers at most about this much. */
-  private static final int CONNECTION_BYTES = 128 << 10;
+  /** Outside the transfer budgets, an active connection buffers at most about half of this. */
+  private static final int HEAP_BYTES_PER_ACTIVE_CONNECTION = 256 << 10;
+
+  /** An idle connection takes about 2 KiB of heap, and with TLS also native memory. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 16 << 10;
 
   /** Returns the defaults: plain HTTP, path-style addressing, and as many connections as fit. */
   public static GatewaySettings of(InetSocketAddress listenAddress, String region) {
@@ -24,15 +27,22 @@ public record GatewaySettings(
                 .getMaxFileDescriptorCount()
             / 4
             * 3;
-    int maxConnections =
-        Math.clamp(
-            Math.min(Runtime.getRuntime().maxMemory() / 2 / CONNECTION_BYTES, descriptorLimit),
-            1,
-            Integer.MAX_VALUE);
     return new GatewaySettings(
-        new ServerSettings(listenAddress, null, maxConnections, DEFAULT_IDLE_TIMEOUT_MILLIS),
+        new ServerSettings(
+            listenAddress,
+            null,
+            computeLimit(HEAP_BYTES_PER_CONNECTION, descriptorLimit),
+            computeLimit(HEAP_BYTES_PER_ACTIVE_CONNECTION, descriptorLimit),
+            DEFAULT_IDLE_TIMEOUT_MILLIS),
         new Dispatcher.Settings(region, null),
         false);
+  }
+
+  private static int computeLimit(int heapBytesPerConnection, long descriptorLimit) {
+    return Math.clamp(
+        Math.min(Runtime.getRuntime().maxMemory() / heapBytesPerConnection, descriptorLimit),
+        1,
+        Integer.MAX_VALUE);
   }
 
   /** Also accepts {@code <bucket>.<domain>} as the host. */
@@ -48,6 +58,7 @@ public record GatewaySettings(
             server.listenAddress(),
             new ServerSettings.TlsFiles(certificate, privateKey),
             server.maxConnections(),
+            server.maxActiveConnections(),
             server.idleTimeoutMillis()),
         operations,
         accessLog);

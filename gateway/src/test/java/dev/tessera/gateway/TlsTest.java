@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,6 +98,25 @@ class TlsTest extends GatewayFixture {
           .during(Duration.ofMillis(500))
           .atMost(Duration.ofSeconds(30))
           .untilAsserted(() -> assertThat(metadata.objects).hasSize(sendsNotification ? 1 : 0));
+    }
+  }
+
+  @Test
+  void completesAHandshakeWhileAllRequestLoopsAreBusy() throws Exception {
+    CompletableFuture<Void> handshake = new CompletableFuture<>();
+    loops.forEach(loop -> loop.execute(handshake::join));
+    try (SSLSocket socket =
+        (SSLSocket)
+            createClientContext().getSocketFactory().createSocket("127.0.0.1", address.getPort())) {
+      RawConnection connection = new RawConnection(socket);
+      socket.startHandshake();
+      connection.send(sign("PUT", "/photos/key", "content") + sign("GET", "/photos/key", ""));
+      handshake.complete(null);
+
+      assertThat(connection.receive().status()).isEqualTo(200);
+      assertThat(connection.receive().body()).isEqualTo("content");
+    } finally {
+      handshake.complete(null);
     }
   }
 

@@ -20,6 +20,7 @@ import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.net.SocketAddress;
@@ -73,6 +74,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
 
   private boolean resuming;
 
+  /** Whether the connection is still on a handshake loop, and not yet on {@link #loop}. */
+  private boolean handshaking;
+
+  /** Whether the connection responds to its next request with 503, and then closes. */
+  private boolean overLimit;
+
   /** A connection without a {@code slot} responds to its first request with 503. */
   Connection(
       Channel channel,
@@ -88,6 +95,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     this.listener = listener;
     this.idleTimeoutMillis = idleTimeoutMillis;
     this.slot = slot;
+    this.overLimit = slot == null;
+    this.handshaking = !loop.eventLoop.inEventLoop();
   }
 
   @Override
@@ -108,7 +117,27 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     decoder.addInput((ByteBuf) message);
-    decodeInput();
+    if (slot == null || (!overLimit && slot.tryActivate())) {
+      decodeInput();
+      return;
+    }
+    // Without a permit to keep input, only a complete head can get a response.
+    overLimit = true;
+    if (exchange == null && isConnected()) {
+      decoder.decodeNext();
+    }
+    decoder.discardInput();
+    if (exchange == null) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (handshaking && event instanceof SslHandshakeCompletionEvent result && result.isSuccess()) {
+      runOnLoop(() -> moveToLoop(loop));
+    }
+    context.fireUserEventTriggered(event);
   }
 
   private void decodeInput() {
@@ -216,6 +245,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     if (slot != null && exchange != null) {
       slot.setWaitingForClient(
           exchange.getBody().isWaitingForClient() || timeout.isSendingSlowly());
+    } else if (slot != null && !decoder.hasInput()) {
+      slot.deactivate();
     }
     boolean shouldRead = !suspended && (exchange == null || !exchange.getBody().isQueueFull());
     if (shouldRead != reading) {
@@ -245,7 +276,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     probe.cancelProbe();
     current.keepAlive =
         bodyCanBeDiscarded
-            && slot != null
+            && !overLimit
             && !malformed
             && !probe.hasSentInterimResponse()
             && !listener.draining
@@ -370,7 +401,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
    * Moves an idle connection. It gets no event from here until the other loop has registered it.
    */
   private void moveToLoop(LoopState target) {
-    if (exchange != null || suspended || !isConnected() || target.equals(loop)) {
+    if (!isConnected()
+        || (!handshaking && (exchange != null || suspended || target.equals(loop)))) {
       return;
     }
     moving = true;
@@ -385,8 +417,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
               .register(channel)
               .addListener(registered -> {
                 moving = false;
+                handshaking = false;
                 if (registered.isSuccess()) {
                   startTimeoutChecks();
+                  updateReading();
                 }
               });
         });
@@ -408,13 +442,14 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   /** A pipelined request waits until the previous response has been sent. */
   private boolean isReadyForInput() {
     return exchange == null
-        || !(exchange.getBody().isReceived() || exchange.getBody().isQueueFull());
+        ? !handshaking
+        : !(exchange.getBody().isReceived() || exchange.getBody().isQueueFull());
   }
 
   @Override
   public void onHead(RequestHead head, long bodyLength) {
     Exchange started = startExchange(head, bodyLength);
-    if (slot != null) {
+    if (!overLimit) {
       loop.handler.handleRequest(started);
       return;
     }

@@ -9,37 +9,46 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits a limited number of connections. At the limit, a new connection evicts one that has sent
- * no valid signature, or else an idle one, or else one whose request body has stalled. Thread-safe.
+ * Admits a limited number of connections, of which fewer may be active, and so hold buffers. At
+ * either limit, it evicts a connection that has sent no valid signature, or else an idle one, or
+ * else one whose transfer has stalled. Thread-safe.
  */
 final class ConnectionLimiter {
   /** The time for a TLS handshake and the first request, during which a connection is kept. */
   static final long AUTHENTICATION_TIMEOUT_MILLIS = 3_000;
 
   /**
-   * Above 1/8 of the limit, unauthenticated connections do not get that time. Clients that
+   * Above 1/8 of the active limit, unauthenticated connections do not get that time. Clients that
    * reconnect when they are evicted would otherwise keep all slots.
    */
   private static final int LIMIT_TO_UNAUTHENTICATED_RATIO = 8;
 
   /** Bounds the time that a flood of connections spends on scans of all slots. */
-  private static final long SCAN_INTERVAL_MILLIS = 250;
+  private static final long MIN_SCAN_INTERVAL_MILLIS = 250;
+
+  private static final int SCANNED_SLOTS_PER_MILLI = 100;
 
   private final int maxConnections;
+  private final int maxActiveConnections;
+  private final Semaphore activePermits;
   private final LongSupplier clockMillis;
 
   /** The oldest comes first. */
   private final SequencedSet<ConnectionSlot> unauthenticated = new LinkedHashSet<>();
 
   private final Set<ConnectionSlot> authenticated = new HashSet<>();
-  private final Queue<Stall> stalls = new ArrayDeque<>();
-  private long nextScanMillis = Long.MIN_VALUE;
+  private final StallQueue stalls = new StallQueue(_ -> true);
+  private final StallQueue activeStalls = new StallQueue(ConnectionSlot::isActive);
 
-  ConnectionLimiter(int maxConnections, LongSupplier clockMillis) {
+  ConnectionLimiter(int maxConnections, int maxActiveConnections, LongSupplier clockMillis) {
+    this.maxActiveConnections = maxActiveConnections;
+    this.activePermits = new Semaphore(maxActiveConnections);
     this.maxConnections = maxConnections;
     this.clockMillis = clockMillis;
   }
@@ -55,21 +64,28 @@ final class ConnectionLimiter {
    */
   @Nullable ConnectionSlot tryAcquireSlot(Runnable evictionListener) {
     ConnectionSlot slot = new ConnectionSlot(this, evictionListener);
-    ConnectionSlot evicted = null;
     synchronized (this) {
-      if (unauthenticated.size() + authenticated.size() >= maxConnections) {
-        evicted = evictSlot();
-        if (evicted == null) {
-          return null;
-        }
-        releaseSlot(evicted);
+      boolean isFull = unauthenticated.size() + authenticated.size() >= maxConnections;
+      if ((isFull && !evictSlot(false)) || !slot.tryActivate()) {
+        return null;
       }
       unauthenticated.add(slot);
     }
-    if (evicted != null) {
-      evicted.notifyEviction();
-    }
     return slot;
+  }
+
+  /** Returns false if the active limit is reached and no active connection can be evicted. */
+  boolean tryAcquireActivePermit() {
+    if (activePermits.tryAcquire()) {
+      return true;
+    }
+    synchronized (this) {
+      return evictSlot(true) && activePermits.tryAcquire();
+    }
+  }
+
+  void releaseActivePermit() {
+    activePermits.release();
   }
 
   synchronized void recordAuthentication(ConnectionSlot slot) {
@@ -81,35 +97,64 @@ final class ConnectionLimiter {
   synchronized void releaseSlot(ConnectionSlot slot) {
     unauthenticated.remove(slot);
     authenticated.remove(slot);
+    slot.finishRelease();
   }
 
-  private @Nullable ConnectionSlot evictSlot() {
+  private boolean evictSlot(boolean mustBeActive) {
+    ConnectionSlot evicted = selectEvictedSlot(mustBeActive);
+    if (evicted != null) {
+      releaseSlot(evicted);
+      evicted.notifyEviction();
+    }
+    return evicted != null;
+  }
+
+  private @Nullable ConnectionSlot selectEvictedSlot(boolean mustBeActive) {
     long timeoutMillis =
-        unauthenticated.size() > maxConnections / LIMIT_TO_UNAUTHENTICATED_RATIO
+        unauthenticated.size() > maxActiveConnections / LIMIT_TO_UNAUTHENTICATED_RATIO
             ? 0
             : AUTHENTICATION_TIMEOUT_MILLIS;
     if (!unauthenticated.isEmpty()
         && unauthenticated.getFirst().evictIfUnauthenticated(timeoutMillis)) {
       return unauthenticated.getFirst();
     }
-    if (getMillis() >= nextScanMillis) {
-      scanSlots();
-    }
-    for (Stall stall; (stall = stalls.poll()) != null; ) {
-      if (authenticated.contains(stall.slot()) && stall.slot().evictIfStalled()) {
-        return stall.slot();
-      }
-    }
-    return null;
+    return (mustBeActive ? activeStalls : stalls).evictNext();
   }
 
-  private void scanSlots() {
-    nextScanMillis = getMillis() + SCAN_INTERVAL_MILLIS;
-    stalls.clear();
-    authenticated.stream()
-        .map(ConnectionSlot::findStall)
-        .filter(Objects::nonNull)
-        .sorted(Comparator.comparing(Stall::hasRequest).thenComparingLong(Stall::startMillis))
-        .forEach(stalls::add);
+  /** The authenticated slots that pass a filter and had stalled at the last scan. */
+  private final class StallQueue {
+    private final Predicate<ConnectionSlot> filter;
+    private final Queue<Stall> queue = new ArrayDeque<>();
+    private long nextScanMillis = Long.MIN_VALUE;
+
+    StallQueue(Predicate<ConnectionSlot> filter) {
+      this.filter = filter;
+    }
+
+    @Nullable ConnectionSlot evictNext() {
+      if (getMillis() >= nextScanMillis) {
+        scanSlots();
+      }
+      for (Stall stall; (stall = queue.poll()) != null; ) {
+        ConnectionSlot slot = stall.slot();
+        if (authenticated.contains(slot) && filter.test(slot) && slot.evictIfStalled()) {
+          return slot;
+        }
+      }
+      return null;
+    }
+
+    private void scanSlots() {
+      nextScanMillis =
+          getMillis()
+              + Math.max(MIN_SCAN_INTERVAL_MILLIS, authenticated.size() / SCANNED_SLOTS_PER_MILLI);
+      queue.clear();
+      authenticated.stream()
+          .filter(filter)
+          .map(ConnectionSlot::findStall)
+          .filter(Objects::nonNull)
+          .sorted(Comparator.comparing(Stall::hasRequest).thenComparingLong(Stall::startMillis))
+          .forEach(queue::add);
+    }
   }
 }

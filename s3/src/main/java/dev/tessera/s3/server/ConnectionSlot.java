@@ -30,6 +30,8 @@ final class ConnectionSlot {
   private final ConnectionLimiter limiter;
   private final Runnable evictionListener;
   private volatile State state = State.UNAUTHENTICATED;
+  private volatile boolean active;
+  private boolean released;
   private long progressMillis;
   private long bytesSinceProgress;
 
@@ -37,6 +39,46 @@ final class ConnectionSlot {
     this.limiter = limiter;
     this.evictionListener = evictionListener;
     progressMillis = limiter.getMillis();
+  }
+
+  /** Returns whether the connection may hold buffers. Call it before each use of new input. */
+  boolean tryActivate() {
+    if (active) {
+      return true;
+    } else if (!limiter.tryAcquireActivePermit()) {
+      return false;
+    }
+    synchronized (this) {
+      active = true;
+      if (released) {
+        releaseActivePermit();
+      }
+      return active;
+    }
+  }
+
+  /** Records that the connection holds no buffers. It stays active until its first signature. */
+  synchronized void deactivate() {
+    if (state == State.IDLE) {
+      releaseActivePermit();
+    }
+  }
+
+  boolean isActive() {
+    return active;
+  }
+
+  /** Called by the limiter when it has removed this slot. */
+  synchronized void finishRelease() {
+    released = true;
+    releaseActivePermit();
+  }
+
+  private void releaseActivePermit() {
+    if (active) {
+      active = false;
+      limiter.releaseActivePermit();
+    }
   }
 
   void recordAuthentication() {

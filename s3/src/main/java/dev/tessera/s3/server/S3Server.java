@@ -1,5 +1,6 @@
 package dev.tessera.s3.server;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -50,7 +52,10 @@ public final class S3Server implements AutoCloseable {
   private static final long DRAIN_TIMEOUT_MILLIS = 20_000;
 
   private final ServerSettings settings;
-  private final EventLoopGroup loops;
+
+  /** Accepts connections, and completes their TLS handshakes. */
+  private final EventLoopGroup initialLoops;
+
   private final Class<? extends ServerChannel> channelType;
   private final EventLoop acceptorLoop;
   private final List<LoopState> loopStates = new ArrayList<>();
@@ -69,6 +74,8 @@ public final class S3Server implements AutoCloseable {
   /**
    * Binds the listen address. It blocks, so it must not run on one of {@code loops}.
    *
+   * @param handshakeLoops null for plain HTTP. A handshake costs as much as dozens of requests, so
+   *     a connection gets to one of {@code loops} only afterwards.
    * @param busyClockFactory called once on each event loop; its result returns the nanoseconds in
    *     which that loop has had work
    * @param handlerFactory called once on each event loop
@@ -76,17 +83,20 @@ public final class S3Server implements AutoCloseable {
   public S3Server(
       ServerSettings settings,
       EventLoopGroup loops,
+      @Nullable EventLoopGroup handshakeLoops,
       Class<? extends ServerChannel> channelType,
       Supplier<LongSupplier> busyClockFactory,
       Function<EventLoop, RequestHandler> handlerFactory) {
     this.settings = settings;
-    this.loops = loops;
+    this.initialLoops = settings.tls() == null ? loops : requireNonNull(handshakeLoops);
     this.channelType = channelType;
-    this.acceptorLoop = loops.next();
+    this.acceptorLoop = initialLoops.next();
     this.connections = new DefaultChannelGroup(acceptorLoop);
     this.limiter =
         new ConnectionLimiter(
-            settings.maxConnections(), () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+            settings.maxConnections(),
+            settings.maxActiveConnections(),
+            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     this.certificates = settings.tls() == null ? null : new CertificateLoader(settings.tls());
     for (EventExecutor loop : loops) {
       EventLoop eventLoop = (EventLoop) loop;
@@ -101,11 +111,13 @@ public final class S3Server implements AutoCloseable {
     this.balancer = new LoopBalancer(loopStates.size());
     LoopBalancer.Sampler sampler = new LoopBalancer.Sampler(loopStates);
     this.balancing =
-        acceptorLoop.scheduleWithFixedDelay(
-            () -> balancer.addSample(sampler.takeSample(connections.size())),
-            LoopBalancer.PERIOD_MILLIS,
-            LoopBalancer.PERIOD_MILLIS,
-            TimeUnit.MILLISECONDS);
+        loops
+            .next()
+            .scheduleWithFixedDelay(
+                () -> balancer.addSample(sampler.takeSample(connections.size())),
+                LoopBalancer.PERIOD_MILLIS,
+                LoopBalancer.PERIOD_MILLIS,
+                TimeUnit.MILLISECONDS);
     Channel channel =
         bindListener(settings.listenAddress(), listenerState).syncUninterruptibly().channel();
     this.listener = completedFuture(channel);
@@ -209,7 +221,7 @@ public final class S3Server implements AutoCloseable {
 
   private ChannelFuture bindListener(InetSocketAddress bindAddress, ListenerState state) {
     return new ServerBootstrap()
-        .group(acceptorLoop, loops)
+        .group(acceptorLoop, initialLoops)
         .channel(channelType)
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
@@ -248,7 +260,8 @@ public final class S3Server implements AutoCloseable {
         loopStates.stream()
             .filter(candidate -> candidate.eventLoop.inEventLoop())
             .findAny()
-            .orElseThrow();
+            .orElseGet(
+                () -> loopStates.get(ThreadLocalRandom.current().nextInt(loopStates.size())));
 
     Connection connection =
         new Connection(

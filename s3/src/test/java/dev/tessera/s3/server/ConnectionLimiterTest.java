@@ -13,7 +13,8 @@ class ConnectionLimiterTest {
   static final int MAX_CONNECTIONS = 16;
 
   long nowMillis;
-  final ConnectionLimiter limiter = new ConnectionLimiter(MAX_CONNECTIONS, () -> nowMillis);
+  ConnectionLimiter limiter =
+      new ConnectionLimiter(MAX_CONNECTIONS, MAX_CONNECTIONS, () -> nowMillis);
   final List<String> evictedNames = new ArrayList<>();
 
   ConnectionSlot connect(String name) {
@@ -132,5 +133,33 @@ class ConnectionLimiterTest {
     startRequest("new");
 
     assertThat(evictedNames).containsOnly("flood");
+  }
+
+  @Test
+  void evictsOnlyActiveConnectionsAtTheActiveLimit() {
+    limiter = new ConnectionLimiter(MAX_CONNECTIONS, 2, () -> nowMillis);
+    List<ConnectionSlot> idle = new ArrayList<>();
+    for (int index = 0; index < MAX_CONNECTIONS - 3; index++) {
+      idle.add(startRequest("idle"));
+      idle.getLast().finishResponse();
+      idle.getLast().deactivate();
+    }
+    startUpload("stalled");
+    ConnectionSlot busy = startRequest("busy");
+    assertThat(idle.get(0).tryActivate()).isFalse();
+    assertThat(connect("excess")).isNull();
+
+    nowMillis += STALL_TIMEOUT_MILLIS;
+    assertThat(idle.get(0).tryActivate()).isTrue();
+    idle.get(0).recordAuthentication();
+    assertThat(idle.get(1).tryActivate()).isFalse();
+    assertThat(evictedNames).containsExactly("stalled");
+
+    busy.release();
+    busy.release();
+    assertThat(busy.tryActivate()).isFalse();
+    assertThat(idle.get(1).tryActivate()).isTrue();
+    idle.get(1).recordAuthentication();
+    assertThat(idle.get(2).tryActivate()).isFalse();
   }
 }

@@ -67,7 +67,7 @@ class ConnectionMoveTest {
                             _ -> states.get(ThreadLocalRandom.current().nextInt(states.size())),
                             new ListenerState(),
                             60_000,
-                            new ConnectionLimiter(1, () -> 0).tryAcquireSlot(channel::close));
+                            new ConnectionLimiter(1, 1, () -> 0).tryAcquireSlot(channel::close));
                     channel.pipeline().addLast(connection);
                     accepted.complete(channel);
                   }
