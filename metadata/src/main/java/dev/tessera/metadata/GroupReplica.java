@@ -28,6 +28,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -208,13 +209,14 @@ public final class GroupReplica {
   }
 
   /**
-   * Like {@link #readSnapshot}, but runs {@code reader} on the calling thread if the cache has all
-   * that it reads. So {@code reader} may be aborted once, at a read.
+   * Runs {@code reader} on the calling thread if the cache has all that it reads, and otherwise on
+   * {@code executor}, with a snapshot. So {@code reader} may be aborted once, at a read.
    */
-  <T> CompletableFuture<T> readCacheOrSnapshot(BiFunction<KeyValueView, GroupState, T> reader) {
+  <T> CompletableFuture<T> readCacheOrSnapshot(
+      Executor executor, BiFunction<KeyValueView, GroupState, T> reader) {
     T result = stateMachine.readCache(reader);
     return result == null
-        ? readSnapshot(/* minVersion= */ 0, /* maxWaitMillis= */ 0, reader)
+        ? completedFuture(reader).thenApplyAsync(stateMachine::readSnapshot, executor)
         : completedFuture(result);
   }
 

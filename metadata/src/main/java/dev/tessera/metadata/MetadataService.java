@@ -22,6 +22,7 @@ import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
+import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
@@ -68,11 +69,7 @@ public final class MetadataService {
         _ ->
             completedFuture(
                 new MetadataRpc.GroupStatuses(
-                    describeGroups(),
-                    node.wallClock().millis(),
-                    node.clusterMap().get().allowsWireVersion(WireVersions.VERSION_3)
-                        ? node.scheduler().getMillis()
-                        : 0)));
+                    describeGroups(), node.wallClock().millis(), node.scheduler().getMillis())));
     server.register(MetadataRpc.CONFIRM, request -> completedFuture(confirmEpochs(request)));
     server.register(MetadataRpc.FENCE, request -> completedFuture(fenceEpoch(request)));
     server.register(
@@ -106,8 +103,7 @@ public final class MetadataService {
     server.register(
         MetadataRpc.WRITE,
         scheduler,
-        call ->
-            getLeader(call.request().groupId()).enqueueWrite(call.request(), call.deferrable()));
+        call -> getLeader(call.request().groupId()).enqueueWrite(call.request()));
     server.register(
         MetadataRpc.REPORT_CORRUPT_WITNESS,
         scheduler,
@@ -257,19 +253,22 @@ public final class MetadataService {
     GroupReplica replica = getReplica(request.groupId());
     replica.recordReadKeys(request.sampledKeys());
     boolean isLeader = replica.leadsEpoch(request.epoch());
+    boolean hasScan = request.queries().stream().anyMatch(Query.Scan.class::isInstance);
     return replica
-        .readCacheOrSnapshot((view, state) -> {
-          checkWaitTime(request, arrivalMillis);
-          checkRecord.accept(state.record());
-          checkRestartKnown(request, state.record());
-          List<QueryResult> results =
-              new QueryEvaluator(view, state.record())
-                  .evaluateQueries(request.queries(), node.getReadLimits());
-          metadataReads.increment(results.size());
-          // In a later epoch, this replica may be a follower that is ahead of its leader.
-          boolean fromLeader = isLeader && state.record().epoch() == request.epoch();
-          return new ReadResponse(state.version(), results, fromLeader);
-        })
+        .readCacheOrSnapshot(
+            hasScan ? node.listExecutor() : node.readExecutor(),
+            (view, state) -> {
+              checkWaitTime(request, arrivalMillis);
+              checkRecord.accept(state.record());
+              checkRestartKnown(request, state.record());
+              List<QueryResult> results =
+                  new QueryEvaluator(view, state.record())
+                      .evaluateQueries(request.queries(), node.getReadLimits());
+              metadataReads.increment(results.size());
+              // In a later epoch, this replica may be a follower that is ahead of its leader.
+              boolean fromLeader = isLeader && state.record().epoch() == request.epoch();
+              return new ReadResponse(state.version(), results, fromLeader);
+            })
         // A snapshot has a batch just before the cache does, whose readers must not go back.
         .thenCompose(response -> replica.awaitApplied(response.asOf()).thenApply(_ -> response));
   }

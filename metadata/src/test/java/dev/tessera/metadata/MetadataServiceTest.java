@@ -44,6 +44,7 @@ class MetadataServiceTest implements Scheduler, RpcServer, RpcClient {
 
   private final Map<RpcMethod<?, ?>, Function<?, ?>> handlers = new HashMap<>();
   private final List<Runnable> queuedReads = new ArrayList<>();
+  private final List<Runnable> queuedListings = new ArrayList<>();
   private StateMachine<ApplyResult> machine;
   private long logIndex;
 
@@ -55,6 +56,8 @@ class MetadataServiceTest implements Scheduler, RpcServer, RpcClient {
                 SELF,
                 this,
                 this,
+                queuedReads::add,
+                queuedListings::add,
                 queuedReads::add,
                 new ObjectRowCache(64 << 10, Arena.ofAuto()),
                 ReadLimits.DEFAULT,
@@ -78,6 +81,21 @@ class MetadataServiceTest implements Scheduler, RpcServer, RpcClient {
     List.copyOf(queuedReads).forEach(Runnable::run);
 
     assertThat(response.resultNow().fromLeader()).isTrue();
+  }
+
+  @Test
+  void servesAPointReadWhileAListingWaits() {
+    ObjectKey prefix = ObjectKey.of(1, "");
+    CompletableFuture<ReadResponse> listing =
+        startRead(new Query.ListObjects(prefix, KeyRange.ofPrefix(prefix), "", 1_000));
+    CompletableFuture<ReadResponse> pointRead = startRead();
+
+    List.copyOf(queuedReads).forEach(Runnable::run);
+    assertThat(pointRead).isCompleted();
+    assertThat(listing).isNotDone();
+
+    queuedListings.forEach(Runnable::run);
+    assertThat(listing).isCompleted();
   }
 
   /** As a follower, it can have applied a write before the new leader, which still omits it. */
@@ -127,9 +145,12 @@ class MetadataServiceTest implements Scheduler, RpcServer, RpcClient {
     }
   }
 
-  @SuppressWarnings("unchecked") // register stores each handler under its own method.
   private CompletableFuture<ReadResponse> startRead() {
-    Query query = new Query.GetObject(ObjectKey.of(1, "key"));
+    return startRead(new Query.GetObject(ObjectKey.of(1, "key")));
+  }
+
+  @SuppressWarnings("unchecked") // register stores each handler under its own method.
+  private CompletableFuture<ReadResponse> startRead(Query query) {
     return ((Function<ReadRequest, CompletableFuture<ReadResponse>>) handlers.get(MetadataRpc.READ))
         .apply(new ReadRequest(1, List.of(query), 1_000, 1, List.of()));
   }

@@ -197,13 +197,15 @@ public final class StorageNode extends NodeCommand {
         node.shareServerLoop(),
         disk.self(),
         (long) (TABLE_HEAP_SHARE * Runtime.getRuntime().maxMemory()));
+    int readThreadCount = computeReadThreadCount();
     MetadataService metadata =
         new MetadataService(
             new NodeContext(
                 disk.self(),
                 loop.scheduler(),
                 loop.client(),
-                createReadPool(),
+                createReadPool("metadata-read-", readThreadCount),
+                createReadPool("metadata-list-", Math.ceilDiv(readThreadCount, 2)),
                 new ScanExecutor(),
                 new ObjectRowCache(rowCacheBytes, Arena.global()),
                 ReadLimits.DEFAULT,
@@ -233,17 +235,19 @@ public final class StorageNode extends NodeCommand {
                 .anyMatch(replica -> replica.groupId() == group.id() && replica.confirming()));
   }
 
-  private Executor createReadPool() {
+  private static int computeReadThreadCount() {
     Runtime runtime = Runtime.getRuntime();
     long maxThreadCount = runtime.maxMemory() / HEAP_BYTES_PER_READ_THREAD;
-    int threadCount =
-        (int) Math.max(2, Math.min(runtime.availableProcessors() / 2, maxThreadCount));
+    return (int) Math.max(2, Math.min(runtime.availableProcessors() / 2, maxThreadCount));
+  }
+
+  private static Executor createReadPool(String namePrefix, int threadCount) {
     return new ThreadPoolExecutor(
         threadCount,
         threadCount,
         0,
         SECONDS,
         new ArrayBlockingQueue<>(MAX_QUEUED_READ_BATCHES),
-        Thread.ofPlatform().name("metadata-read-", 0).daemon().factory());
+        Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
   }
 }

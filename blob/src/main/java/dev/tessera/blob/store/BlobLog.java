@@ -256,7 +256,7 @@ public final class BlobLog implements AutoCloseable {
     int length = buffer.position();
     if (length < MAX_APPEND_BYTES / 2) {
       long nowNanos = System.nanoTime();
-      nextCommitNanos = nowNanos + pacer.computeIntervalNanos(records.size(), nowNanos);
+      nextCommitNanos = nowNanos + pacer.computeIntervalNanos(nowNanos);
     }
     try {
       segment.writeCommit(buffer, purpose.maxWriteBytes);

@@ -1,7 +1,6 @@
 package dev.tessera.blob.store;
 
-import static dev.tessera.blob.store.CommitPacer.LONG_INTERVAL_NANOS;
-import static dev.tessera.blob.store.CommitPacer.SHORT_INTERVAL_NANOS;
+import static dev.tessera.blob.store.CommitPacer.MAX_INTERVAL_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -11,33 +10,27 @@ class CommitPacerTest {
   private final CommitPacer pacer = new CommitPacer(nowNanos);
 
   @Test
-  void pacesOtherRecordsByTheSizeOfTheCommitAlone() {
-    assertThat(commitForOneSecond(3, 0)).isZero();
-    assertThat(commitForOneSecond(12, 0)).isEqualTo(SHORT_INTERVAL_NANOS);
-    assertThat(commitForOneSecond(48, 0)).isEqualTo(LONG_INTERVAL_NANOS);
-  }
-
-  @Test
-  void defersSmallCommitsOnlyWhileDeferrableRecordsArriveQuickly() {
-    assertThat(commitForOneSecond(1, 1)).isZero();
-    assertThat(commitForOneSecond(3, 3)).isEqualTo(LONG_INTERVAL_NANOS);
-    assertThat(commitForOneSecond(3, 1)).isZero();
+  void followsTheRateOfDeferrableRecordsUpToTheMaximum() {
+    assertThat(commitForOneSecond(0)).isZero();
+    assertThat(commitForOneSecond(1)).isEqualTo(MAX_INTERVAL_NANOS / 2);
+    assertThat(commitForOneSecond(50)).isEqualTo(MAX_INTERVAL_NANOS);
+    assertThat(commitForOneSecond(0)).isZero();
   }
 
   @Test
   void forgetsTheRateOfABurstBeforeAnIdlePeriod() {
-    commitForOneSecond(3, 3);
+    commitForOneSecond(3);
     nowNanos += 1_000_000_000;
-    assertThat(pacer.computeIntervalNanos(1, nowNanos)).isZero();
+    assertThat(pacer.computeIntervalNanos(nowNanos)).isZero();
   }
 
   /** Commits every millisecond, and returns the last interval. */
-  private long commitForOneSecond(int recordCount, int deferrableCount) {
+  private long commitForOneSecond(int deferrableCount) {
     long intervalNanos = -1;
     for (int count = 0; count < 1_000; count++) {
       nowNanos += 1_000_000;
       pacer.addDeferrableRecords(deferrableCount);
-      intervalNanos = pacer.computeIntervalNanos(recordCount, nowNanos);
+      intervalNanos = pacer.computeIntervalNanos(nowNanos);
     }
     return intervalNanos;
   }

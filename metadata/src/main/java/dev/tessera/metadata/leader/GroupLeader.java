@@ -33,7 +33,6 @@ import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -134,11 +133,11 @@ public final class GroupLeader {
     load.recordReadKeys(keys, term.getMillis());
   }
 
-  public CompletableFuture<WriteResult> enqueueWrite(WriteRequest request, boolean deferrable) {
+  public CompletableFuture<WriteResult> enqueueWrite(WriteRequest request) {
     if (term.getLog().isDiskExhausted()) {
       return failedFuture(createExhaustedException());
     }
-    CompletableFuture<WriteResult> result = queue.addRequest(request, deferrable);
+    CompletableFuture<WriteResult> result = queue.addRequest(request);
     if (pipeline != null) {
       pipeline.requestBatch();
     }
@@ -208,9 +207,7 @@ public final class GroupLeader {
     }
     WriteRequest.Id id = new WriteRequest.Id(term.getNode().random().nextLong(), 0);
     long deadlineMillis = term.getState().clockMillis() + WriteRequest.LIFETIME_MILLIS;
-    return enqueueWrite(
-            new WriteRequest(term.getGroupId(), id, deadlineMillis, mutations),
-            /* deferrable= */ false)
+    return enqueueWrite(new WriteRequest(term.getGroupId(), id, deadlineMillis, mutations))
         .thenCompose(result ->
             result instanceof WriteResult.Applied applied
                 ? writeRemainder(mutations, applied.getStatuses())
@@ -241,9 +238,7 @@ public final class GroupLeader {
       return completedFuture(Empty.INSTANCE);
     }
     long clockMillis = term.readGroupClock();
-    boolean allowsVersion3 =
-        term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);
-    long dateLimitMillis = allowsVersion3 ? term.getWallClock().getDateLimitMillis() : 0;
+    long dateLimitMillis = term.getWallClock().getDateLimitMillis();
     // Batches raise the date limit only to the majority's time, which a slow clock can stop.
     boolean isDateLimitBehind =
         dateLimitMillis

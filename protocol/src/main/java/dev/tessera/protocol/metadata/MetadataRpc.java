@@ -57,7 +57,7 @@ public final class MetadataRpc {
 
   private MetadataRpc() {}
 
-  /** A {@code deferrable} request may wait a few milliseconds for those of other gateways. */
+  /** Only a leader of release 0.2.0 reads {@code deferrable}. */
   public record WriteCall(WriteRequest request, boolean deferrable) {}
 
   /**

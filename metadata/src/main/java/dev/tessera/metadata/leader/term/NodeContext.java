@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param scheduler runs the leaders of all groups
  * @param rpc a client on {@code scheduler}; the accessor returns it as a {@link FailFastClient}
  * @param readExecutor runs reads of the store, which may block; its queue is bounded
+ * @param listExecutor like {@code readExecutor}, for listings, which point reads must not wait
+ *     behind
  * @param scanExecutor like {@code readExecutor}, for the pages of scans, which clients' reads must
  *     not wait behind
  * @param wallClock one vote on the time of retention, expiry and the gateways' timestamps
@@ -34,6 +36,7 @@ public record NodeContext(
     Scheduler scheduler,
     RpcClient rpc,
     Executor readExecutor,
+    Executor listExecutor,
     Executor scanExecutor,
     ObjectRowCache rowCache,
     ReadLimits readLimits,
@@ -45,7 +48,7 @@ public record NodeContext(
     rpc = FailFastClient.wrapClient(scheduler, rpc);
   }
 
-  /** Creates a context whose scans run on {@code readExecutor}. */
+  /** Creates a context whose listings and scans run on {@code readExecutor}. */
   public NodeContext(
       NodeRef self,
       Scheduler scheduler,
@@ -61,6 +64,7 @@ public record NodeContext(
         self,
         scheduler,
         rpc,
+        readExecutor,
         readExecutor,
         readExecutor,
         rowCache,

@@ -9,7 +9,6 @@ import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.protocol.witness.WitnessRpc.AdvanceRequest;
-import dev.tessera.rpc.BatchPacer;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.WireVersions;
 import java.util.List;
@@ -21,9 +20,11 @@ import org.jspecify.annotations.Nullable;
  * proposed only after the witness has acknowledged, so whatever commits is already witnessed. One
  * advance is in flight at a time, which rules out gaps. Any failure ends the epoch, because a
  * marker whose batch never commits would block its readers.
+ *
+ * <p>Writes collect while a batch is in flight, so batches grow with the load, and a lone write
+ * never waits.
  */
 public final class WritePipeline {
-  /** Batches grow while these are in flight, so the cost per write falls as the load rises. */
   private static final int MAX_BATCHES_IN_FLIGHT = 2;
 
   /**
@@ -31,13 +32,11 @@ public final class WritePipeline {
    */
   private static final int MAX_FULL_BATCHES_IN_FLIGHT = 4;
 
-  /** A Raft entry costs as much CPU as dozens of writes, so a busy group spaces its entries out. */
-  private static final int BUSY_BATCH_MUTATION_COUNT = 16;
+  /** A Raft entry costs as much CPU time as this many writes (journal/group-commit.md). */
+  private static final int OVERLAP_MUTATION_COUNT = 64;
 
-  private static final long BUSY_INTERVAL_MILLIS = 3;
-
-  /** Collects the single writes of many gateways (journal/fan-out.md). */
-  private static final long DEFERRED_TICK_MILLIS = 10;
+  /** After this, a batch in flight is waiting for a disk or a network, and any other may follow. */
+  private static final long OVERLAP_MILLIS = 8;
 
   private static final long HEARTBEAT_PERIOD_MILLIS = 50;
 
@@ -63,11 +62,13 @@ public final class WritePipeline {
   private final EpochRecord record;
   private final WriteQueue queue;
   private final Listener listener;
-  private final BatchPacer pacer;
+
   private final WriteFence fence;
   private long lastVersion;
   private long lastAdvanceMillis;
+  private long lastBatchMillis;
   private int batchesInFlight;
+  private boolean isStartScheduled;
   private boolean advancing;
   private boolean stopped;
 
@@ -76,11 +77,7 @@ public final class WritePipeline {
     this.record = record;
     this.queue = queue;
     this.listener = listener;
-    this.pacer =
-        new BatchPacer(
-            term.getNode().scheduler(),
-            new BatchPacer.Pacing(BUSY_BATCH_MUTATION_COUNT, BUSY_INTERVAL_MILLIS, 0),
-            this::startBatch);
+
     this.lastVersion = Versions.getOpenVersion(record.epoch());
     this.fence = new WriteFence(lastVersion);
     this.lastAdvanceMillis = term.getMillis() - HEARTBEAT_PERIOD_MILLIS;
@@ -95,23 +92,34 @@ public final class WritePipeline {
     stopped = true;
   }
 
-  /** Starts a batch soon, if there are queued writes and the pipeline has room. */
+  /** Starts a batch if one is due, after the writes that the scheduler has already received. */
   public void requestBatch() {
-    if (canStartBatch()) {
-      pacer.requestSend(queue.hasFullBatch(), queue.isDeferrable() ? DEFERRED_TICK_MILLIS : 0);
+    if (!isStartScheduled && canStartBatch()) {
+      isStartScheduled = true;
+      term.getNode().scheduler().execute(this::startBatch);
     }
   }
 
   private boolean canStartBatch() {
-    int limit = queue.hasFullBatch() ? MAX_FULL_BATCHES_IN_FLIGHT : MAX_BATCHES_IN_FLIGHT;
     return !stopped
         && !advancing
-        && batchesInFlight < limit
+        && batchesInFlight < getBatchLimit()
         && !queue.isEmpty()
         && !listener.isPausingWrites();
   }
 
+  private int getBatchLimit() {
+    if (queue.hasFullBatch()) {
+      return MAX_FULL_BATCHES_IN_FLIGHT;
+    }
+    return queue.getMutationCount() >= OVERLAP_MUTATION_COUNT
+            || term.getMillis() - lastBatchMillis >= OVERLAP_MILLIS
+        ? MAX_BATCHES_IN_FLIGHT
+        : 1;
+  }
+
   private void startBatch() {
+    isStartScheduled = false;
     if (!canStartBatch()) {
       return;
     }
@@ -124,7 +132,7 @@ public final class WritePipeline {
     int[] hashes = BatchHashes.computeHashes(requests);
     long version = lastVersion + 1;
     int[] staleIndexes = fence.findStaleMutations(requests, version, term.getMillis());
-    pacer.recordBatch(requests.stream().mapToInt(request -> request.mutations().size()).sum());
+    lastBatchMillis = term.getMillis();
     boolean allowsVersion3 =
         term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);
     batchesInFlight++;

@@ -24,19 +24,19 @@ public final class WriteQueue {
   /** A log entry has at most 8 MiB: less than a full batch, and then one request. */
   private static final int MAX_REQUEST_BYTES = (8 << 20) - 2 * MAX_BATCH_BYTES;
 
-  record PendingWrite(WriteRequest request, CompletableFuture<WriteResult> result) {}
+  record PendingWrite(WriteRequest request, int byteCount, CompletableFuture<WriteResult> result) {}
 
   private final Queue<PendingWrite> writes = new ArrayDeque<>();
   private final Map<WriteRequest.Id, CompletableFuture<WriteResult>> pendingResults =
       new HashMap<>();
   private int queuedBytes;
-  private boolean allDeferrable;
+  private int mutationCount;
 
   /**
    * A repetition of a request that has no result yet shares that result. Gateways hedge slow
    * requests, which would otherwise double the work of a leader that is already behind.
    */
-  public CompletableFuture<WriteResult> addRequest(WriteRequest request, boolean deferrable) {
+  public CompletableFuture<WriteResult> addRequest(WriteRequest request) {
     CompletableFuture<WriteResult> pendingResult = pendingResults.get(request.id());
     if (pendingResult != null) {
       return pendingResult;
@@ -54,8 +54,8 @@ public final class WriteQueue {
               RpcException.Code.OVERLOADED,
               "groupId=" + request.groupId() + " has queuedBytes=" + queuedBytes));
     }
-    PendingWrite write = new PendingWrite(request, new CompletableFuture<>());
-    allDeferrable = deferrable && (allDeferrable || writes.isEmpty());
+    PendingWrite write = new PendingWrite(request, requestBytes, new CompletableFuture<>());
+    mutationCount += request.mutations().size();
     writes.add(write);
     pendingResults.put(request.id(), write.result());
     write.result().whenComplete((_, _) -> pendingResults.remove(request.id()));
@@ -67,8 +67,8 @@ public final class WriteQueue {
     return writes.isEmpty();
   }
 
-  boolean isDeferrable() {
-    return allDeferrable;
+  int getMutationCount() {
+    return mutationCount;
   }
 
   boolean hasFullBatch() {
@@ -80,7 +80,8 @@ public final class WriteQueue {
     int initialBytes = queuedBytes;
     while (!writes.isEmpty() && initialBytes - queuedBytes < MAX_BATCH_BYTES) {
       batch.add(writes.remove());
-      queuedBytes -= estimateBytes(batch.getLast().request());
+      queuedBytes -= batch.getLast().byteCount();
+      mutationCount -= batch.getLast().request().mutations().size();
     }
     return batch;
   }
