@@ -150,6 +150,30 @@ class S3ClusterIT {
         .requireSuccess();
   }
 
+  /** Each policy allows one prefix, so a request with another user's session would get 403. */
+  @Test
+  void servesTheLoadGeneratorWithASessionForEachUser() {
+    String output =
+        cluster
+            .runCommand(
+                "bench",
+                "--objects=300",
+                "--max-live-size=4MiB",
+                "--sessions=500",
+                "--missing=0.1",
+                "--rate=200",
+                "--connections=32",
+                "--warm-up=0",
+                "--duration=3s",
+                "--threads=1",
+                "--table")
+            .requireSuccess();
+
+    assertThat(output)
+        .contains("| assume-role of main |", "| gateway | total |", "| write, typical |")
+        .containsPattern("Failed; unsent; 503s \\|  \\| 0;");
+  }
+
   @Test
   void reportsHealthOnEveryNode() {
     for (NodeRow node : cluster.getStatus().nodes()) {

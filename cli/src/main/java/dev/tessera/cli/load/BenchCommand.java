@@ -14,6 +14,7 @@ import dev.tessera.loadtest.client.S3Client;
 import dev.tessera.loadtest.client.Target;
 import dev.tessera.loadtest.driver.History;
 import dev.tessera.loadtest.driver.ServerProcess;
+import dev.tessera.loadtest.workload.UserSessions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -84,6 +85,13 @@ public final class BenchCommand implements Callable<Integer> {
           "Choose the gateway with the fewest requests in flight, as a load balancer can.")
   boolean prefersLeastBusy;
 
+  @Option(
+      names = "--sessions",
+      paramLabel = "N",
+      description =
+          "Sign the main traffic with at least N temporary credentials from AssumeRole, and at least one for each prefix; 0 uses the access key.")
+  int minSessionCount;
+
   @Mixin WorkloadOptions workload = new WorkloadOptions();
   @Mixin ScenarioOptions scenario = new ScenarioOptions();
 
@@ -123,10 +131,12 @@ public final class BenchCommand implements Callable<Integer> {
   @Mixin ScheduleOptions schedule = new ScheduleOptions();
 
   private CallSender.Factory senderFactory = S3Client::new;
+  private boolean hasOtherClient;
 
   /** Replaces the built-in client, for example with an AWS SDK. */
   public void setSenderFactory(CallSender.Factory senderFactory) {
     this.senderFactory = senderFactory;
+    hasOtherClient = true;
   }
 
   @Override
@@ -137,6 +147,12 @@ public final class BenchCommand implements Callable<Integer> {
       throw new ParameterException(
           command.commandLine(),
           "the directory of --state " + stateFile + " is missing or not writable");
+    }
+    if (minSessionCount != 0) {
+      if (hasOtherClient) {
+        throw new ParameterException(command.commandLine(), "--sessions needs the built-in client");
+      }
+      UserSessions.checkCount(settings.getFirst().dataSet(), minSessionCount);
     }
     TargetEnvironment environment = TargetEnvironment.read(dataDirectory);
     if (endpoints != null) {
@@ -173,6 +189,7 @@ public final class BenchCommand implements Callable<Integer> {
               seed,
               history,
               command.commandLine().getErr());
+      session.setMinSessionCount(minSessionCount);
       session.setVersioned(workload.isVersioned);
       try (var _ = new ShutdownGuard(session::interrupt)) {
         BenchReport report = runSession(session, settings);

@@ -19,6 +19,7 @@ public final class ReportPrinter {
   public void print(BenchReport report) {
     for (PhaseReport phase : report.phases()) {
       if (phase.name().equals(Session.PRELOAD_PHASE)
+          || phase.name().equals(Session.SESSIONS_PHASE)
           || phase.name().startsWith(Session.VERIFY_PHASE_PREFIX)) {
         output.printf(
             Locale.ROOT,

@@ -93,7 +93,9 @@ public final class Scenarios {
   }
 
   private DataSet openMainDataSet() {
-    return session.openDataSet("main", settings.dataSet());
+    DataSet dataSet = session.openDataSet("main", settings.dataSet());
+    session.obtainSessions("main", dataSet);
+    return dataSet;
   }
 
   private void runLoad() {

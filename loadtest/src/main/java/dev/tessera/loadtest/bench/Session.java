@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class Session {
   public static final String LOAD_PHASE = "load";
   public static final String PRELOAD_PHASE = "preload";
+  public static final String SESSIONS_PHASE = "assume-role";
   public static final String VERIFY_PHASE_PREFIX = "verify-";
 
   private static final RetryPolicy SINGLE_REQUEST_RETRIES =
@@ -59,7 +60,9 @@ public final class Session {
   private final PhaseRunner runner;
   private final int threads;
   private final PrintWriter progress;
+  private final String bucket;
   private boolean isVersioned;
+  private int minSessionCount;
   private @Nullable Instant warmUpTime;
 
   public Session(
@@ -82,6 +85,7 @@ public final class Session {
       PrintWriter progress) {
     this.runner =
         new PhaseRunner(target, senderFactory, servers, findings, seed, history, progress);
+    this.bucket = target.bucket();
     this.threads = threads;
     this.progress = progress;
   }
@@ -110,6 +114,11 @@ public final class Session {
     }
     runner.pause(remaining);
     return Duration.ZERO;
+  }
+
+  /** Sets how many temporary credentials {@link #obtainSessions} requests at least; 0 for none. */
+  public void setMinSessionCount(int count) {
+    minSessionCount = count;
   }
 
   /** Ends the current phase and prevents further ones. Any thread may call this. */
@@ -239,6 +248,17 @@ public final class Session {
         PRELOAD_PHASE, name, getBulkConnections(dataSet), FiniteSource.createPreload(dataSet));
     dataSets.put(name, dataSet);
     return dataSet;
+  }
+
+  /** Gives the users of {@code dataSet} temporary credentials, if the run uses them. */
+  void obtainSessions(String name, DataSet dataSet) {
+    if (minSessionCount > 0 && !dataSet.hasSessions()) {
+      runToCompletion(
+          SESSIONS_PHASE,
+          name,
+          threads * BULK_CONNECTIONS_PER_THREAD,
+          dataSet.enableSessions(minSessionCount, bucket));
+    }
   }
 
   /** Runs a reported phase in which every request must succeed. */

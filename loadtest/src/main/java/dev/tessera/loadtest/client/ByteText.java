@@ -24,6 +24,10 @@ public final class ByteText implements CharSequence {
     this.length = length;
   }
 
+  public static ByteText of(String text) {
+    return new ByteText(text.getBytes(ISO_8859_1), text.length());
+  }
+
   /** Returns whether {@code text} has {@code expected} at {@code start}. */
   public static boolean hasTextAt(CharSequence text, int start, String expected) {
     if (start < 0 || start > text.length() - expected.length()) {
@@ -39,18 +43,48 @@ public final class ByteText implements CharSequence {
 
   /** Returns the index of the next {@code <} from {@code start}, or the length if there is none. */
   public int findTagStart(int start) {
+    return findCharacter('<', start);
+  }
+
+  /** Returns the next index of {@code character} from {@code start}, or else the length. */
+  public int findCharacter(char character, int start) {
     int index = start;
     for (; index <= length - Long.BYTES; index += Long.BYTES) {
-      long differences = (long) WORDS.get(bytes, index) ^ LOW_BITS * '<';
+      long differences = (long) WORDS.get(bytes, index) ^ LOW_BITS * character;
       long zeroBytes = (differences - LOW_BITS) & ~differences & HIGH_BITS;
       if (zeroBytes != 0) {
         return index + Long.numberOfTrailingZeros(zeroBytes) / Byte.SIZE;
       }
     }
-    while (index < length && bytes[index] != '<') {
+    while (index < length && bytes[index] != character) {
       index++;
     }
     return Math.min(index, length);
+  }
+
+  /**
+   * Returns the {@code count} bytes at {@code start}, at most 8, with the first in the low bits.
+   */
+  public long getWord(int start, int count) {
+    long word = 0;
+    if (start <= length - Long.BYTES) {
+      word = (long) WORDS.get(bytes, start);
+    } else {
+      for (int index = length - 1; index >= start; index--) {
+        word = word << Byte.SIZE | (bytes[index] & 255);
+      }
+    }
+    return count >= Long.BYTES ? word : word & ((1L << (count * Byte.SIZE)) - 1);
+  }
+
+  /** Returns whether the {@code count} bytes at {@code left} equal those at {@code right}. */
+  public boolean hasEqualRegions(int left, int right, int count) {
+    for (int offset = 0; offset < count; offset += Long.BYTES) {
+      if (getWord(left + offset, count - offset) != getWord(right + offset, count - offset)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the index after the first {@code tag} that begins in {@code [start, end)}, or -1. */

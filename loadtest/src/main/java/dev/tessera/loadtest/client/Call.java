@@ -2,6 +2,7 @@ package dev.tessera.loadtest.client;
 
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One S3 request across all of its attempts. Every method runs on the client's event loop. */
@@ -11,6 +12,11 @@ public interface Call {
 
   /** Returns whether the request only reads. Reads and writes use separate connections. */
   boolean isRead();
+
+  /** Returns the session that signs all attempts, or null for the target's access key. */
+  default @Nullable Credentials drawSession(RandomGenerator random) {
+    return null;
+  }
 
   /** Returns the consumer of this response's body, or null to collect the body as text. */
   default @Nullable Consumer<ByteBuffer> openBody(HttpResponse response) {

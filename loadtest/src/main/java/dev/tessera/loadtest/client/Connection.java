@@ -161,7 +161,8 @@ final class Connection extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    // The parser throws NumberFormatException for a malformed number, which is the store's fault.
+    // The parser throws NumberFormatException for a malformed chunk size, which is the store's
+    // fault.
     if (cause instanceof DecoderException
         && cause.getCause() instanceof RuntimeException defect
         && !(defect instanceof NumberFormatException)) {

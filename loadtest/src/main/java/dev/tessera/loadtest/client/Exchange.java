@@ -11,13 +11,19 @@ final class Exchange {
   /** Null if the client sends no SDK headers. */
   final @Nullable UUID invocationId;
 
+  final @Nullable Credentials session;
   int attemptCount;
   int endpointIndex;
   long attemptStartNanos;
 
   Exchange(
-      Call call, CallListener listener, @Nullable UUID invocationId, int excludedEndpointIndex) {
+      Call call,
+      CallListener listener,
+      @Nullable UUID invocationId,
+      @Nullable Credentials session,
+      int excludedEndpointIndex) {
     this.invocationId = invocationId;
+    this.session = session;
     this.call = call;
     this.listener = listener;
     this.endpointIndex = excludedEndpointIndex;

@@ -5,14 +5,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLEncoder;
 
 /**
- * An unsigned S3 request.
+ * An unsigned request.
  *
  * @param key the object key, not encoded; empty for the bucket itself
  * @param query the canonical query string: encoded, sorted by name, with {@code =} after each name
  * @param headers further header lines, each ending in CRLF; they are not signed
  */
 public record HttpRequest(
-    String method, String key, String query, String headers, Payload payload) {
+    String method, String key, String query, String headers, Payload payload, Service service) {
+  /** A request to STS has the path {@code /}. */
+  public enum Service {
+    S3,
+    STS
+  }
+
+  public HttpRequest(String method, String key, String query, String headers, Payload payload) {
+    this(method, key, query, headers, payload, Service.S3);
+  }
+
   public static HttpRequest of(String method, String key, String query) {
     return new HttpRequest(method, key, query, "", Payload.EMPTY);
   }

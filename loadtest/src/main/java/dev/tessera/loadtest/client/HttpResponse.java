@@ -1,7 +1,5 @@
 package dev.tessera.loadtest.client;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.util.stream.IntStream;
 
 /**
@@ -29,7 +27,7 @@ public final class HttpResponse {
     HttpResponse response = new HttpResponse(status);
     response.contentLength = contentLength;
     response.etag = etag;
-    response.body = new ByteText(body.getBytes(ISO_8859_1), body.length());
+    response.body = ByteText.of(body);
     return response;
   }
 

@@ -1,15 +1,12 @@
 package dev.tessera.loadtest.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /** Formats path-style request heads with a SigV4 signature. Not thread-safe. */
 final class RequestSigner {
@@ -19,29 +16,33 @@ final class RequestSigner {
   /** A store may choose its handling of retries by the SDK that sends them. */
   private static final String SDK_NAME = "aws-sdk-java/2.30.0 ";
 
-  private static final String SDK_HEADERS = "amz-sdk-invocation-id;amz-sdk-request;";
-  private static final String SIGNED_HEADERS = "host;x-amz-content-sha256;x-amz-date";
-  private static final String SIGNED_HEADERS_WITH_CHECKSUM =
-      "host;x-amz-checksum-crc32;x-amz-content-sha256;x-amz-date;x-amz-sdk-checksum-algorithm";
-
   private final Target target;
+  private final Credentials accessKey;
   private final String bucketPath;
   private final String attemptSuffix;
-  private final AsciiBuilder invocationId = new AsciiBuilder();
-  private final AsciiBuilder attempt = new AsciiBuilder();
+  private final String unsignedHeaders;
   private final MessageDigest sha256 = Digests.createDigest("SHA-256");
-  private final AsciiBuilder path = new AsciiBuilder();
-  private final AsciiBuilder text = new AsciiBuilder();
+  private final Mac mac = Credentials.createMac();
+  private final AsciiBuilder head = new AsciiBuilder();
+  private final AsciiBuilder canonical = new AsciiBuilder();
+  private final AsciiBuilder signedNames = new AsciiBuilder();
+  private @Nullable SecretKeySpec macKey;
   private long epochSecond = -1;
   private String timestamp = "";
-  private String stringToSignStart = "";
-  private String authorizationStart = "";
-  private Mac mac = createMac(new byte[1]);
+  private String s3Scope = "";
+
+  /** Where the text starts that {@link #head} shares with the canonical request. */
+  private int sharedStart;
 
   RequestSigner(Target target, int maxAttempts) {
-    this.attemptSuffix = "; max=" + maxAttempts;
     this.target = target;
-    this.bucketPath = "/" + target.bucket();
+    accessKey = new Credentials(target.accessKeyId(), target.secretAccessKey(), null);
+    bucketPath = "/" + target.bucket();
+    attemptSuffix = "; max=" + maxAttempts;
+    unsignedHeaders =
+        "\r\nAccept-Encoding: identity\r\nUser-Agent: "
+            + (target.sendsSdkHeaders() ? SDK_NAME : "")
+            + "tessera-bench\r\n";
   }
 
   /**
@@ -51,98 +52,114 @@ final class RequestSigner {
   AsciiBuilder formatHead(
       HttpRequest request, Exchange exchange, String host, long nowEpochSecond) {
     if (nowEpochSecond != epochSecond) {
-      deriveSigningKey(nowEpochSecond);
+      setTime(nowEpochSecond);
     }
-    invocationId.clear();
-    if (exchange.invocationId != null) {
-      invocationId.append(exchange.invocationId.toString());
-      attempt.clear().append("attempt=" + exchange.attemptCount).append(attemptSuffix);
-    }
-    path.clear().append(bucketPath);
-    if (!request.key().isEmpty()) {
-      path.append("/").appendEncodedPath(request.key());
-    }
-    Payload payload = request.payload();
-    byte[] signature = computeSignature(request, host);
-    text.clear().append(request.method()).append(" ").append(path);
-    if (!request.query().isEmpty()) {
-      text.append("?").append(request.query());
-    }
-    text.append(" HTTP/1.1\r\n");
-    appendSignedHeaders(host, payload, ": ", "\r\n");
-    text.append(authorizationStart);
-    appendSignedHeaderNames(payload)
+    Credentials credentials = exchange.session == null ? accessKey : exchange.session;
+    String scope = request.service() == HttpRequest.Service.S3 ? s3Scope : formatScope("sts");
+    appendRequestLine(request);
+    appendSignedHeaders(request.payload(), exchange, host, credentials.sessionToken);
+    canonical.append('\n').append(signedNames, 1).append('\n').append(request.payload().sha256());
+    head.append("Authorization: AWS4-HMAC-SHA256 Credential=")
+        .append(credentials.accessKeyId)
+        .append('/')
+        .append(scope)
+        .append(", SignedHeaders=")
+        .append(signedNames, 1)
         .append(", Signature=")
-        .appendHex(signature)
-        .append("\r\nAccept-Encoding: identity\r\nUser-Agent: ")
-        .append(invocationId.getLength() == 0 ? "" : SDK_NAME)
-        .append("tessera-bench\r\n");
+        .appendHex(computeSignature(credentials.getSigningKey(scope), scope))
+        .append(unsignedHeaders);
     if (request.method().equals("PUT") || request.method().equals("POST")) {
-      text.append("Content-Length: " + payload.length() + "\r\n");
+      head.append("Content-Length: ").appendDecimal(request.payload().length()).endLine();
     }
-    return text.append(request.headers()).append("\r\n");
+    return head.append(request.headers()).endLine();
   }
 
-  private byte[] computeSignature(HttpRequest request, String host) {
-    Payload payload = request.payload();
-    text.clear().append(request.method()).append("\n").append(path).append("\n");
-    text.append(request.query()).append("\n");
-    appendSignedHeaders(host, payload, ":", "\n");
-    text.append("\n");
-    appendSignedHeaderNames(payload).append("\n").append(payload.sha256());
-    sha256.update(text.getBytes(), 0, text.getLength());
-    text.clear().append(stringToSignStart).appendHex(sha256.digest());
-    mac.update(text.getBytes(), 0, text.getLength());
+  private void appendRequestLine(HttpRequest request) {
+    canonical.clear().append(request.method()).append('\n');
+    head.clear().append(request.method()).append(' ');
+    sharedStart = head.getLength();
+    head.append(request.service() == HttpRequest.Service.S3 ? bucketPath : "/");
+    if (!request.key().isEmpty()) {
+      head.append('/').appendEncodedPath(request.key());
+    }
+    canonical.append(head, sharedStart).append('\n').append(request.query()).append('\n');
+    if (!request.query().isEmpty()) {
+      head.append('?').append(request.query());
+    }
+    head.append(" HTTP/1.1\r\n");
+    sharedStart = head.getLength();
+  }
+
+  /** SigV4 requires the order of the names. */
+  private void appendSignedHeaders(
+      Payload payload, Exchange exchange, String host, @Nullable String sessionToken) {
+    signedNames.clear();
+    if (exchange.invocationId != null) {
+      head.append("amz-sdk-invocation-id:").append(exchange.invocationId.toString());
+      endSignedHeader();
+      head.append("amz-sdk-request:attempt=")
+          .appendDecimal(exchange.attemptCount)
+          .append(attemptSuffix);
+      endSignedHeader();
+      signedNames.append(";amz-sdk-invocation-id;amz-sdk-request");
+    }
+    addSignedHeader("host:", ";host", host);
+    if (payload.crc32() != null) {
+      addSignedHeader("x-amz-checksum-crc32:", ";x-amz-checksum-crc32", payload.crc32());
+    }
+    addSignedHeader("x-amz-content-sha256:", ";x-amz-content-sha256", payload.sha256());
+    addSignedHeader("x-amz-date:", ";x-amz-date", timestamp);
+    if (payload.crc32() != null) {
+      addSignedHeader("x-amz-sdk-checksum-algorithm:", ";x-amz-sdk-checksum-algorithm", "CRC32");
+    }
+    if (sessionToken != null) {
+      addSignedHeader("x-amz-security-token:", ";x-amz-security-token", sessionToken);
+    }
+  }
+
+  private void addSignedHeader(String lineStart, String listedName, String value) {
+    head.append(lineStart).append(value);
+    endSignedHeader();
+    signedNames.append(listedName);
+  }
+
+  /** A header line without a space after its colon is also the line of the canonical request. */
+  private void endSignedHeader() {
+    canonical.append(head, sharedStart).append('\n');
+    sharedStart = head.endLine().getLength();
+  }
+
+  private byte[] computeSignature(SecretKeySpec key, String scope) {
+    sha256.update(canonical.getBytes(), 0, canonical.getLength());
+    AsciiBuilder stringToSign = canonical.clear();
+    stringToSign
+        .append("AWS4-HMAC-SHA256\n")
+        .append(timestamp)
+        .append('\n')
+        .append(scope)
+        .append('\n');
+    stringToSign.appendHex(sha256.digest());
+    setMacKey(key);
+    mac.update(stringToSign.getBytes(), 0, stringToSign.getLength());
     return mac.doFinal();
   }
 
-  private AsciiBuilder appendSignedHeaderNames(Payload payload) {
-    return text.append(invocationId.getLength() == 0 ? "" : SDK_HEADERS)
-        .append(payload.crc32() == null ? SIGNED_HEADERS : SIGNED_HEADERS_WITH_CHECKSUM);
-  }
-
-  private void appendSignedHeaders(String host, Payload payload, String colon, String newline) {
-    if (invocationId.getLength() > 0) {
-      text.append("amz-sdk-invocation-id").append(colon).append(invocationId).append(newline);
-      text.append("amz-sdk-request").append(colon).append(attempt).append(newline);
-    }
-    text.append("host").append(colon).append(host).append(newline);
-    if (payload.crc32() != null) {
-      text.append("x-amz-checksum-crc32").append(colon).append(payload.crc32()).append(newline);
-    }
-    text.append("x-amz-content-sha256").append(colon).append(payload.sha256()).append(newline);
-    text.append("x-amz-date").append(colon).append(timestamp).append(newline);
-    if (payload.crc32() != null) {
-      text.append("x-amz-sdk-checksum-algorithm").append(colon).append("CRC32").append(newline);
+  @SuppressWarnings("ReferenceEquality") // Equal keys are one object; see Credentials.
+  private void setMacKey(SecretKeySpec key) {
+    if (key != macKey) {
+      Credentials.setKey(mac, key);
+      macKey = key;
     }
   }
 
-  private void deriveSigningKey(long nowEpochSecond) {
+  private void setTime(long nowEpochSecond) {
     epochSecond = nowEpochSecond;
     timestamp = TIMESTAMP_FORMAT.format(Instant.ofEpochSecond(nowEpochSecond));
-    List<String> scopeParts =
-        List.of(timestamp.substring(0, 8), target.region(), "s3", "aws4_request");
-    String scope = String.join("/", scopeParts);
-    stringToSignStart = "AWS4-HMAC-SHA256\n" + timestamp + "\n" + scope + "\n";
-    authorizationStart =
-        "Authorization: AWS4-HMAC-SHA256 Credential="
-            + target.accessKeyId()
-            + "/"
-            + scope
-            + ", SignedHeaders=";
-    mac = createMac(("AWS4" + target.secretAccessKey()).getBytes(UTF_8));
-    for (String part : scopeParts) {
-      mac = createMac(mac.doFinal(part.getBytes(UTF_8)));
-    }
+    // One instance for all threads lets a session compare scopes without a cache miss.
+    s3Scope = formatScope("s3").intern();
   }
 
-  private static Mac createMac(byte[] key) {
-    try {
-      Mac mac = Mac.getInstance("HmacSHA256");
-      mac.init(new SecretKeySpec(key, "HmacSHA256"));
-      return mac;
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(e);
-    }
+  private String formatScope(String service) {
+    return String.join("/", timestamp.substring(0, 8), target.region(), service, "aws4_request");
   }
 }

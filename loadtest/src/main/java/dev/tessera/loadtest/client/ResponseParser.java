@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Incrementally parses one HTTP/1.1 response, and skips the headers that no check reads. */
 final class ResponseParser {
   private static final int MAX_LINE_BYTES = 16 * 1024;
+  private static final int MAX_DIGIT_COUNT = 18;
   private static final int MAX_TEXT_BODY_BYTES = 16 * 1024 * 1024;
 
   private static final String CONTENT_LENGTH = "content-length:";
@@ -131,19 +132,29 @@ final class ResponseParser {
 
   private void readHeader(ByteBuf input, int start, int length) {
     int end = start + length;
-    if (hasPrefix(input, start, length, CONTENT_LENGTH)) {
-      response.contentLength = parseDecimal(input, start + CONTENT_LENGTH.length(), end);
-    } else if (hasPrefix(input, start, length, ETAG)) {
-      response.etag = getValue(input, start + ETAG.length(), end);
-    } else if (hasPrefix(input, start, length, VERSION_ID)) {
-      response.versionId = getValue(input, start + VERSION_ID.length(), end);
-    } else if (hasPrefix(input, start, length, DELETE_MARKER)) {
-      response.isDeleteMarker = true;
-    } else if (hasPrefix(input, start, length, TRANSFER_ENCODING)) {
-      response.isChunked = true;
-    } else if (hasPrefix(input, start, length, CONNECTION)) {
-      response.closesConnection =
-          getValue(input, start + CONNECTION.length(), end).equalsIgnoreCase("close");
+    switch (AsciiString.toLowerCase((char) input.getByte(start))) {
+      case 'c' -> {
+        if (hasPrefix(input, start, length, CONTENT_LENGTH)) {
+          response.contentLength = parseDecimal(input, start + CONTENT_LENGTH.length(), end);
+        } else if (hasPrefix(input, start, length, CONNECTION)) {
+          response.closesConnection =
+              getValue(input, start + CONNECTION.length(), end).equalsIgnoreCase("close");
+        }
+      }
+      case 'e' -> {
+        if (hasPrefix(input, start, length, ETAG)) {
+          response.etag = getValue(input, start + ETAG.length(), end);
+        }
+      }
+      case 't' -> response.isChunked |= hasPrefix(input, start, length, TRANSFER_ENCODING);
+      case 'x' -> {
+        if (hasPrefix(input, start, length, VERSION_ID)) {
+          response.versionId = getValue(input, start + VERSION_ID.length(), end);
+        } else if (hasPrefix(input, start, length, DELETE_MARKER)) {
+          response.isDeleteMarker = true;
+        }
+      }
+      default -> {}
     }
   }
 
@@ -166,7 +177,8 @@ final class ResponseParser {
     if (length < prefix.length()) {
       return false;
     }
-    for (int index = 0; index < prefix.length(); index++) {
+    // Names differ most often in their length, and so in the index of their colon.
+    for (int index = prefix.length() - 1; index >= 0; index--) {
       if (AsciiString.toLowerCase((char) input.getByte(start + index)) != prefix.charAt(index)) {
         return false;
       }
@@ -175,11 +187,35 @@ final class ResponseParser {
   }
 
   private static String getValue(ByteBuf input, int start, int end) {
-    int first = input.getByte(start) == ' ' ? start + 1 : start;
+    int first = start < end && input.getByte(start) == ' ' ? start + 1 : start;
     return input.toString(first, end - first, ISO_8859_1).strip();
   }
 
+  /** Parses digits with optional spaces around them. */
   private static long parseDecimal(ByteBuf input, int start, int end) {
-    return Long.parseUnsignedLong(getValue(input, start, end));
+    int first = start;
+    int last = end - 1;
+    while (first <= last && isSpace(input.getByte(first))) {
+      first++;
+    }
+    while (first <= last && isSpace(input.getByte(last))) {
+      last--;
+    }
+    boolean isValid = first <= last && last - first < MAX_DIGIT_COUNT;
+    long value = 0;
+    for (int index = first; isValid && index <= last; index++) {
+      int digit = input.getByte(index) - '0';
+      isValid = digit >= 0 && digit <= 9;
+      value = 10 * value + digit;
+    }
+    if (!isValid) {
+      throw new DecoderException(
+          "response has the malformed number '" + getValue(input, start, end) + "'");
+    }
+    return value;
+  }
+
+  private static boolean isSpace(byte character) {
+    return character == ' ' || character == '\t';
   }
 }

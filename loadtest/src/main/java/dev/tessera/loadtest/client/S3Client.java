@@ -122,6 +122,7 @@ public final class S3Client implements CallSender {
             call,
             listener,
             target.sendsSdkHeaders() ? drawInvocationId() : null,
+            call.drawSession(random),
             excludedEndpointIndex);
     if (isThrottled()) {
       eventLoop.schedule(

@@ -42,6 +42,7 @@ final class Worker {
   private @Nullable Future<?> timer;
   private long timerNanos;
   private boolean isStopped;
+  private boolean isSendScheduled;
 
   Worker(
       EventLoop eventLoop,
@@ -214,6 +215,15 @@ final class Worker {
       operation.failedCount++;
       source.onFailure();
     }
+    if (!isSendScheduled) {
+      isSendScheduled = true;
+      eventLoop.execute(this::sendAfterResponses);
+    }
+  }
+
+  /** Runs after all responses of one poll, so that each path's code stays in the CPU's caches. */
+  private void sendAfterResponses() {
+    isSendScheduled = false;
     sendDueRequests();
   }
 }

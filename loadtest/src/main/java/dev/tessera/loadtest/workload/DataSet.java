@@ -5,6 +5,7 @@ import dev.tessera.loadtest.check.Findings;
 import dev.tessera.loadtest.check.KeyState;
 import dev.tessera.loadtest.check.KeyTable;
 import dev.tessera.loadtest.check.VersionChecker;
+import dev.tessera.loadtest.client.Credentials;
 import dev.tessera.loadtest.data.Catalog;
 import dev.tessera.loadtest.data.KeyShape;
 import dev.tessera.loadtest.data.SizeDistribution;
@@ -40,6 +41,9 @@ public final class DataSet {
   /** Null unless the bucket has versioning. Set before the first request. */
   @Nullable VersionRequests versions;
 
+  /** Null if the access key signs all requests. Set between two phases. */
+  private @Nullable UserSessions sessions;
+
   private final Findings findings;
   private final DataSetSpec spec;
   private final Permutation popularityOrder;
@@ -60,11 +64,16 @@ public final class DataSet {
     popularityOrder = new Permutation(spec.initialCount());
     randomOrder = new Permutation(spec.maxCount());
     openPrefixCount = Math.max(1, INTERLEAVED_KEY_COUNT / spec.keysPerPrefix());
-    checker = new Checker(catalog, spec.maxCount() + INTERLEAVED_KEY_COUNT, findings);
+    checker = new Checker(catalog, computeKeyCapacity(spec), findings);
     table = checker.getTable();
     keyCount = new AtomicInteger(spec.initialCount());
     deletedKeyThreshold = spec.initialCount() / KEYS_PER_DELETED_KEY;
     deletedKeys = new ArrayBlockingQueue<>(deletedKeyThreshold + RECENT_WRITE_COUNT);
+  }
+
+  /** Returns a number above every key of such a data set. */
+  static int computeKeyCapacity(DataSetSpec spec) {
+    return spec.maxCount() + INTERLEAVED_KEY_COUNT;
   }
 
   /** Makes the data set record, request and check versions. */
@@ -75,6 +84,23 @@ public final class DataSet {
 
   public @Nullable VersionRequests getVersions() {
     return versions;
+  }
+
+  /**
+   * Makes at least {@code minCount} sessions sign the requests for current objects, and returns the
+   * requests that must first obtain them.
+   */
+  public FiniteSource enableSessions(int minCount, String bucket) {
+    sessions = new UserSessions(this, minCount, bucket);
+    return sessions.createRequests();
+  }
+
+  public boolean hasSessions() {
+    return sessions != null;
+  }
+
+  @Nullable Credentials drawSession(int key, RandomGenerator random) {
+    return sessions == null ? null : sessions.drawSession(key, random);
   }
 
   public DataSetSpec getSpec() {

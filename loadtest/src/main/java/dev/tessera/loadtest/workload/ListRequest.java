@@ -2,9 +2,12 @@ package dev.tessera.loadtest.workload;
 
 import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.check.Checker;
+import dev.tessera.loadtest.client.Credentials;
 import dev.tessera.loadtest.client.HttpRequest;
 import dev.tessera.loadtest.client.HttpResponse;
 import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One page of one prefix, checked as a read of every key that the page covers, listed or not. */
 final class ListRequest implements Request {
@@ -87,6 +90,11 @@ final class ListRequest implements Request {
     for (int key = fromKey; key < Math.min(toKey, firstKey + startStates.length); key++) {
       dataSet.checker.checkRead(key, startStates[key - firstKey], Checker.ABSENT, "LIST");
     }
+  }
+
+  @Override
+  public @Nullable Credentials drawSession(RandomGenerator random) {
+    return dataSet.drawSession(firstKey, random);
   }
 
   @Override

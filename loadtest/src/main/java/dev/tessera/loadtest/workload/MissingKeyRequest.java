@@ -2,8 +2,11 @@ package dev.tessera.loadtest.workload;
 
 import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.check.Checker;
+import dev.tessera.loadtest.client.Credentials;
 import dev.tessera.loadtest.client.HttpRequest;
 import dev.tessera.loadtest.client.HttpResponse;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A GET or HEAD of a name that is never written and sorts directly after that of {@code key}. */
 final class MissingKeyRequest implements Request {
@@ -38,6 +41,11 @@ final class MissingKeyRequest implements Request {
               + " returned an object that was never written");
     }
     return isFound || response.getStatus() == 404;
+  }
+
+  @Override
+  public @Nullable Credentials drawSession(RandomGenerator random) {
+    return dataSet.drawSession(key, random);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.tessera.loadtest.workload;
 
 import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.check.Checker;
+import dev.tessera.loadtest.client.Credentials;
 import dev.tessera.loadtest.client.HttpRequest;
 import dev.tessera.loadtest.client.HttpResponse;
 import dev.tessera.loadtest.client.Payload;
@@ -9,6 +10,7 @@ import dev.tessera.loadtest.data.ContentComparator;
 import dev.tessera.loadtest.data.Etag;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A GET, HEAD or conditional GET. The ETag identifies the version, and the body must match it. */
@@ -88,6 +90,11 @@ final class ReadRequest implements Request {
 
   private String getMethod() {
     return operation == Operation.HEAD ? "HEAD" : "GET";
+  }
+
+  @Override
+  public @Nullable Credentials drawSession(RandomGenerator random) {
+    return dataSet.drawSession(key, random);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.tessera.loadtest.workload;
 import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.check.Checker;
 import dev.tessera.loadtest.check.KeyState;
+import dev.tessera.loadtest.client.Credentials;
 import dev.tessera.loadtest.client.HttpRequest;
 import dev.tessera.loadtest.client.HttpResponse;
 import dev.tessera.loadtest.client.Payload;
@@ -10,6 +11,7 @@ import dev.tessera.loadtest.data.Content;
 import dev.tessera.loadtest.data.Etag;
 import dev.tessera.loadtest.data.HashingBody;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A PUT or DELETE. It is the key's only pending write from its creation to its end. */
@@ -96,6 +98,11 @@ final class WriteRequest implements Request {
   @Override
   public void onFailure() {
     dataSet.table.abandonWrite(key);
+  }
+
+  @Override
+  public @Nullable Credentials drawSession(RandomGenerator random) {
+    return dataSet.drawSession(key, random);
   }
 
   @Override

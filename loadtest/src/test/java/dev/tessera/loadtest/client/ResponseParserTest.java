@@ -2,11 +2,15 @@ package dev.tessera.loadtest.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessera.loadtest.workload.PlainRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.DecoderException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResponseParserTest {
   private static final String BODY = "<IsTruncated>true</IsTruncated>";
@@ -36,6 +40,43 @@ class ResponseParserTest {
         .isEqualTo("other");
 
     assertThat(parser.parse(input.writerIndex(RESPONSE.length)).getBody()).isEqualTo(BODY);
+  }
+
+  @Test
+  void readsHeadersInAnyCaseAndSkipsSimilarOnes() {
+    String head =
+        """
+        HTTP/1.1 200 OK
+        Content-Language: 7
+        CONTENT-LENGTH:\t 0\s
+        eTaG:"a"
+        Expires: b
+        X-Amz-Version-Id: v
+        x-amz-request-id: w
+        X-Amz-Delete-Marker: true
+        Connection: Close
+
+        """
+            .replace("\n", "\r\n");
+
+    HttpResponse response = createParser().parse(Unpooled.copiedBuffer(head, UTF_8));
+
+    assertThat(response.getContentLength()).isZero();
+    assertThat(response.getEtag()).isEqualTo("\"a\"");
+    assertThat(response.getVersionId()).isEqualTo("v");
+    assertThat(response.isDeleteMarker()).isTrue();
+    assertThat(response.closesConnection).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " ", "-1", "1 2", "1x", "9223372036854775808"})
+  void rejectsAMalformedLength(String length) {
+    ByteBuf input =
+        Unpooled.copiedBuffer("HTTP/1.1 200 OK\r\nContent-Length:" + length + "\r\n\r\n", UTF_8);
+
+    assertThatThrownBy(() -> createParser().parse(input))
+        .isInstanceOf(DecoderException.class)
+        .hasMessageContaining("malformed number");
   }
 
   private static ResponseParser createParser() {
