@@ -168,10 +168,10 @@ public final class GroupReplica {
         node.scheduler().getMillis() + ADOPTION_WAIT_MILLIS);
   }
 
-  void recordReadKeys(List<ObjectKey> keys) {
+  void recordReads(List<ObjectKey> keys, int unvalidatedCount) {
     GroupLeader current = leader;
     if (current != null && !keys.isEmpty()) {
-      current.recordReadKeys(keys);
+      current.recordReads(keys, unvalidatedCount);
     }
   }
 

@@ -251,7 +251,7 @@ public final class MetadataService {
   private CompletableFuture<ReadResponse> evaluateQueries(
       ReadRequest request, long arrivalMillis, Consumer<EpochRecord> checkRecord) {
     GroupReplica replica = getReplica(request.groupId());
-    replica.recordReadKeys(request.sampledKeys());
+    replica.recordReads(request.sampledKeys(), request.unvalidatedReadCount());
     boolean isLeader = replica.leadsEpoch(request.epoch());
     boolean hasScan = request.queries().stream().anyMatch(Query.Scan.class::isInstance);
     return replica

@@ -2,17 +2,12 @@ package dev.tessera.node;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tessera.cache.BlobCache;
 import dev.tessera.command.config.Converters;
 import dev.tessera.command.config.Settings;
 import dev.tessera.coordinator.client.CoordinatorClient;
 import dev.tessera.gateway.Gateway;
 import dev.tessera.gateway.GatewaySettings;
-import dev.tessera.gateway.blob.ReplicatedBlobClient;
-import dev.tessera.gateway.metadata.client.ValidatingMetadataClient;
 import dev.tessera.gateway.metadata.directory.GroupDirectory;
-import dev.tessera.gateway.metadata.read.MetadataCache;
-import dev.tessera.gateway.operation.Backends;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
@@ -21,16 +16,13 @@ import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.batch.AdaptiveBatchPolicy;
 import dev.tessera.rpc.netty.Addresses;
 import dev.tessera.rpc.netty.EventLoops;
-import dev.tessera.rpc.netty.NettyScheduler;
-import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -38,8 +30,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -135,13 +125,17 @@ public final class GatewayNode extends NodeCommand {
             controlLoop.client(),
             coordinator::getMap,
             () -> createdGateway.thenCompose(Gateway::closeAllConnections));
-    IntSupplier pacingLevel =
-        () -> createdGateway.isDone() ? createdGateway.resultNow().getPacingLevel() : 0;
+    AdaptiveBatchPolicy policy = new AdaptiveBatchPolicy();
+    policy.start(controlLoop.scheduler(), directory::countPeers, node.getMeters());
+    EventLoopGroup s3Loops =
+        EventLoops.createPollingGroup("s3", capacity.threadCount, policy::getPollPeriodNanos);
+    GatewayBackends backends =
+        new GatewayBackends(node, coordinator, directory, policy, s3Loops, capacity.cacheBytes);
     Gateway gateway =
         new Gateway(
             createSettings(),
-            EventLoops.createPollingGroup("s3", capacity.threadCount, pacingLevel),
-            createBackendFactory(node, coordinator, directory, pacingLevel),
+            s3Loops,
+            backends::createBackends,
             id -> findAccessKey(coordinator, id),
             node.getMeters());
     createdGateway.complete(gateway);
@@ -213,34 +207,6 @@ public final class GatewayNode extends NodeCommand {
       }
       throw exception;
     }
-  }
-
-  private Function<EventLoop, Backends> createBackendFactory(
-      Node node, CoordinatorClient coordinator, GroupDirectory directory, IntSupplier pacingLevel) {
-    MeterRegistry meters = node.getMeters();
-    MetadataCache metadataCache =
-        new MetadataCache(capacity.cacheBytes / 3, Arena.global(), meters);
-    BlobCache blobCache = new BlobCache(capacity.cacheBytes / 3 * 2);
-    Gauge.builder("tessera.cache.bytes", blobCache::getAllocatedBytes)
-        .tag("cache", "blobs")
-        .register(meters);
-    return eventLoop -> {
-      RpcLoop loop = node.wrapLoop(new NettyScheduler(eventLoop, pacingLevel));
-      return new Backends(
-          new ValidatingMetadataClient(
-              loop.scheduler(), loop.client(), directory, metadataCache, loop.random(), meters),
-          new ReplicatedBlobClient(
-              loop.scheduler(),
-              loop.client(),
-              loop.random(),
-              coordinator::getMap,
-              () -> coordinator.refreshState(loop.scheduler()),
-              blobCache,
-              meters),
-          coordinator.createBucketRegistry(loop.scheduler()),
-          () -> coordinator.refreshState(loop.scheduler()),
-          events -> coordinator.appendAuditEvents(loop.scheduler(), events));
-    };
   }
 
   private static @Nullable AccessKey findAccessKey(CoordinatorClient coordinator, String id) {

@@ -18,6 +18,7 @@ import dev.tessera.rpc.netty.ClusterCredentials;
 import dev.tessera.rpc.netty.EventLoops;
 import dev.tessera.rpc.netty.NettyRpcServer;
 import dev.tessera.rpc.netty.NettyScheduler;
+import dev.tessera.rpc.netty.TransportMetrics;
 import dev.tessera.witness.WitnessService;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -92,6 +93,7 @@ final class Node {
     // A halting JVM keeps its sockets open for 300 ms, and peers would wait for a timeout.
     lifecycle.addShutdownStep(server);
     meters.config().meterFilter(new MetricDescriptions());
+    TransportMetrics.bindTo(meters);
     MonitoringServer.start(description.metricsAddress(), meters, lifecycle::isReady);
     Thread.ofPlatform().name("jvm-metrics").daemon().start(this::bindJvmMetrics);
   }
@@ -128,11 +130,11 @@ final class Node {
   }
 
   RpcLoop wrapLoop(NettyScheduler scheduler) {
-    return RpcLoop.of(scheduler, credentials).withDetector(detector);
+    return RpcLoop.of(scheduler, credentials).withMetrics(meters).withDetector(detector);
   }
 
   RpcLoop startLoop(String name) {
-    return RpcLoop.start(name, credentials).withDetector(detector);
+    return RpcLoop.start(name, credentials).withMetrics(meters).withDetector(detector);
   }
 
   /** Returns a single thread for a service's blocking work. */

@@ -3,12 +3,14 @@ package dev.tessera.node;
 import dev.tessera.coordinator.client.CoordinatorAdmin;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.HeartbeatDetector;
+import dev.tessera.rpc.MeteredClient;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import dev.tessera.rpc.netty.EventLoops;
 import dev.tessera.rpc.netty.NettyRpcClient;
 import dev.tessera.rpc.netty.NettyScheduler;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,6 +42,11 @@ public record RpcLoop(NettyScheduler scheduler, RpcClient client, RandomGenerato
   /** Returns this loop with a client that reports its calls to {@code detector}. */
   public RpcLoop withDetector(HeartbeatDetector detector) {
     return new RpcLoop(scheduler, detector.monitorClient(client), random);
+  }
+
+  /** Returns this loop with a client that counts its calls. */
+  RpcLoop withMetrics(MeterRegistry metrics) {
+    return new RpcLoop(scheduler, new MeteredClient(client, metrics), random);
   }
 
   /** Like {@link RpcClient#call}, from any thread. */

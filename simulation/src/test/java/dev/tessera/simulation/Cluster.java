@@ -9,10 +9,12 @@ import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.WireVersions;
+import dev.tessera.rpc.batch.BatchPolicy;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The nodes and groups of one run, and the coordinator's map of them. */
@@ -57,11 +59,45 @@ final class Cluster {
     for (int index = 1; index <= 2; index++) {
       witnesses.add(new WitnessNode(this, "witness" + index));
       gateways.add(
-          new GatewayNode(this, "gateway" + index, /* busy= */ simulator.drawBoolean(0.5)));
+          new GatewayNode(this, "gateway" + index, simulator.drawElement(GatewayNode.POLICIES)));
     }
     Stream.of(storageNodes, witnesses, gateways).forEach(nodes::addAll);
     nodes.forEach(Node::start);
     createGroups();
+    ClusterMap map = createMap();
+    nodes.forEach(node -> node.receiveMap(map));
+  }
+
+  /**
+   * Starts a storage node for each of the ranges between {@code boundaries}, as the preferred
+   * leader of that range's group. Three storage nodes form a cell, which has all replicas of their
+   * groups.
+   */
+  void startFleet(
+      int gatewayCount, int witnessCount, List<ObjectKey> boundaries, BatchPolicy policy) {
+    int groupCount = boundaries.size() + 1;
+    IntStream.range(0, groupCount)
+        .forEach(index -> storageNodes.add(new StorageNode(this, "storage" + index)));
+    IntStream.range(0, witnessCount)
+        .forEach(index -> witnesses.add(new WitnessNode(this, "witness" + index)));
+    IntStream.range(0, gatewayCount)
+        .forEach(index -> gateways.add(new GatewayNode(this, "gateway" + index, policy)));
+    Stream.of(storageNodes, witnesses, gateways).forEach(nodes::addAll);
+    nodes.forEach(Node::start);
+    for (int index = 0; index < groupCount; index++) {
+      int cellIndex = index - index % REPLICA_COUNT;
+      List<NodeRef> replicas = new ArrayList<>();
+      for (int step = 0; step < REPLICA_COUNT; step++) {
+        replicas.add(storageNodes.get(cellIndex + (index + step) % REPLICA_COUNT).getSelf());
+      }
+      KeyRange range =
+          new KeyRange(
+              index == 0 ? ObjectKey.MIN : boundaries.get(index - 1),
+              index == boundaries.size() ? ObjectKey.MAX : boundaries.get(index));
+      int witnessId = witnesses.get(index % witnessCount).getSelf().id();
+      groups.add(new SimulatedGroup(this, index + 1, replicas));
+      placements.add(new GroupPlacement(index + 1, replicas, List.of(range), replicas, witnessId));
+    }
     ClusterMap map = createMap();
     nodes.forEach(node -> node.receiveMap(map));
   }

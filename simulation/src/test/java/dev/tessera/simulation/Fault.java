@@ -36,6 +36,8 @@ enum Fault {
   ISOLATE_GATEWAY_WITH_LEADER,
   /** The leader loses its witness, while gateways learn of no new epoch or of no commit. */
   HIDE_WITNESS_CHANGE,
+  /** The witness is replaced while a gateway's confirmations of its epoch are on their way. */
+  DELAY_CONFIRMATIONS,
   FAIL_REPLICA,
   CHANGE_REPLICAS,
   MOVE_RANGE,

@@ -111,6 +111,7 @@ final class FaultInjector {
       }
       case ISOLATE_GATEWAY_WITH_LEADER -> isolateWithLeader(group, gateway, witness);
       case HIDE_WITNESS_CHANGE -> hideWitnessChange(group, gateway, witness);
+      case DELAY_CONFIRMATIONS -> delayConfirmations(group, gateway, witness);
       case ROTATE_CALLS -> {
         cluster.getGroups().forEach(FaultInjector::rotateCalls);
         administrator.moveRange(workload.drawKey());
@@ -145,6 +146,9 @@ final class FaultInjector {
     others.removeAll(isolated);
     isolated.forEach(node -> nodes.partitionNode(node, others, 1_000));
     readAroundWrite(group, gateway, 300);
+    if (simulator.drawBoolean(0.5)) {
+      nodes.scheduleEnd(330, gateway::evictObjects);
+    }
     group.getVotingReplicas().stream()
         .filter(replica -> others.contains(replica.getNode()))
         .findFirst()
@@ -163,6 +167,22 @@ final class FaultInjector {
             .getNetwork()
             .dropResponses(hidesEpoch ? MetadataRpc.DESCRIBE_GROUPS : MetadataRpc.WRITE));
     readAroundWrite(group, gateway, hidesEpoch ? 600 : 0);
+  }
+
+  private void delayConfirmations(SimulatedGroup group, GatewayNode gateway, WitnessNode witness) {
+    gateway.setPolicy(GatewayNode.POLICIES.getLast());
+    nodes.partitionNode(witness, cluster.getStorageNodes(), 1_000);
+    nodes.scheduleEnd(
+        600,
+        cluster
+            .getNetwork()
+            .holdResponses(
+                gateway,
+                List.of(
+                    MetadataRpc.CONFIRM,
+                    MetadataRpc.DESCRIBE_GROUPS,
+                    MetadataRpc.READ_LINEARIZABLE)));
+    readAroundWrite(group, gateway, 250);
   }
 
   /**

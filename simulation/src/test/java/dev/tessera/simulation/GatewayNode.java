@@ -1,12 +1,20 @@
 package dev.tessera.simulation;
 
 import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.gateway.metadata.client.MetadataQueues;
 import dev.tessera.gateway.metadata.client.ValidatingMetadataClient;
 import dev.tessera.gateway.metadata.directory.GroupDirectory;
+import dev.tessera.gateway.metadata.read.CacheEntry;
 import dev.tessera.gateway.metadata.read.MetadataCache;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.Query;
+import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.batch.BatchLoop;
+import dev.tessera.rpc.batch.BatchPolicy;
+import dev.tessera.rpc.batch.FixedBatchPolicy;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +22,10 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** A gateway without HTTP: two event loops, their shared cache, and the clients' connections. */
+/**
+ * A gateway without HTTP: two event loops, their shared cache and batch loop, and the clients'
+ * connections.
+ */
 final class GatewayNode extends Node {
   /** Small enough that the ring buffers wrap around. */
   private static final long CACHE_BYTES = 64 << 10;
@@ -23,8 +34,19 @@ final class GatewayNode extends Node {
 
   private record EventLoop(Scheduler scheduler, MetadataClient client) {}
 
-  /** A busy gateway leaves the confirmation of epochs to the witness. */
-  private boolean busy;
+  /** Idle, with the witness confirming epochs, and with two delays on the shared loop. */
+  static final List<BatchPolicy> POLICIES =
+      List.of(
+          FixedBatchPolicy.IDLE,
+          new FixedBatchPolicy(0, false),
+          new FixedBatchPolicy(0, false),
+          new FixedBatchPolicy(1_000_000, false),
+          new FixedBatchPolicy(3_000_000, false));
+
+  private static final int FILLER_BYTES = 512;
+
+  private BatchPolicy policy;
+  private MetadataCache cache;
 
   private final List<EventLoop> loops = new ArrayList<>();
   private final List<CompletableFuture<?>> pendingResponses = new ArrayList<>();
@@ -32,9 +54,9 @@ final class GatewayNode extends Node {
   private int connectionGeneration;
   private boolean listening;
 
-  GatewayNode(Cluster cluster, String address, boolean busy) {
+  GatewayNode(Cluster cluster, String address, BatchPolicy policy) {
     super(cluster, address);
-    this.busy = busy;
+    this.policy = policy;
   }
 
   @Override
@@ -43,20 +65,52 @@ final class GatewayNode extends Node {
     directory =
         new GroupDirectory(control, createClient(control), this::getMap, this::closeConnections);
     directory.start();
-    MetadataCache cache = new MetadataCache(CACHE_BYTES, Arena.ofAuto(), cluster.getMetrics());
+    cache = new MetadataCache(CACHE_BYTES, Arena.ofAuto(), cluster.getMetrics());
+    BatchPolicy currentPolicy =
+        new BatchPolicy() {
+          @Override
+          public long getDelayNanos() {
+            return policy.getDelayNanos();
+          }
+
+          @Override
+          public boolean isIdle() {
+            return policy.isIdle();
+          }
+        };
+    MetadataQueues shared =
+        createQueues(
+            BatchLoop.createShared(
+                getProcess().createThread(), currentPolicy, cluster.getMetrics()));
     loops.clear();
     for (int index = 0; index < LOOP_COUNT; index++) {
-      Scheduler loop = getProcess().createThread(/* pacingLevel= */ busy ? 1 : 0);
+      Scheduler loop = getProcess().createThread(policy.getDelayNanos() > 0 ? 1 : 0);
+      MetadataQueues local =
+          createQueues(BatchLoop.createLocal(loop, currentPolicy, cluster.getMetrics()));
       loops.add(
           new EventLoop(
               loop,
               new ValidatingMetadataClient(
-                  loop,
-                  createClient(loop),
-                  directory,
-                  cache,
-                  simulator.splitRandom(),
-                  cluster.getMetrics())));
+                  local, shared, simulator.splitRandom(), cluster.getMetrics())));
+    }
+  }
+
+  private MetadataQueues createQueues(BatchLoop loop) {
+    return new MetadataQueues(loop, createClient(loop.getScheduler()), directory, cache);
+  }
+
+  /** Takes effect at once, also for the requests in progress. */
+  void setPolicy(BatchPolicy policy) {
+    this.policy = policy;
+  }
+
+  /** Fills the cache with objects that no client reads, which evicts all other objects. */
+  void evictObjects() {
+    for (int index = 0; index < CACHE_BYTES / FILLER_BYTES; index++) {
+      cache.putEntry(
+          new Query.GetObject(ObjectKey.of(1, "filler" + simulator.nextSequence())),
+          /* groupId= */ 0,
+          new CacheEntry(0, new QueryResult.FoundObject(new byte[FILLER_BYTES])));
     }
   }
 
@@ -74,7 +128,7 @@ final class GatewayNode extends Node {
   }
 
   void restart(boolean busy) {
-    this.busy = busy;
+    policy = busy ? POLICIES.getLast() : FixedBatchPolicy.IDLE;
     crash();
     start();
   }

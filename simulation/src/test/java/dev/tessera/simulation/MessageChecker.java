@@ -61,6 +61,7 @@ final class MessageChecker implements SimulatedNetwork.Observer, SimulatedGroup.
       return response -> checkOldEpochValidation(server, validation, response);
     }
     if (request instanceof MetadataRpc.ReadRequest read) {
+      simulator.countPath(RarePath.MISS_WITHOUT_MARKER, read.unvalidatedReadCount());
       return response -> {
         countResponse(method, response);
         simulator.countPathIf(

@@ -7,6 +7,7 @@ import static dev.tessera.simulation.Fault.CRASH_ALL_WITNESSES;
 import static dev.tessera.simulation.Fault.CRASH_LEADER;
 import static dev.tessera.simulation.Fault.CRASH_NODE;
 import static dev.tessera.simulation.Fault.CRASH_WITNESS;
+import static dev.tessera.simulation.Fault.DELAY_CONFIRMATIONS;
 import static dev.tessera.simulation.Fault.DELAY_UPLOAD_END;
 import static dev.tessera.simulation.Fault.DELETE_BUCKET;
 import static dev.tessera.simulation.Fault.DEPOSE_LEADER;
@@ -76,7 +77,8 @@ public enum Scenario {
       CHANGE_PREFERRED_WITNESS,
       DEPOSE_LEADER,
       ISOLATE_GATEWAY_WITH_LEADER,
-      HIDE_WITNESS_CHANGE),
+      HIDE_WITNESS_CHANGE,
+      DELAY_CONFIRMATIONS),
   REPLICA_CHANGES(
       CHANGE_REPLICAS, CHANGE_REPLICAS, MOVE_RANGE, CRASH_LEADER, FAIL_REPLICA, PARTITION_NODES),
   /** The only fault is a marker table that loses every update. */

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /** Carries encoded messages between nodes, and loses, duplicates, delays and reorders them. */
 final class SimulatedNetwork {
-  private static final int MAX_NODE_COUNT = 16;
+  private static final int MAX_NODE_COUNT = 80;
   private static final int RETAINED_REQUESTS_PER_METHOD = 4;
 
   /** Sees each request as its handler starts. */
@@ -26,13 +26,19 @@ final class SimulatedNetwork {
     Consumer<Object> observeRequest(Node server, RpcMethod<?, ?> method, Object request);
   }
 
+  /** Its sequence number makes two holds of one client differ. */
+  private record Hold(
+      long sequence, Node client, List<RpcMethod<?, ?>> methods, List<Runnable> responses) {}
+
   private final Simulator simulator;
   private final Observer observer;
   private final Map<String, Node> nodesByAddress = new HashMap<>();
   private final int[][] partitionCounts = new int[MAX_NODE_COUNT][MAX_NODE_COUNT];
   private final Map<Node, Map<Integer, Deque<Runnable>>> retainedRequests = new HashMap<>();
   private final List<Integer> silentMethodIds = new ArrayList<>();
+  private final List<Hold> holds = new ArrayList<>();
   private double faultProbability;
+  private PacketCounter packets;
   private List<RpcMethod<?, ?>> slowMethods = List.of();
 
   SimulatedNetwork(Simulator simulator, Observer observer) {
@@ -45,6 +51,11 @@ final class SimulatedNetwork {
     nodesByAddress.put(node.getAddress(), node);
     retainedRequests.put(node, new TreeMap<>());
     return nodesByAddress.size() - 1;
+  }
+
+  /** Lets {@code counter} carry all messages, without faults. */
+  void setPacketCounter(PacketCounter counter) {
+    packets = counter;
   }
 
   /** Sets the probability of each of loss, duplication and a long delay. */
@@ -69,6 +80,16 @@ final class SimulatedNetwork {
   Runnable dropResponses(RpcMethod<?, ?> method) {
     silentMethodIds.add(method.id());
     return () -> silentMethodIds.remove(Integer.valueOf(method.id()));
+  }
+
+  /** Holds the responses of {@code methods} to {@code client}, until the returned action runs. */
+  Runnable holdResponses(Node client, List<RpcMethod<?, ?>> methods) {
+    Hold hold = new Hold(simulator.nextSequence(), client, methods, new ArrayList<>());
+    holds.add(hold);
+    return () -> {
+      holds.remove(hold);
+      hold.responses().forEach(Runnable::run);
+    };
   }
 
   boolean canSend(Node sender, Node receiver) {
@@ -133,7 +154,7 @@ final class SimulatedNetwork {
     CompletableFuture<R> start(long timeoutMillis) {
       simulator.updateDigest(encodedRequest);
       scheduler.schedule(timeoutMillis, this::failWithTimeout);
-      sendMessage(client, server, slow, this::deliverRequest);
+      send(client, server, this::deliverRequest);
       Deque<Runnable> retained =
           retainedRequests.get(server).computeIfAbsent(method.id(), _ -> new ArrayDeque<>());
       retained.add(this::deliverRequest);
@@ -141,6 +162,14 @@ final class SimulatedNetwork {
         retained.remove();
       }
       return result;
+    }
+
+    private void send(Node sender, Node receiver, Runnable delivery) {
+      if (packets == null) {
+        sendMessage(sender, receiver, slow, delivery);
+      } else {
+        packets.sendMessage(new PacketCounter.Stream(scheduler, sender, receiver), delivery);
+      }
     }
 
     private void failWithTimeout() {
@@ -187,8 +216,14 @@ final class SimulatedNetwork {
     }
 
     private void sendReply(Runnable completion) {
+      for (Hold hold : holds) {
+        if (hold.client().equals(client) && hold.methods().contains(method)) {
+          hold.responses().add(() -> sendReply(completion));
+          return;
+        }
+      }
       if (!silentMethodIds.contains(method.id())) {
-        sendMessage(server, client, slow, () -> scheduler.execute(completion));
+        send(server, client, () -> scheduler.execute(completion));
       }
     }
   }

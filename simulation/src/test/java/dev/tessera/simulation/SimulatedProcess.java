@@ -31,7 +31,7 @@ final class SimulatedProcess implements RpcServer {
 
   SimulatedProcess(Simulator simulator) {
     this.simulator = simulator;
-    this.maxTaskDelayMicros = simulator.drawBoolean(0.2) ? LATE_TASK_DELAY_MICROS : 100;
+    this.maxTaskDelayMicros = simulator.drawLateness() ? LATE_TASK_DELAY_MICROS : 100;
     this.clockOffsetMicros = 1000L * simulator.drawInt(-1_000_000, 1_000_000);
     this.serverThread = createThread();
   }

@@ -212,9 +212,17 @@ public final class Simulation {
     List<Fault> faults = scenario.getFaults();
     List<Fault> enabled = simulator.drawElements(faults, simulator.drawInt(2, faults.size()));
     int maxGapMillis = simulator.drawElement(List.of(200, 500, 1_200));
+    if (simulator.drawBoolean(0.3)) {
+      evictCaches(simulator.getMillis() + FAULT_PHASE_MILLIS);
+    }
     for (long endMillis = simulator.getMillis() + FAULT_PHASE_MILLIS;
         simulator.getMillis() < endMillis; ) {
       workload.raiseRate(300);
+      if (simulator.drawBoolean(0.2)) {
+        simulator
+            .drawElement(cluster.getGateways())
+            .setPolicy(simulator.drawElement(GatewayNode.POLICIES));
+      }
       injector.injectFault(simulator.drawElement(enabled));
       simulator.runFor(simulator.drawInt(1, maxGapMillis));
     }
@@ -226,6 +234,14 @@ public final class Simulation {
     cluster.getNetwork().setFaultProbability(0);
     cluster.getNetwork().setSlowMethods(List.of());
     cluster.setProposalFailureProbability(0);
+  }
+
+  /** With so few keys, reads would otherwise rarely lack an entry. */
+  private void evictCaches(long endMillis) {
+    if (simulator.getMillis() < endMillis) {
+      simulator.drawElement(cluster.getGateways()).evictObjects();
+      simulator.scheduleWithin(5, 60, () -> evictCaches(endMillis));
+    }
   }
 
   private void awaitConvergence() {

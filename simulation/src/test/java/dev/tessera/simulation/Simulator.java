@@ -35,6 +35,7 @@ final class Simulator {
   private long digest;
   private InvariantViolation violation;
   private Consumer<RarePath> pathListener = _ -> {};
+  private double lateProcessProbability = 0.2;
 
   Simulator(long seed, boolean tracing) {
     this.random = new SplittableRandom(seed);
@@ -65,6 +66,15 @@ final class Simulator {
 
   boolean drawBoolean(double probability) {
     return probability > 0 && random.nextDouble() < probability;
+  }
+
+  /** Returns whether a new process runs its tasks late. */
+  boolean drawLateness() {
+    return drawBoolean(lateProcessProbability);
+  }
+
+  void disableLateTasks() {
+    lateProcessProbability = 0;
   }
 
   <T> T drawElement(List<T> elements) {

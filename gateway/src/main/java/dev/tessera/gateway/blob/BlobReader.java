@@ -1,9 +1,8 @@
 package dev.tessera.gateway.blob;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
 import dev.tessera.gateway.hedge.HedgePolicy;
 import dev.tessera.gateway.hedge.PeerState;
+import dev.tessera.gateway.trace.RequestTrace;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
@@ -11,6 +10,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.batch.BatchLoop;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -18,13 +18,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Reads ranges of one size class from whichever replica has them. Confined to one scheduler. */
 final class BlobReader {
   private static final int MAX_PENDING_READS = 32_768;
 
+  private final BatchLoop loop;
   private final Scheduler scheduler;
   private final RpcClient client;
   private final VolumeDirectory directory;
@@ -36,13 +36,14 @@ final class BlobReader {
   private int pendingCount;
 
   BlobReader(
-      Scheduler scheduler,
+      BatchLoop loop,
       RpcClient client,
       VolumeDirectory directory,
       WriteTargets health,
       boolean small,
       MeterRegistry metrics) {
-    this.scheduler = scheduler;
+    this.loop = loop;
+    this.scheduler = loop.getScheduler();
     this.client = client;
     this.directory = directory;
     this.health = health;
@@ -55,24 +56,23 @@ final class BlobReader {
     hedgeCounter = metrics.counter("tessera.blob.hedged.reads");
   }
 
-  /** Returns the verified bytes of {@code range}, which the caller releases. */
-  CompletableFuture<ByteBuf> readRange(BlobRange range) {
+  /** Passes the verified bytes of {@code range} to {@code listener}. */
+  void readRange(BlobRange range, BlobReadListener listener) {
     if (pendingCount >= MAX_PENDING_READS) {
-      return failedFuture(
+      listener.onBlobReadFailed(
           new RpcException(
               RpcException.Code.OVERLOADED, "Blob read queue has pendingCount=" + pendingCount));
+      return;
     }
     pendingCount++;
-    PendingRead read = new PendingRead(range);
-    read.tryNextReplica();
-    return read.future;
+    new PendingRead(range, listener).tryNextReplica();
   }
 
   private ReadQueue getQueue(NodeRef node) {
     ReadQueue queue = queues.get(node);
     if (queue == null) {
       var method = small ? BlobRpc.READ_SMALL_BLOBS : BlobRpc.READ_LARGE_BLOBS;
-      queue = new ReadQueue(scheduler, client, node, method, policy);
+      queue = new ReadQueue(loop, client, node, method, policy);
       queues.put(node, queue);
     }
     return queue;
@@ -84,7 +84,7 @@ final class BlobReader {
    */
   private final class PendingRead implements ReadQueue.Read {
     private final BlobRange range;
-    private final CompletableFuture<ByteBuf> future = new CompletableFuture<>();
+    private final BlobReadListener listener;
     private final long deadlineMillis = scheduler.getMillis() + HedgePolicy.READ_TIMEOUT_MILLIS;
     private final List<NodeRef> askedNodes = new ArrayList<>(2);
     private int outstandingCount;
@@ -93,8 +93,10 @@ final class BlobReader {
     private boolean deleted;
     private boolean uncached;
     private boolean mapRefreshed;
+    private boolean isFinished;
 
-    PendingRead(BlobRange range) {
+    PendingRead(BlobRange range, BlobReadListener listener) {
+      this.listener = listener;
       this.range = range;
     }
 
@@ -115,11 +117,12 @@ final class BlobReader {
 
     @Override
     public void handleData(ByteBuf data) {
-      if (future.isDone()) {
+      if (isFinished) {
         data.release();
       } else {
         pendingCount--;
-        future.complete(data);
+        isFinished = true;
+        listener.onBlobRead(data);
       }
     }
 
@@ -133,7 +136,7 @@ final class BlobReader {
 
     @Override
     public boolean sendHedge() {
-      if (future.isDone()) {
+      if (isFinished) {
         return true;
       }
       NodeRef node = selectReplica();
@@ -153,7 +156,7 @@ final class BlobReader {
     }
 
     void tryNextReplica() {
-      if (future.isDone()) {
+      if (isFinished) {
         return;
       }
       NodeRef node = scheduler.getMillis() > deadlineMillis ? null : selectReplica();
@@ -165,6 +168,13 @@ final class BlobReader {
     }
 
     private void askReplica(NodeRef node) {
+      RequestTrace trace = listener.getTrace();
+      if (trace != null) {
+        trace.recordNode(node);
+        if (roundCount > 0 || !askedNodes.isEmpty()) {
+          trace.recordRetry();
+        }
+      }
       askedNodes.add(node);
       outstandingCount++;
       getQueue(node).addRead(this);
@@ -215,9 +225,10 @@ final class BlobReader {
     }
 
     private void failRead(RuntimeException failure) {
-      if (!future.isDone()) {
+      if (!isFinished) {
         pendingCount--;
-        future.completeExceptionally(failure);
+        isFinished = true;
+        listener.onBlobReadFailed(failure);
       }
     }
   }

@@ -1,16 +1,13 @@
 package dev.tessera.gateway.blob;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
-import dev.tessera.cache.BlobCache;
 import dev.tessera.gateway.blob.VolumeSelector.Target;
 import dev.tessera.gateway.hedge.HedgePolicy;
+import dev.tessera.gateway.trace.RequestTrace;
 import dev.tessera.protocol.blob.BlobRef;
-import dev.tessera.rpc.BatchPacer;
-import dev.tessera.rpc.BatchQueue;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.batch.BatchQueue;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -20,26 +17,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /**
- * Groups one event loop's blobs of one size class into batches, and retries each batch until it is
- * stored. While a batch is in flight the next one grows. Every attempt has new blob IDs, and what a
- * failed one leaves is an orphan.
+ * Groups one batch loop's blobs of one size class into batches, and retries each batch until it is
+ * stored. Every attempt has new blob IDs, and what a failed one leaves is an orphan.
  */
 final class BlobWriter {
   private static final int MAX_BATCH_BYTES = 512 << 10;
   private static final int MAX_BATCHES_IN_FLIGHT = 8;
-  private static final BatchQueue.Policy POLICY =
-      new BatchQueue.Policy(
-          1,
-          MAX_BATCHES_IN_FLIGHT,
-          MAX_BATCH_BYTES,
-          new BatchPacer.Pacing(6, 4, BatchPacer.Pacing.WRITE_TICK_MILLIS));
   private static final long MAX_PENDING_BYTES = 256 << 20;
 
   /** Applies while the nodes respond, so that a stalled disk does not fail a long upload. */
   private static final long SLOW_NODES_TIMEOUT_MILLIS = 3 * HedgePolicy.CALL_TIMEOUT_MILLIS;
 
   private final WriteContext context;
-  private final BlobCache cache;
 
   private final Counter retryCounter;
   private final Counter twoCopyCounter;
@@ -56,21 +45,21 @@ final class BlobWriter {
   /** Halves when a node rejects a batch, because sending one again wastes more than waiting. */
   private double inFlightLimit = MAX_BATCHES_IN_FLIGHT;
 
-  private record PendingBlob(ByteBuf data, long startMillis, CompletableFuture<BlobRef> result) {}
+  private record PendingBlob(ByteBuf data, long startMillis, BlobWriteListener listener) {}
 
   BlobWriter(
       WriteContext context,
-      BlobCache cache,
+      String queueName,
       int maxBlobsPerBatch,
       RandomGenerator random,
       MeterRegistry metrics) {
     this.context = context;
-    this.cache = cache;
     int minWeight = Math.ceilDiv(MAX_BATCH_BYTES, maxBlobsPerBatch);
     queue =
         new BatchQueue<>(
-            context.scheduler(),
-            POLICY,
+            context.loop(),
+            new BatchQueue.Kind(
+                queueName, /* hasWrites= */ true, MAX_BATCH_BYTES, MAX_BATCHES_IN_FLIGHT),
             blob -> Math.max(minWeight, blob.data().readableBytes()),
             this::sendBatch);
     // Writers count up from random points among 2^57, so their ranges practically never meet.
@@ -79,18 +68,16 @@ final class BlobWriter {
     twoCopyCounter = metrics.counter("tessera.blob.two.copy.writes");
   }
 
-  CompletableFuture<BlobRef> writeBlob(ByteBuf data) {
+  /** Reads {@code data} until {@code listener} is called, and does not release it. */
+  void writeBlob(ByteBuf data, BlobWriteListener listener) {
     if (pendingBytes > MAX_PENDING_BYTES) {
-      data.release();
-      return failedFuture(
+      listener.onBlobWriteFailed(
           new RpcException(
               RpcException.Code.OVERLOADED, "Blob write queue has pendingBytes=" + pendingBytes));
+      return;
     }
-    PendingBlob blob =
-        new PendingBlob(data, context.scheduler().getMillis(), new CompletableFuture<>());
     pendingBytes += data.readableBytes();
-    queue.add(blob);
-    return blob.result();
+    queue.add(new PendingBlob(data, context.getScheduler().getMillis(), listener));
   }
 
   private CompletableFuture<?> sendBatch(List<PendingBlob> blobs) {
@@ -101,7 +88,7 @@ final class BlobWriter {
 
   private final class Batch {
     private final List<ByteBuf> contents = new ArrayList<>();
-    private final List<CompletableFuture<BlobRef>> futures = new ArrayList<>();
+    private final List<BlobWriteListener> listeners = new ArrayList<>();
     private final CompletableFuture<Empty> finished = new CompletableFuture<>();
     private final long startMillis;
     private int byteCount;
@@ -111,7 +98,7 @@ final class BlobWriter {
       startMillis = blobs.getFirst().startMillis();
       for (PendingBlob blob : blobs) {
         contents.add(blob.data());
-        futures.add(blob.result());
+        listeners.add(blob.listener());
         byteCount += blob.data().readableBytes();
       }
     }
@@ -128,7 +115,7 @@ final class BlobWriter {
           startMillis
               + timeoutMillis
               - HedgePolicy.MAX_RETRY_DELAY_MILLIS
-              - context.scheduler().getMillis();
+              - context.getScheduler().getMillis();
       if (context.selector().isFull()) {
         failBatch(new StorageFullException("Every volume has a replica whose disk is full"));
       } else if (remainingMillis <= 0) {
@@ -139,6 +126,7 @@ final class BlobWriter {
       } else if (target == null) {
         scheduleAttempt();
       } else {
+        traceAttempt(target);
         WriteAttempt attempt =
             new WriteAttempt(
                 context,
@@ -146,7 +134,7 @@ final class BlobWriter {
                 nextBatchId++,
                 contents,
                 Math.min(remainingMillis, HedgePolicy.CALL_TIMEOUT_MILLIS));
-        Futures.onComplete(
+        Futures.forwardOutcome(
             attempt.start(),
             stored -> {
               inFlightLimit =
@@ -169,6 +157,18 @@ final class BlobWriter {
       }
     }
 
+    private void traceAttempt(Target target) {
+      for (BlobWriteListener listener : listeners) {
+        RequestTrace trace = listener.getTrace();
+        if (trace != null) {
+          target.nodes().forEach(trace::recordNode);
+          if (attemptCount > 0) {
+            trace.recordRetry();
+          }
+        }
+      }
+    }
+
     private void retryBatch() {
       retryCounter.increment();
       scheduleAttempt();
@@ -176,7 +176,7 @@ final class BlobWriter {
 
     private void scheduleAttempt() {
       context
-          .scheduler()
+          .getScheduler()
           .schedule(HedgePolicy.getRetryDelayMillis(attemptCount++), this::startAttempt);
     }
 
@@ -184,25 +184,19 @@ final class BlobWriter {
       if (target.skippedNodeId() != 0) {
         twoCopyCounter.increment(blobs.size());
       }
+      finishBatch();
       for (int slot = 0; slot < blobs.size(); slot++) {
-        if (blobs.get(slot).isSmall()) {
-          cache.put(blobs.get(slot), contents.get(slot).nioBuffer());
-        }
-      }
-      releaseBatch();
-      for (int slot = 0; slot < blobs.size(); slot++) {
-        futures.get(slot).complete(blobs.get(slot));
+        listeners.get(slot).onBlobWritten(blobs.get(slot));
       }
     }
 
-    private void failBatch(Throwable failure) {
-      releaseBatch();
+    private void failBatch(RuntimeException failure) {
+      finishBatch();
 
-      futures.forEach(future -> future.completeExceptionally(failure));
+      listeners.forEach(listener -> listener.onBlobWriteFailed(failure));
     }
 
-    private void releaseBatch() {
-      contents.forEach(ByteBuf::release);
+    private void finishBatch() {
       pendingBytes -= byteCount;
       finished.complete(Empty.INSTANCE);
     }

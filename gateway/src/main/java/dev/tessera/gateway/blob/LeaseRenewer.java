@@ -19,10 +19,12 @@ final class LeaseRenewer {
 
   private final WriteContext context;
   private final VolumeDirectory directory;
+  private final UploadGenerations generations;
   private final Map<Long, List<BlobRef>> downloads = new LinkedHashMap<>();
   private long nextDownloadId;
 
-  LeaseRenewer(WriteContext context, VolumeDirectory directory) {
+  LeaseRenewer(WriteContext context, VolumeDirectory directory, UploadGenerations generations) {
+    this.generations = generations;
     this.context = context;
     this.directory = directory;
   }
@@ -50,7 +52,7 @@ final class LeaseRenewer {
     blobsByNode.forEach((node, blobs) -> sendLease(node, new RetainBlobs(blobs, null)));
 
     // The orphan collector asks every node, so any volume's replicas can hold this lease.
-    Integer generation = context.generations().getLowestInUse();
+    Integer generation = generations.getLowestInUse();
     Target target = generation == null ? null : context.selector().selectTarget();
     if (target != null) {
       target.nodes().forEach(node -> sendLease(node, new RetainBlobs(List.of(), generation)));

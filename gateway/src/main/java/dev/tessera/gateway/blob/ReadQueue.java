@@ -8,14 +8,13 @@ import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.ReadBlobs;
 import dev.tessera.protocol.blob.BlobRpc.ReadResult;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
-import dev.tessera.rpc.BatchPacer;
-import dev.tessera.rpc.BatchQueue;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RawPayload;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcMethod;
-import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.batch.BatchLoop;
+import dev.tessera.rpc.batch.BatchQueue;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Batches one event loop's reads of one size class from one storage node, and hedges them when the
+ * Batches one batch loop's reads of one size class from one storage node, and hedges them when the
  * node takes several times longer than reads usually do.
  */
 final class ReadQueue {
@@ -55,8 +54,7 @@ final class ReadQueue {
   /** This limits a batch to 128 reads. */
   private static final int MIN_READ_WEIGHT = MAX_BATCH_BYTES / 128;
 
-  private static final BatchQueue.Policy POLICY =
-      new BatchQueue.Policy(1, 4, MAX_BATCH_BYTES, BatchPacer.Pacing.READS);
+  private static final int MAX_FULL_BATCHES_IN_FLIGHT = 4;
 
   private final RpcClient client;
   private final NodeRef node;
@@ -70,7 +68,7 @@ final class ReadQueue {
   private final BatchQueue<Read> diskQueue;
 
   ReadQueue(
-      Scheduler scheduler,
+      BatchLoop loop,
       RpcClient client,
       NodeRef node,
       RpcMethod<ReadBlobs, ReadResult> method,
@@ -79,14 +77,18 @@ final class ReadQueue {
     this.node = node;
     this.method = method;
     this.policy = policy;
-    cacheQueue = createQueue(scheduler, false);
-    diskQueue = createQueue(scheduler, true);
+    cacheQueue = createQueue(loop, false);
+    diskQueue = createQueue(loop, true);
   }
 
-  private BatchQueue<Read> createQueue(Scheduler scheduler, boolean waitsForDisk) {
+  private BatchQueue<Read> createQueue(BatchLoop loop, boolean waitsForDisk) {
     return new BatchQueue<>(
-        scheduler,
-        POLICY,
+        loop,
+        new BatchQueue.Kind(
+            method.lane() == RpcMethod.Lane.BULK ? "largeBlobReads" : "blobReads",
+            /* hasWrites= */ false,
+            MAX_BATCH_BYTES,
+            MAX_FULL_BATCHES_IN_FLIGHT),
         read -> Math.max(MIN_READ_WEIGHT, read.getRange().getEncodedLength()),
         reads -> new Batch(reads, waitsForDisk).sendRequest());
   }

@@ -1,16 +1,12 @@
 package dev.tessera.gateway.blob;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.tessera.cache.BlobCache;
+import dev.tessera.gateway.trace.RequestTrace;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc;
-import dev.tessera.protocol.cluster.ClusterMap;
-import dev.tessera.rpc.Empty;
-import dev.tessera.rpc.Futures;
-import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.batch.RequestMeter;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -21,52 +17,44 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** The {@link BlobClient} of one event loop. Small and large blobs never share a queue. */
+/**
+ * The {@link BlobClient} of one event loop. It uses the cache and holds the leases itself. Small
+ * blobs go through the shared queues while those delay them, and large blobs never do.
+ */
 public final class ReplicatedBlobClient implements BlobClient {
+  private final BlobQueues local;
+  private final BlobQueues shared;
+  private final Scheduler scheduler;
+  private final RequestMeter meter;
   private final BlobCache cache;
-  private final UploadGenerations generations = new UploadGenerations();
-  private final BlobWriter smallWriter;
-  private final BlobWriter largeWriter;
-  private final BlobReader smallReader;
-  private final BlobReader largeReader;
+  private final UploadGenerations generations;
   private final LeaseRenewer leases;
   private final Counter hitCounter;
   private final Counter missCounter;
 
-  /** The readers of each small blob that is being fetched, so that they share one request. */
-  private final Map<BlobRef, List<Waiter>> waiters = new HashMap<>();
-
-  private record Waiter(int offset, int length, CompletableFuture<ByteBuf> future) {}
+  /** The small blobs that are being fetched, so that their readers share one request. */
+  private final Map<BlobRef, SmallRead> smallReads = new HashMap<>();
 
   /**
-   * Creates a client that must be used on {@code scheduler}.
+   * Creates a client that must be used on the scheduler of {@code local}.
    *
-   * @param random the source of blob IDs, which must be seeded differently for every client
-   * @param mapRefresher brings {@code mapSupplier} up to date, and completes on {@code scheduler}
+   * @param shared has the same upload generation as {@code local}, and may be equal to it
    * @param cache shared by all clients of the process
    */
   public ReplicatedBlobClient(
-      Scheduler scheduler,
-      RpcClient client,
-      RandomGenerator random,
-      Supplier<ClusterMap> mapSupplier,
-      Supplier<CompletableFuture<Empty>> mapRefresher,
-      BlobCache cache,
-      MeterRegistry metrics) {
+      BlobQueues local, BlobQueues shared, BlobCache cache, MeterRegistry metrics) {
+    if (!local.context.uploadGeneration().equals(shared.context.uploadGeneration())) {
+      throw new IllegalArgumentException("A lease must cover the generations of both queues");
+    }
+    this.local = local;
+    this.shared = shared;
+    this.scheduler = local.loop.getScheduler();
+    this.meter = local.loop.getMeter();
     this.cache = cache;
-    VolumeDirectory directory = new VolumeDirectory(mapSupplier, mapRefresher);
-    WriteTargets health = new WriteTargets(scheduler, client, directory);
-    VolumeSelector selector = new VolumeSelector(scheduler, directory, health, random);
-    WriteContext context = new WriteContext(scheduler, client, health, selector, generations);
-    smallWriter = new BlobWriter(context, cache, BlobRef.SLOTS_PER_BATCH, random, metrics);
-    largeWriter = new BlobWriter(context, cache, 1, random, metrics);
-    smallReader = new BlobReader(scheduler, client, directory, health, true, metrics);
-    largeReader = new BlobReader(scheduler, client, directory, health, false, metrics);
-    leases = new LeaseRenewer(context, directory);
+    generations = new UploadGenerations(local.context.uploadGeneration());
+    leases = new LeaseRenewer(local.context, local.directory, generations);
     hitCounter = metrics.counter("tessera.blob.cache.hits");
     missCounter = metrics.counter("tessera.blob.cache.misses");
     scheduler.scheduleRepeating(BlobRpc.LEASE_RENEWAL_MILLIS, leases::renewLeases);
@@ -74,69 +62,42 @@ public final class ReplicatedBlobClient implements BlobClient {
 
   @Override
   public void startWrite(ByteBuf data, BlobWriteListener listener) {
-    Futures.forwardOutcome(writeBlob(data), listener::onBlobWritten, listener::onBlobWriteFailed);
-  }
-
-  @Override
-  public void startRead(BlobRef blob, int offset, int length, BlobReadListener listener) {
-    Futures.forwardOutcome(
-        readBlob(blob, offset, length), listener::onBlobRead, listener::onBlobReadFailed);
-  }
-
-  @Override
-  public CompletableFuture<BlobRef> writeBlob(ByteBuf data) {
     int length = data.readableBytes();
     if (length == 0 || length > BlobRef.MAX_LENGTH) {
       data.release();
       throw new IllegalArgumentException(
           "Blob length=%d is outside [1, %d]".formatted(length, BlobRef.MAX_LENGTH));
     }
-    return (length <= BlobRef.MAX_SMALL_LENGTH ? smallWriter : largeWriter).writeBlob(data);
+    generations.leaseCurrentGeneration();
+    new Write(data, listener).start();
   }
 
   @Override
-  public CompletableFuture<ByteBuf> readBlob(BlobRef blob, int offset, int length) {
+  public void startRead(BlobRef blob, int offset, int length, BlobReadListener listener) {
     Objects.checkFromIndexSize(offset, length, blob.length());
     if (length == 0) {
-      return completedFuture(Unpooled.EMPTY_BUFFER);
+      listener.onBlobRead(Unpooled.EMPTY_BUFFER);
+      return;
     }
     if (!blob.isSmall()) {
       BlobRange range = BlobRange.ofBytes(blob, offset, length);
-      return largeReader
-          .readRange(range)
-          .thenApply(data -> data.slice(offset - range.getDataOffset(), length));
+      local.largeReader.readRange(
+          range, new Slice(offset - range.getDataOffset(), length, listener));
+      return;
     }
     ByteBuf cached = ByteBufAllocator.DEFAULT.directBuffer(length);
     if (cache.get(blob, offset, cached.internalNioBuffer(0, length))) {
       hitCounter.increment();
-      return completedFuture(cached.writerIndex(length));
+      listener.onBlobRead(cached.writerIndex(length));
+      return;
     }
     cached.release();
     missCounter.increment();
-    Waiter waiter = new Waiter(offset, length, new CompletableFuture<>());
-    List<Waiter> blobWaiters = waiters.computeIfAbsent(blob, _ -> new ArrayList<>(1));
-    blobWaiters.add(waiter);
-    if (blobWaiters.size() == 1) {
-      fetchSmallBlob(blob, blobWaiters);
+    SmallRead read = smallReads.computeIfAbsent(blob, SmallRead::new);
+    read.slices.add(new Slice(offset, length, listener));
+    if (read.slices.size() == 1) {
+      read.start();
     }
-    return waiter.future();
-  }
-
-  private void fetchSmallBlob(BlobRef blob, List<Waiter> blobWaiters) {
-    Futures.onComplete(
-        smallReader.readRange(BlobRange.ofBlob(blob)),
-        data -> {
-          waiters.remove(blob);
-          cache.put(blob, data.nioBuffer());
-          for (Waiter waiter : blobWaiters) {
-            waiter.future().complete(data.retainedSlice(waiter.offset(), waiter.length()));
-          }
-          data.release();
-        },
-        failure -> {
-          waiters.remove(blob);
-          blobWaiters.forEach(waiter -> waiter.future().completeExceptionally(failure));
-        });
   }
 
   @Override
@@ -147,5 +108,137 @@ public final class ReplicatedBlobClient implements BlobClient {
   @Override
   public Runnable beginUpload() {
     return generations.beginUpload();
+  }
+
+  private BlobQueues selectSmallQueues() {
+    return shared.loop.isDelaying() ? shared : local;
+  }
+
+  /** Passes a part of the bytes to {@code listener}. */
+  private record Slice(int offset, int length, BlobReadListener listener)
+      implements BlobReadListener {
+    @Override
+    public @Nullable RequestTrace getTrace() {
+      return listener.getTrace();
+    }
+
+    @Override
+    public void onBlobRead(ByteBuf data) {
+      listener.onBlobRead(data.slice(offset, length));
+    }
+
+    @Override
+    public void onBlobReadFailed(RuntimeException failure) {
+      listener.onBlobReadFailed(failure);
+    }
+  }
+
+  /** Its queue calls it on the queue's loop. */
+  private final class SmallRead implements BlobReadListener {
+    private final BlobRef blob;
+    private final BlobQueues queues = selectSmallQueues();
+    private final List<Slice> slices = new ArrayList<>(1);
+    private @Nullable RequestTrace trace;
+
+    SmallRead(BlobRef blob) {
+      this.blob = blob;
+    }
+
+    void start() {
+      meter.recordStart();
+      trace = slices.getFirst().getTrace();
+      BlobRange range = BlobRange.ofBlob(blob);
+      queues.loop.submitTask(() -> queues.smallReader.readRange(range, this));
+    }
+
+    @Override
+    public @Nullable RequestTrace getTrace() {
+      return trace;
+    }
+
+    @Override
+    public void onBlobRead(ByteBuf data) {
+      queues.loop.deliverResult(
+          scheduler,
+          () -> {
+            finishRead();
+            cache.put(blob, data.nioBuffer());
+            slices.forEach(slice -> slice.onBlobRead(data.retain()));
+            data.release();
+          });
+    }
+
+    @Override
+    public void onBlobReadFailed(RuntimeException failure) {
+      queues.loop.deliverResult(
+          scheduler,
+          () -> {
+            finishRead();
+            slices.forEach(slice -> slice.onBlobReadFailed(failure));
+          });
+    }
+
+    private void finishRead() {
+      meter.recordEnd();
+      smallReads.remove(blob);
+    }
+  }
+
+  /** Owns the bytes, which its queue only reads. The queue calls it on the queue's loop. */
+  private final class Write implements BlobWriteListener {
+    private final ByteBuf data;
+    private final BlobWriteListener listener;
+    private final boolean isSmall;
+    private final BlobQueues queues;
+
+    Write(ByteBuf data, BlobWriteListener listener) {
+      this.data = data;
+      this.listener = listener;
+      this.isSmall = data.readableBytes() <= BlobRef.MAX_SMALL_LENGTH;
+      this.queues = isSmall ? selectSmallQueues() : local;
+    }
+
+    void start() {
+      if (isSmall) {
+        meter.recordStart();
+      }
+      BlobWriter writer = isSmall ? queues.smallWriter : queues.largeWriter;
+      queues.loop.submitTask(() -> writer.writeBlob(data, this));
+    }
+
+    @Override
+    public @Nullable RequestTrace getTrace() {
+      return listener.getTrace();
+    }
+
+    @Override
+    public void onBlobWritten(BlobRef blob) {
+      queues.loop.deliverResult(
+          scheduler,
+          () -> {
+            if (isSmall) {
+              cache.put(blob, data.nioBuffer());
+            }
+            finishWrite();
+            listener.onBlobWritten(blob);
+          });
+    }
+
+    @Override
+    public void onBlobWriteFailed(RuntimeException failure) {
+      queues.loop.deliverResult(
+          scheduler,
+          () -> {
+            finishWrite();
+            listener.onBlobWriteFailed(failure);
+          });
+    }
+
+    private void finishWrite() {
+      if (isSmall) {
+        meter.recordEnd();
+      }
+      data.release();
+    }
   }
 }

@@ -3,33 +3,34 @@ package dev.tessera.gateway.blob;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** The upload generation of one event loop, and those in which its open uploads first wrote. */
+/** The generations at which one event loop's open uploads first wrote. */
 final class UploadGenerations {
   private final TreeMap<Integer, Integer> uploadCounts = new TreeMap<>();
 
   /** The open uploads since whose start no blob has been sent. They lease no generation. */
   private final Set<Upload> idleUploads = new LinkedHashSet<>();
 
-  private int current;
+  private final AtomicInteger current;
 
-  /**
-   * Returns the generation for a write, which may belong to any open upload. Only writes advance
-   * {@code current}, so a lease of an event loop that writes nothing would never advance.
-   */
-  int startWrite() {
-    for (Upload upload : idleUploads) {
-      upload.generation = current;
-      uploadCounts.merge(current, 1, Integer::sum);
-    }
-    idleUploads.clear();
-    return current;
+  /** {@code current} never falls, and each write has its value at the time of sending. */
+  UploadGenerations(AtomicInteger current) {
+    this.current = current;
   }
 
-  /** Adopts the generation that a storage node reported, if it is higher. */
-  void advanceTo(int generation) {
-    current = Math.max(current, generation);
+  /**
+   * Covers a write that is sent afterwards, and may belong to any open upload. Only writes advance
+   * {@code current}, so a lease of a gateway that writes nothing would never advance.
+   */
+  void leaseCurrentGeneration() {
+    int generation = current.get();
+    for (Upload upload : idleUploads) {
+      upload.generation = generation;
+      uploadCounts.merge(generation, 1, Integer::sum);
+    }
+    idleUploads.clear();
   }
 
   /** Registers an upload, and returns the idempotent action that ends it. */

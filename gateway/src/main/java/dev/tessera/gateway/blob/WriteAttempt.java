@@ -63,9 +63,9 @@ final class WriteAttempt {
     this.context = context;
     this.target = target;
     this.batchId = batchId;
-    generation = context.generations().startWrite();
+    generation = context.uploadGeneration().get();
     waitingNodes = new ArrayList<>(target.nodes());
-    startMillis = context.scheduler().getMillis();
+    startMillis = context.getScheduler().getMillis();
     lengths = new int[contents.size()];
     int payloadLength = 0;
     for (int slot = 0; slot < lengths.length; slot++) {
@@ -117,7 +117,7 @@ final class WriteAttempt {
             batchId,
             lengths,
             payload,
-            small && context.scheduler().getPacingLevel() > 0);
+            small && context.loop().isDelaying());
     var method = small ? BlobRpc.WRITE_SMALL_BLOBS : BlobRpc.WRITE_LARGE_BLOBS;
     CompletableFuture<WriteResult> call =
         context.client().call(node.address(), method, request, timeoutMillis);
@@ -129,7 +129,7 @@ final class WriteAttempt {
   }
 
   private void handleResult(NodeRef node, WriteResult result) {
-    context.generations().advanceTo(result.generation());
+    context.uploadGeneration().accumulateAndGet(result.generation(), Math::max);
     if (stored.isDone()) {
       return;
     }
@@ -166,7 +166,7 @@ final class WriteAttempt {
       long delayMillis = HedgePolicy.getRetryDelayMillis(++rejectionCount);
       extendWait(delayMillis + 2 * minSlowMillis);
       if (getElapsedMillis() < timeoutMillis) {
-        context.scheduler().schedule(delayMillis, () -> sendRequest(node, false));
+        context.getScheduler().schedule(delayMillis, () -> sendRequest(node, false));
       } else {
         finishAttempt(false);
       }
@@ -187,7 +187,7 @@ final class WriteAttempt {
   }
 
   private void scheduleSlowCheck() {
-    slowTimer = context.scheduler().schedule(HedgePolicy.TICK_MILLIS, this::checkSlowNodes);
+    slowTimer = context.getScheduler().schedule(HedgePolicy.TICK_MILLIS, this::checkSlowNodes);
   }
 
   /** Gives up on the nodes that have not responded, if the batch can be stored without them. */
@@ -233,6 +233,6 @@ final class WriteAttempt {
   }
 
   private long getElapsedMillis() {
-    return context.scheduler().getMillis() - startMillis;
+    return context.getScheduler().getMillis() - startMillis;
   }
 }

@@ -2,11 +2,21 @@ package dev.tessera.gateway.blob;
 
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.batch.BatchLoop;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** What the writes of one event loop share. */
+/**
+ * What the writes of one batch loop share.
+ *
+ * @param uploadGeneration the highest one that a storage node has reported to this process
+ */
 record WriteContext(
-    Scheduler scheduler,
+    BatchLoop loop,
     RpcClient client,
     WriteTargets health,
     VolumeSelector selector,
-    UploadGenerations generations) {}
+    AtomicInteger uploadGeneration) {
+  Scheduler getScheduler() {
+    return loop.getScheduler();
+  }
+}

@@ -1,9 +1,11 @@
 package dev.tessera.gateway.metadata;
 
+import dev.tessera.gateway.trace.RequestTrace;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.ObjectPage;
 import dev.tessera.protocol.metadata.QueryResult;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the outcome of a call to a future, for the operations that are too rare for listeners. */
 abstract class FutureListener<T> implements Requester {
@@ -22,6 +24,11 @@ abstract class FutureListener<T> implements Requester {
   @Override
   public final long getRetainedBytes() {
     return requester.getRetainedBytes();
+  }
+
+  @Override
+  public @Nullable RequestTrace getTrace() {
+    return requester.getTrace();
   }
 
   static final class ForRead extends FutureListener<QueryResult> implements ReadListener {

@@ -2,6 +2,7 @@ package dev.tessera.gateway.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tessera.gateway.trace.RequestTrace;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.CommonPrefixes;
@@ -10,6 +11,7 @@ import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one page of objects. If it spans ranges, its validated segments tile the interval. */
 final class ObjectListingRead implements ReadListener {
@@ -51,6 +53,11 @@ final class ObjectListingRead implements ReadListener {
   @Override
   public long getRetainedBytes() {
     return listener.getRetainedBytes() + earlierBytes;
+  }
+
+  @Override
+  public @Nullable RequestTrace getTrace() {
+    return listener.getTrace();
   }
 
   @Override

@@ -1,7 +1,9 @@
 package dev.tessera.gateway.metadata;
 
+import dev.tessera.gateway.trace.Traceable;
+
 /** The receiver of a result. A request that nobody waits for is dropped. */
-public interface Requester {
+public interface Requester extends Traceable {
   /** For a request that does not depend on a client connection. */
   Requester ALWAYS_WAITING = () -> true;
 

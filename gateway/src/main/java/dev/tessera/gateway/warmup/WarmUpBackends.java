@@ -3,9 +3,11 @@ package dev.tessera.gateway.warmup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.cache.BlobCache;
+import dev.tessera.gateway.blob.BlobQueues;
 import dev.tessera.gateway.blob.ReplicatedBlobClient;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.Requester;
+import dev.tessera.gateway.metadata.client.MetadataQueues;
 import dev.tessera.gateway.metadata.client.ValidatingMetadataClient;
 import dev.tessera.gateway.metadata.directory.GroupDirectory;
 import dev.tessera.gateway.metadata.read.MetadataCache;
@@ -16,6 +18,8 @@ import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.HeartbeatDetector;
 import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.batch.BatchLoop;
+import dev.tessera.rpc.batch.BatchPolicy;
 import dev.tessera.rpc.netty.NettyScheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.foreign.Arena;
@@ -23,6 +27,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -55,21 +60,31 @@ final class WarmUpBackends implements AutoCloseable {
     GroupDirectory directory =
         new GroupDirectory(scheduler, client, () -> WarmUpCluster.MAP, () -> completedFuture(true));
     directory.start();
+    BatchPolicy policy = new AlternatingPolicy();
+    BatchLoop local = BatchLoop.createLocal(scheduler, policy, metrics);
+    BatchLoop shared = BatchLoop.createShared(scheduler, policy, metrics);
+    MetadataCache cache = new MetadataCache(METADATA_CACHE_BYTES, Arena.ofAuto(), metrics);
     RandomGenerator random = new SplittableRandom();
+    AtomicInteger uploadGeneration = new AtomicInteger();
+    Function<BatchLoop, BlobQueues> createBlobQueues =
+        loop ->
+            new BlobQueues(
+                loop,
+                client,
+                random,
+                () -> WarmUpCluster.MAP,
+                () -> completedFuture(Empty.INSTANCE),
+                uploadGeneration,
+                metrics);
     return new Backends(
         new ValidatingMetadataClient(
-            scheduler,
-            client,
-            directory,
-            new MetadataCache(METADATA_CACHE_BYTES, Arena.ofAuto(), metrics),
+            new MetadataQueues(local, client, directory, cache),
+            new MetadataQueues(shared, client, directory, cache),
             random,
             metrics),
         new ReplicatedBlobClient(
-            scheduler,
-            client,
-            random,
-            () -> WarmUpCluster.MAP,
-            () -> completedFuture(Empty.INSTANCE),
+            createBlobQueues.apply(local),
+            createBlobQueues.apply(shared),
             new BlobCache(BLOB_CACHE_BYTES, Arena.ofAuto()),
             metrics),
         implementMethods(
@@ -107,5 +122,25 @@ final class WarmUpBackends implements AutoCloseable {
               }
               return implementation.apply(arguments);
             }));
+  }
+
+  /** Is idle, undelayed and delayed in turns, so that the code of each gets compiled. */
+  private final class AlternatingPolicy implements BatchPolicy {
+    private static final long PHASE_MILLIS = 20;
+    private static final long DELAY_NANOS = 200_000;
+
+    @Override
+    public long getDelayNanos() {
+      return getPhase() == 0 ? DELAY_NANOS : 0;
+    }
+
+    @Override
+    public boolean isIdle() {
+      return getPhase() == 1;
+    }
+
+    private int getPhase() {
+      return Math.floorMod(scheduler.getMillis() / PHASE_MILLIS, 3);
+    }
   }
 }

@@ -31,6 +31,7 @@ import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.WireVersions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.Arrays;
@@ -76,7 +77,8 @@ final class WarmUpCluster implements RpcClient {
                   new NodeInfo(node, "", NodeInfo.Role.STORAGE, node.address(), "", true, false))
               .toList(),
           List.of(new GroupPlacement(GROUP_ID, NODES, List.of(KeyRange.ALL), NODES, 0)),
-          List.of(new Volume(1, 1, NODES, true)));
+          List.of(new Volume(1, 1, NODES, true)),
+          WireVersions.SUPPORTED.max());
 
   private final Scheduler scheduler;
   private final Consumer<ObjectKey> readListener;
@@ -121,8 +123,9 @@ final class WarmUpCluster implements RpcClient {
     return switch (request) {
       case Empty _ -> describeGroups();
       case WitnessRpc.ValidateRequest validation -> validateReads(validation);
-      case MetadataRpc.ConfirmRequest _ ->
-          new MetadataRpc.ConfirmResponse(List.of(MetadataRpc.EpochStatus.OPEN));
+      case MetadataRpc.ConfirmRequest confirmation ->
+          new MetadataRpc.ConfirmResponse(
+              Collections.nCopies(confirmation.epochs().size(), MetadataRpc.EpochStatus.OPEN));
       case MetadataRpc.ReadRequest read ->
           new MetadataRpc.ReadResponse(
               version, read.queries().stream().map(this::runQuery).toList(), true);

@@ -23,6 +23,9 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.WireVersions;
+import dev.tessera.rpc.batch.BatchLoop;
+import dev.tessera.rpc.batch.BatchPolicy;
+import dev.tessera.rpc.batch.FixedBatchPolicy;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import dev.tessera.rpc.netty.EventLoops;
 import dev.tessera.rpc.netty.NettyRpcClient;
@@ -51,6 +54,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -202,6 +207,9 @@ final class BlobCluster implements AutoCloseable {
 
   /** A blob client that the test's thread can call. */
   final class Client {
+    /** Small blobs go through a shared loop on another thread, and large ones do not. */
+    private static final long BATCH_DELAY_NANOS = 200_000;
+
     final MeterRegistry metrics = new SimpleMeterRegistry();
     private final NettyScheduler scheduler = createScheduler();
     private final RpcClient rpcClient = createRpcClient(scheduler);
@@ -215,14 +223,27 @@ final class BlobCluster implements AutoCloseable {
     Client(Supplier<ClusterMap> mapSupplier, Runnable refreshMap) {
       BlobCache cache = new BlobCache(0);
       resources.add(cache);
+      BatchPolicy policy = new FixedBatchPolicy(BATCH_DELAY_NANOS, /* isIdle= */ false);
+      NettyScheduler sharedScheduler = createScheduler();
+      AtomicInteger uploadGeneration = new AtomicInteger();
+      BiFunction<BatchLoop, RpcClient, BlobQueues> createQueues =
+          (loop, client) ->
+              new BlobQueues(
+                  loop,
+                  client,
+                  new SplittableRandom(random.nextLong()),
+                  mapSupplier,
+                  () ->
+                      CompletableFuture.runAsync(refreshMap, loop.getScheduler())
+                          .thenApply(_ -> Empty.INSTANCE),
+                  uploadGeneration,
+                  metrics);
       blobs =
           new ReplicatedBlobClient(
-              scheduler,
-              rpcClient,
-              new SplittableRandom(random.nextLong()),
-              mapSupplier,
-              () ->
-                  CompletableFuture.runAsync(refreshMap, scheduler).thenApply(_ -> Empty.INSTANCE),
+              createQueues.apply(BatchLoop.createLocal(scheduler, policy, metrics), rpcClient),
+              createQueues.apply(
+                  BatchLoop.createShared(sharedScheduler, policy, metrics),
+                  createRpcClient(sharedScheduler)),
               cache,
               metrics);
     }

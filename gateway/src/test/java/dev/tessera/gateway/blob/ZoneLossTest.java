@@ -17,6 +17,8 @@ import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.VirtualScheduler;
+import dev.tessera.rpc.batch.BatchLoop;
+import dev.tessera.rpc.batch.FixedBatchPolicy;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
@@ -27,6 +29,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -45,15 +48,17 @@ class ZoneLossTest implements RpcClient {
   private final MeterRegistry metrics = new SimpleMeterRegistry();
   private ClusterMap map = createMap(ZONE_SIZE);
   private final HeartbeatDetector detector = new HeartbeatDetector(scheduler, this);
-  private final BlobClient client =
-      new ReplicatedBlobClient(
-          scheduler,
+  private final BlobQueues queues =
+      new BlobQueues(
+          BatchLoop.createLocal(scheduler, FixedBatchPolicy.IDLE, metrics),
           detector.monitorClient(this),
           new SplittableRandom(1),
           () -> map,
           () -> completedFuture(Empty.INSTANCE),
-          new BlobCache(0),
+          new AtomicInteger(),
           metrics);
+  private final BlobClient client =
+      new ReplicatedBlobClient(queues, queues, new BlobCache(0), metrics);
 
   /** Zone 0 has the IDs from 1 to {@link #ZONE_SIZE}. */
   private IntPredicate isDown = _ -> false;

@@ -2,8 +2,6 @@ package dev.tessera.gateway.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.gateway.metadata.client.ValidatingMetadataClient;
-import dev.tessera.gateway.metadata.read.MetadataCache;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.BucketSettings;
@@ -21,11 +19,9 @@ import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.lang.foreign.Arena;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,14 +40,7 @@ class ManyRangesTest extends MockGroup {
           .toList();
 
   private final MeterRegistry metrics = new SimpleMeterRegistry();
-  private final MetadataClient client =
-      new ValidatingMetadataClient(
-          scheduler,
-          this,
-          directory,
-          new MetadataCache(8 << 20, Arena.ofAuto(), metrics),
-          new SplittableRandom(1),
-          metrics);
+  private final MetadataClient client = createClient(metrics);
   private final Set<KeyRange> readRanges = new HashSet<>();
   private final Set<KeyRange> writtenRanges = new HashSet<>();
   private MutationStatus lastRangeStatus = MutationStatus.OK;

@@ -7,6 +7,7 @@ import dev.tessera.protocol.metadata.WriteRequest;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 
 /**
@@ -21,10 +22,10 @@ public final class LoadMeter {
   private final Counter writeCounter;
   private final KeySample readKeys = new KeySample();
   private final KeySample writtenKeys = new KeySample();
+  private final LongAdder readCount = new LongAdder();
   private List<OwnedRange> ranges = List.of();
   private long windowStartMillis;
   private long writeCount;
-  private long readCount;
   private volatile Load rates = Load.ZERO;
 
   public LoadMeter(RandomGenerator random, MeterRegistry metrics, long nowMillis) {
@@ -57,8 +58,9 @@ public final class LoadMeter {
     }
   }
 
+  /** Callable from any thread. */
   public void recordReads(int count) {
-    readCount += count;
+    readCount.add(count);
     readCounter.increment(count);
   }
 
@@ -78,10 +80,9 @@ public final class LoadMeter {
 
   public void closeWindow(long nowMillis) {
     long durationMillis = Math.max(1, nowMillis - windowStartMillis);
-    rates = new Load(readCount, writeCount).multiply(1000.0 / durationMillis);
+    rates = new Load(readCount.sumThenReset(), writeCount).multiply(1000.0 / durationMillis);
     windowStartMillis = nowMillis;
     writeCount = 0;
-    readCount = 0;
     readKeys.expireKeys(nowMillis);
     writtenKeys.expireKeys(nowMillis);
   }

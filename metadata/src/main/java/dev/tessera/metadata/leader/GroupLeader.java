@@ -129,7 +129,8 @@ public final class GroupLeader {
   }
 
   /** Callable from any thread. */
-  public void recordReadKeys(List<ObjectKey> keys) {
+  public void recordReads(List<ObjectKey> keys, int unvalidatedCount) {
+    load.recordReads(unvalidatedCount);
     load.recordReadKeys(keys, term.getMillis());
   }
 

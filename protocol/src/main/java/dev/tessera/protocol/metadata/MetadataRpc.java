@@ -78,13 +78,16 @@ public final class MetadataRpc {
    * @param maxWaitMillis a request that has waited longer fails with {@code OVERLOADED},
    *     unevaluated
    * @param sampledKeys a sample of the sender's recent reads of this group, cache hits included
+   * @param unvalidatedReadCount the sender's reads since its last request that needed no marker; 0
+   *     before wire version 4
    */
   public record ReadRequest(
       int groupId,
       List<Query> queries,
       long maxWaitMillis,
       int epoch,
-      List<ObjectKey> sampledKeys) {}
+      List<ObjectKey> sampledKeys,
+      int unvalidatedReadCount) {}
 
   /**
    * The results in query order, and the version of the snapshot.

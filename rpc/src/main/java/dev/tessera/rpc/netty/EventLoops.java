@@ -7,10 +7,12 @@ import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /** Creates epoll event loops. */
 public final class EventLoops {
+  private static final long DEFAULT_POLL_PERIOD_NANOS = 250_000;
+
   private EventLoops() {}
 
   /** Returns {@code threadCount} event loops on daemon threads. */
@@ -23,17 +25,17 @@ public final class EventLoops {
    * a loop that serves batches does not show its load, and polling would only delay it.
    */
   public static EventLoopGroup createPollingGroup(String name, int threadCount) {
-    return createPollingGroup(name, threadCount, () -> 0);
+    return createPollingGroup(name, threadCount, () -> DEFAULT_POLL_PERIOD_NANOS);
   }
 
-  /** Like the above, with a period that grows with {@code pacingLevel}. */
+  /** Like the above, with a variable period. While that is 0, the loops do not poll. */
   public static EventLoopGroup createPollingGroup(
-      String name, int threadCount, IntSupplier pacingLevel) {
+      String name, int threadCount, LongSupplier periodNanos) {
     IoHandlerFactory factory = EpollIoHandler.newFactory();
     return createGroup(
         name,
         threadCount,
-        executor -> new PollingIoHandler(factory.newHandler(executor), pacingLevel));
+        executor -> new PollingIoHandler(factory.newHandler(executor), periodNanos));
   }
 
   private static EventLoopGroup createGroup(

@@ -183,6 +183,7 @@ final class FrameWriter {
       int batchBytes = getLength(batch);
       channel.write(batch).addListener(_ -> queuedBytes -= batchBytes);
     }
+    TransportMetrics.recordFlush();
     channel.flush();
   }
 

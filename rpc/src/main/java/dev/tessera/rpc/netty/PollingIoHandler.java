@@ -5,33 +5,30 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Makes a busy event loop poll on a fixed period instead of waiting for each event. Waking a
  * waiting thread costs the sender more than a whole small request does, and a loop that sleeps on a
- * timer is woken by nobody. A loop with few events waits as usual, so it adds no latency.
+ * timer is woken by nobody. A loop with few events, or with a period of 0, waits as usual, so it
+ * adds no latency.
  */
 final class PollingIoHandler implements IoHandler {
-  private static final long POLL_PERIOD_NANOS = 250_000;
   private static final long WINDOW_NANOS = 8_000_000;
-
-  private static final long PERIOD_NANOS_PER_LEVEL = 500_000;
 
   /** Polling pays from this many events. */
   private static final long MIN_EVENTS_PER_PERIOD = 3;
 
   private final IoHandler delegate;
-  private final IntSupplier pacingLevel;
+  private final LongSupplier periodSupplier;
   private long periodNanos;
   private long windowStartNanos = System.nanoTime();
   private long nextPollNanos = windowStartNanos;
   private long windowEventCount;
   private boolean polling;
 
-  /** At a higher {@code pacingLevel}, the loop polls from a lower event rate, and less often. */
-  PollingIoHandler(IoHandler delegate, IntSupplier pacingLevel) {
-    this.pacingLevel = pacingLevel;
+  PollingIoHandler(IoHandler delegate, LongSupplier periodSupplier) {
+    this.periodSupplier = periodSupplier;
     this.delegate = delegate;
   }
 
@@ -40,7 +37,7 @@ final class PollingIoHandler implements IoHandler {
     long nowNanos = System.nanoTime();
     long windowNanos = nowNanos - windowStartNanos;
     if (windowNanos >= WINDOW_NANOS) {
-      periodNanos = Math.max(POLL_PERIOD_NANOS, pacingLevel.getAsInt() * PERIOD_NANOS_PER_LEVEL);
+      periodNanos = periodSupplier.getAsLong();
       polling = windowEventCount * periodNanos >= MIN_EVENTS_PER_PERIOD * windowNanos;
       windowStartNanos = nowNanos;
       windowEventCount = 0;

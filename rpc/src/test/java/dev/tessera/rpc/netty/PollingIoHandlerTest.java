@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class PollingIoHandlerTest {
   private int eventCount;
   private boolean blocked;
+  private long periodNanos = 250_000;
 
   private final IoHandler handler =
       new PollingIoHandler(
@@ -38,7 +39,7 @@ class PollingIoHandlerTest {
               return false;
             }
           },
-          () -> 0);
+          () -> periodNanos);
 
   private boolean runAndCheckBlocked() {
     handler.run(
@@ -87,6 +88,14 @@ class PollingIoHandlerTest {
     eventCount = 1_000_000;
     await().until(() -> !runAndCheckBlocked());
     eventCount = 0;
+    await().until(this::runAndCheckBlocked);
+  }
+
+  @Test
+  void stopsPollingWithoutAPeriod() {
+    eventCount = 1_000_000;
+    await().until(() -> !runAndCheckBlocked());
+    periodNanos = 0;
     await().until(this::runAndCheckBlocked);
   }
 }

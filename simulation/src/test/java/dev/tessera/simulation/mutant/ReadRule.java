@@ -39,15 +39,15 @@ enum ReadRule implements Rule {
           "ReadIndexHedges", "record.leader()", "record.getReplicasLeaderFirst().getLast()")),
   GATEWAY_CONFIRMS_EPOCH(
       replaceValue(
-          "EpochChannel",
-          "response.results().getFirst() != MetadataRpc.EpochStatus.OPEN",
-          "false")),
+          "EpochConfirmations", "response.results().get(index) == EpochStatus.OPEN", "true")),
   GATEWAY_CONFIRMATION_MAJORITY(
-      replaceValue("EpochChannel", "record.getMajority()", "1"),
-      replaceValue(
-          "EpochChannel",
-          "replicas.stream().noneMatch(calls.getValidationPolicy()::isSuspected)",
-          "true")),
+      new Patch(
+          "EpochConfirmations", "missingCount = majority", "missingCount = $OFF ? 1 : majority"),
+      replaceValue("EpochConfirmations", "reachableCount >= record.getMajority()", "true")),
+  READ_JOINS_UNSENT_ROUND(replaceValue("EpochConfirmations", "!last.isSent", "true")),
+  MISS_AWAITS_CONFIRMATION(
+      replaceValue("ValidatedReads", "!confirmed", "!confirmed && !fromLeader")),
+  FOLLOWER_REFILL_NEEDS_MARKER(replaceValue("ValidatedReads", "!validated", "false")),
   ARRIVAL_VERSION(replaceValue("ValidatedReads", "Math.max(marker, arrivalVersion)", "marker")),
   CACHE_ENTRY_NAMES_GROUP(
       replaceValue("MetadataCache", "value.getInt(GROUP_ID_OFFSET) != groupId", "false")),
@@ -85,6 +85,9 @@ enum ReadRule implements Rule {
                   P3_MONOTONIC_READS),
               new Mutant(GATEWAY_CONFIRMS_EPOCH, EPOCH_CHANGES, P2_FRESHNESS),
               new Mutant(GATEWAY_CONFIRMATION_MAJORITY, EPOCH_CHANGES, P2_FRESHNESS),
+              new Mutant(READ_JOINS_UNSENT_ROUND, EPOCH_CHANGES, P2_FRESHNESS),
+              new Mutant(MISS_AWAITS_CONFIRMATION, EPOCH_CHANGES, P2_FRESHNESS),
+              new Mutant(FOLLOWER_REFILL_NEEDS_MARKER, LAGGING_REPLICAS, P2_FRESHNESS),
               new Mutant(ARRIVAL_VERSION, MOVES, P2_FRESHNESS),
               new Mutant(CACHE_ENTRY_NAMES_GROUP, MOVES, P2_FRESHNESS),
               new Mutant(PARTIAL_RESPONSE_IS_CONTINUED, WITNESS_FAILOVER, LIVENESS),

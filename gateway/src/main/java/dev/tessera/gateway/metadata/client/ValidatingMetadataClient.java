@@ -5,7 +5,6 @@ import dev.tessera.gateway.metadata.ReadListener;
 import dev.tessera.gateway.metadata.WriteListener;
 import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.gateway.metadata.directory.DateLimits;
-import dev.tessera.gateway.metadata.directory.GroupCalls;
 import dev.tessera.gateway.metadata.directory.GroupDirectory;
 import dev.tessera.gateway.metadata.directory.WriteDeadline;
 import dev.tessera.gateway.metadata.read.CacheEntry;
@@ -21,8 +20,6 @@ import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.object.LostDates;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.rpc.Futures;
-import dev.tessera.rpc.RpcClient;
-import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.OptionalLong;
@@ -39,21 +36,17 @@ public final class ValidatingMetadataClient implements MetadataClient {
   private final RoutedWrites writes;
 
   /**
-   * {@code rpc} is a client on {@code scheduler}. {@code random} makes request IDs unique, and
-   * selects the audited hits.
+   * Creates a client that must be used on the scheduler of {@code local}.
+   *
+   * @param shared carries the calls while it delays them; it may be equal to {@code local}
+   * @param random makes request IDs unique, and selects the audited hits
    */
   public ValidatingMetadataClient(
-      Scheduler scheduler,
-      RpcClient rpc,
-      GroupDirectory directory,
-      MetadataCache cache,
-      RandomGenerator random,
-      MeterRegistry metrics) {
-    GroupCalls calls = new GroupCalls(scheduler, rpc, directory);
-    this.directory = directory;
-    this.cache = cache;
-    this.reads = new ValidatedReads(calls, cache, random, metrics);
-    this.writes = new RoutedWrites(calls, random, this::cacheWrite, metrics);
+      MetadataQueues local, MetadataQueues shared, RandomGenerator random, MeterRegistry metrics) {
+    this.directory = local.calls.getDirectory();
+    this.cache = local.cache;
+    this.reads = new ValidatedReads(local.reads, shared.reads, random, metrics);
+    this.writes = new RoutedWrites(local.calls, random, this::cacheWrite, metrics);
   }
 
   @Override
@@ -102,8 +95,7 @@ public final class ValidatingMetadataClient implements MetadataClient {
 
   @Override
   public void startRead(Query query, ReadListener listener) {
-    Futures.forwardOutcome(
-        reads.readQuery(query, listener), listener::onReadCompleted, listener::onReadFailed);
+    reads.startRead(query, listener);
   }
 
   /** Saves the refill when a client reads back what it wrote. */

@@ -10,6 +10,7 @@ import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.batch.BatchLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
- * One event loop's calls to groups and witnesses. A slow call makes the directory look for a new
+ * One batch loop's calls to groups and witnesses. A slow call makes the directory look for a new
  * epoch, and fails as soon as there is one, so a paused node delays requests no longer than its
  * replacement takes.
  */
@@ -25,12 +26,16 @@ public final class GroupCalls {
   /** Below the time that a failover takes, and above the latency of a write under load. */
   private static final long SLOW_CALL_MILLIS = HedgePolicy.WRITE_HEDGE_MILLIS / 2;
 
+  /** A witness responds or rejects a validation within this time, because it has no disk. */
+  private static final long VALIDATION_TIMEOUT_MILLIS = 700;
+
   private record Call(
       int groupId,
       Predicate<EpochRecord> isCurrent,
       long startMillis,
       CompletableFuture<?> result) {}
 
+  private final BatchLoop loop;
   private final Scheduler scheduler;
   private final RpcClient rpc;
   private final GroupDirectory directory;
@@ -39,12 +44,17 @@ public final class GroupCalls {
   private final List<Call> calls = new ArrayList<>();
   private List<Runnable> retries = new ArrayList<>();
 
-  public GroupCalls(Scheduler scheduler, RpcClient rpc, GroupDirectory directory) {
-    this.scheduler = scheduler;
+  public GroupCalls(BatchLoop loop, RpcClient rpc, GroupDirectory directory) {
+    this.loop = loop;
+    this.scheduler = loop.getScheduler();
     this.rpc = rpc;
     this.directory = directory;
     this.validationPolicy = createPolicy(HedgePolicy.READ_HEDGE_MILLIS);
     this.refillPolicy = createPolicy(HedgePolicy.READ_HEDGE_MILLIS);
+  }
+
+  public BatchLoop getLoop() {
+    return loop;
   }
 
   public Scheduler getScheduler() {
@@ -59,8 +69,8 @@ public final class GroupCalls {
     return directory.getTable().getRecord(groupId);
   }
 
-  public long getStarvationMarginMillis() {
-    return rpc.getFailureDetector().getStarvationMarginMillis();
+  public long getValidationTimeoutMillis() {
+    return VALIDATION_TIMEOUT_MILLIS + rpc.getFailureDetector().getStarvationMarginMillis();
   }
 
   public HedgePolicy getValidationPolicy() {
@@ -82,6 +92,17 @@ public final class GroupCalls {
     nodes.addFirst(target);
     nodes.sort(Comparator.comparing(node -> rpc.getFailureDetector().isSuspected(node.address())));
     return new HedgePolicy.Candidates(nodes, 2);
+  }
+
+  /** Calls {@code node} with a request that concerns several groups. */
+  public <Q, R> CompletableFuture<R> callNode(
+      NodeRef node, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+    return rpc.call(node.address(), method, request, timeoutMillis);
+  }
+
+  /** Treats {@code result} like that of {@link #callInEpoch}. */
+  public void failAfterEpoch(int groupId, int epoch, CompletableFuture<?> result) {
+    watchCall(groupId, latest -> latest.epoch() == epoch, result);
   }
 
   /** Calls {@code node} with a request that is obsolete once {@code epoch} has a successor. */
@@ -138,11 +159,16 @@ public final class GroupCalls {
     }
     // A copy, so that an obsolete call's outcome still reaches the failure detector.
     CompletableFuture<R> result = rpc.call(node.address(), method, request, timeoutMillis).copy();
+    watchCall(groupId, isCurrent, result);
+    return result;
+  }
+
+  private void watchCall(
+      int groupId, Predicate<EpochRecord> isCurrent, CompletableFuture<?> result) {
     if (calls.isEmpty()) {
       scheduler.schedule(HedgePolicy.TICK_MILLIS, this::checkRoutes);
     }
     calls.add(new Call(groupId, isCurrent, scheduler.getMillis(), result));
-    return result;
   }
 
   private void checkRoutes() {

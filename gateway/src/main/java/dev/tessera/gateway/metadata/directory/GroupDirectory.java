@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -46,9 +45,6 @@ public final class GroupDirectory {
    */
   private static final int MAX_PERIODS_PER_CYCLE = 6;
 
-  /** 1,000 reads/s. Above that, the witness's shared confirmation rounds save too many messages. */
-  private static final int MAX_IDLE_VALIDATIONS_PER_PERIOD = 250;
-
   private final Scheduler scheduler;
   private final RpcClient rpc;
   private final Supplier<ClusterMap> clusterMap;
@@ -58,8 +54,6 @@ public final class GroupDirectory {
   private final Set<String> polledAddresses = new HashSet<>();
   private final Set<Integer> groupsToRefresh = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean refreshScheduled = new AtomicBoolean();
-  private final AtomicInteger validationCount = new AtomicInteger();
-  private volatile boolean wasIdle = true;
   private volatile RoutingTable table = RoutingTable.EMPTY;
   private volatile DateLimits dateLimits = DateLimits.NONE;
 
@@ -96,7 +90,6 @@ public final class GroupDirectory {
     scheduler.scheduleRepeating(
         POLL_PERIOD_MILLIS,
         () -> {
-          wasIdle = validationCount.getAndSet(0) < MAX_IDLE_VALIDATIONS_PER_PERIOD;
           clocks.observeClocks(List.of());
           if (scheduler.getMillis() - lastResponseMillis > STORAGE_TIMEOUT_MILLIS) {
             reachesStorage = false;
@@ -128,6 +121,11 @@ public final class GroupDirectory {
   /** Callable from any thread. */
   public boolean allowsWireVersion(int version) {
     return clusterMap.get().allowsWireVersion(version);
+  }
+
+  /** Returns the number of nodes that serve metadata requests. Callable from any thread. */
+  public int countPeers() {
+    return table.countPeers();
   }
 
   public RoutingTable getTable() {
@@ -163,14 +161,6 @@ public final class GroupDirectory {
   /** Callable from any thread. */
   public void observeCommit(int groupId, long version) {
     committedVersions.observeCommit(groupId, version);
-  }
-
-  /** Counts validated reads, and returns whether the gateway has few. Callable from any thread. */
-  public boolean countValidations(int readCount) {
-    // The first comparison spares the loops of a busy gateway a contended write.
-    return validationCount.get() < MAX_IDLE_VALIDATIONS_PER_PERIOD
-        && validationCount.addAndGet(readCount) < MAX_IDLE_VALIDATIONS_PER_PERIOD
-        && wasIdle;
   }
 
   /** Polls a group's replicas soon. Callable from any thread. */

@@ -4,10 +4,13 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.OwnedRange;
+import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +79,18 @@ public final class RoutingTable {
     }
     parts.add(new KeyRange(start, range.end()));
     return parts;
+  }
+
+  /** Returns the number of replicas and witnesses of the groups that own a range. */
+  int countPeers() {
+    Set<NodeRef> peers = new HashSet<>();
+    for (EpochRecord record : records.values()) {
+      if (!record.ranges().isEmpty()) {
+        peers.addAll(record.fenceSet());
+        peers.add(record.witness().node());
+      }
+    }
+    return peers.size();
   }
 
   /** Returns whether every key has a route. */

@@ -110,9 +110,8 @@ final class CacheAudit {
         });
   }
 
-  private final class Sample implements EpochChannel.Reader {
+  private final class Sample extends EpochReader {
     private final EpochChannel channel;
-    private final Query query;
     private final long cachedAsOf;
     private final QueryResult cachedResult;
     private final long deadlineMillis;
@@ -123,20 +122,15 @@ final class CacheAudit {
         long cachedAsOf,
         QueryResult cachedResult,
         long deadlineMillis) {
+      super(query, calls.getScheduler());
       this.deadlineMillis = deadlineMillis;
       this.channel = channel;
-      this.query = query;
       this.cachedAsOf = cachedAsOf;
       this.cachedResult = cachedResult;
     }
 
     @Override
-    public Query getQuery() {
-      return query;
-    }
-
-    @Override
-    public void onRefilled(CacheEntry stored, boolean fromLeader) {
+    void onRefilled(CacheEntry stored, boolean fromLeader) {
       if (stored.asOf() >= cachedAsOf
           && MetadataCache.isCacheable(stored.result())
           && !Arrays.equals(
@@ -146,7 +140,7 @@ final class CacheAudit {
     }
 
     @Override
-    public void onValidated(long marker, ValidateResponse response) {
+    void onValidated(long marker, ValidateResponse response) {
       // The witness of a later epoch may know nothing of the time after cachedAsOf.
       if (marker <= cachedAsOf && response.floor() <= cachedAsOf) {
         reportMarker(channel, query, marker);
@@ -154,7 +148,7 @@ final class CacheAudit {
     }
 
     @Override
-    public void onFailure() {
+    void onFailure() {
       if (calls.getScheduler().getMillis() < deadlineMillis) {
         calls.retryLater(channel.getGroupId(), this::restart);
       }

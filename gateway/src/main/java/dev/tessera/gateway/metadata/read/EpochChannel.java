@@ -3,85 +3,85 @@ package dev.tessera.gateway.metadata.read;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.hedge.HedgePolicy;
+import dev.tessera.gateway.hedge.PeerState;
 import dev.tessera.gateway.metadata.directory.GroupCalls;
-import dev.tessera.protocol.KeyHashes;
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
-import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
-import dev.tessera.rpc.BatchPacer;
-import dev.tessera.rpc.BatchQueue;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
-import dev.tessera.rpc.Quorums;
-import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.WireVersions;
+import dev.tessera.rpc.batch.BatchLoop;
+import dev.tessera.rpc.batch.BatchQueue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
-/** One event loop's batches of validations and refills, for one epoch of one group. */
+/**
+ * The batches of validations and refills on one batch loop, for one epoch of one group. Readers
+ * call its package-private methods from their own schedulers; the private ones run on that loop.
+ */
 final class EpochChannel {
-  /** A witness responds or rejects a validation within this time, because it has no disk. */
-  private static final long VALIDATE_TIMEOUT_MILLIS = 700;
+  /** From this version, a refill tells the leader of the reads that its witness has not counted. */
+  private static final int UNVALIDATED_READS_VERSION = WireVersions.VERSION_4;
 
-  private static final BatchQueue.Policy VALIDATION_POLICY =
-      new BatchQueue.Policy(1, 1, 4_096, BatchPacer.Pacing.READS);
+  private static final BatchQueue.Kind VALIDATIONS =
+      new BatchQueue.Kind("validations", /* hasWrites= */ false, 4_096, 2);
 
-  /** A read that waits for the witness or for a replica. */
-  interface Reader {
-    Query getQuery();
-
-    void onValidated(long marker, ValidateResponse response);
-
-    /** An entry that is not {@code fromLeader} is not in the cache yet. */
-    void onRefilled(CacheEntry entry, boolean fromLeader);
-
-    void onFailure();
-
-    /** Called, possibly repeatedly, when the validation is overdue or has failed. */
-    default void onValidationDelayed() {}
-
-    /** Returns true if the reader needs no response any more. It may then get none. */
-    default boolean dropIfObsolete() {
-      return false;
-    }
-  }
+  private static final BatchQueue.Kind MISSES =
+      new BatchQueue.Kind("misses", /* hasWrites= */ false, 4_096, 2);
 
   private final int groupId;
   private final EpochRecord record;
   private final GroupCalls calls;
+  private final BatchLoop loop;
+  private final EpochConfirmations confirmations;
   private final MetadataCache cache;
 
   /** The leader, then the followers. */
   private final List<NodeRef> replicas;
 
-  private final BatchQueue<Reader> validations;
-  private final QueryQueue<Reader> refills;
+  private final BatchQueue<EpochReader> validations;
+
+  /** Readers without a cache entry. If the leader refills it, they need only a confirmed epoch. */
+  private final BatchQueue<EpochReader> misses;
+
+  private final QueryQueue<EpochReader> refills;
 
   /** Refills that a follower could not serve. They go to the leader even during its backoff. */
-  private final QueryQueue<Reader> repeatedRefills;
+  private final QueryQueue<EpochReader> repeatedRefills;
 
   private final ReadSampler sampler = new ReadSampler();
-  private long committedVersion;
+  private final AtomicLong committedVersion;
+  private int unvalidatedReadCount;
 
-  EpochChannel(int groupId, EpochRecord record, GroupCalls calls, MetadataCache cache) {
+  EpochChannel(
+      int groupId,
+      EpochRecord record,
+      GroupCalls calls,
+      EpochConfirmations confirmations,
+      MetadataCache cache) {
     this.groupId = groupId;
     this.record = record;
     this.calls = calls;
+    this.loop = calls.getLoop();
+    this.confirmations = confirmations;
     this.cache = cache;
-    this.committedVersion = Versions.getOpenVersion(record.epoch());
+    this.committedVersion = new AtomicLong(Versions.getOpenVersion(record.epoch()));
     this.replicas = new ArrayList<>(record.getReplicasLeaderFirst());
-    this.validations =
-        new BatchQueue<>(calls.getScheduler(), VALIDATION_POLICY, _ -> 1, this::sendValidations);
+    this.validations = new BatchQueue<>(loop, VALIDATIONS, _ -> 1, this::sendValidations);
+    this.misses = new BatchQueue<>(loop, MISSES, _ -> 1, this::confirmMisses);
     this.refills = createRefillQueue(/* isRepeated= */ false);
     this.repeatedRefills = createRefillQueue(/* isRepeated= */ true);
   }
@@ -94,190 +94,205 @@ final class EpochChannel {
     return record.epoch();
   }
 
-  void requestValidation(Reader reader) {
-    sampler.recordRead(reader.getQuery());
-    validations.add(reader);
+  EpochRecord getRecord() {
+    return record;
   }
 
-  void requestRefill(Reader reader) {
-    refills.add(reader);
+  void requestValidation(EpochReader reader) {
+    loop.submitTask(() -> {
+      sampler.recordRead(reader.query);
+      validations.add(reader);
+    });
   }
 
-  void repeatRefill(Reader reader) {
-    repeatedRefills.add(reader);
+  /** Beside the refill, {@code reader} gets either a confirmation or a validation, never both. */
+  void requestMissingEntry(EpochReader reader) {
+    loop.submitTask(() -> {
+      sampler.recordRead(reader.query);
+      misses.add(reader);
+      refills.add(reader);
+    });
+  }
+
+  void requestRefill(EpochReader reader) {
+    loop.submitTask(() -> refills.add(reader));
+  }
+
+  void repeatRefill(EpochReader reader) {
+    loop.submitTask(() -> repeatedRefills.add(reader));
   }
 
   /** Returns the highest version that the leader is known to have applied. */
   long getCommittedVersion() {
-    return committedVersion;
+    return committedVersion.get();
   }
 
   void observeCommit(long version) {
-    committedVersion = Math.max(committedVersion, version);
+    if (version > committedVersion.get()) {
+      committedVersion.accumulateAndGet(version, Math::max);
+    }
   }
 
-  private CompletableFuture<?> sendValidations(List<Reader> readers) {
-    int[] hashes = new int[readers.size() * ValidateRequest.HASHES_PER_READ];
-    int offset = 0;
-    for (Reader reader : readers) {
-      Query query = reader.getQuery();
-      hashes[offset++] = query.getPrimaryHash();
-      hashes[offset++] = query.getSecondaryHash();
-      hashes[offset++] = KeyHashes.hashBucketState(query.getStart().getBucketId());
+  /** The round bounds the calls in flight, so the batch itself leaves flight at once. */
+  private CompletableFuture<?> confirmMisses(List<EpochReader> readers) {
+    if (calls.getDirectory().allowsWireVersion(UNVALIDATED_READS_VERSION)
+        && calls.getRefillPolicy().getState(record.leader()) == PeerState.HEALTHY
+        && confirmations.shouldConfirm(record)) {
+      Runnable validateInstead =
+          () -> {
+            notifyReaders(readers, EpochReader::onValidationDelayed);
+            readers.forEach(validations::add);
+            readers.clear();
+          };
+      EpochConfirmations.Round round = confirmations.joinRound(groupId, record);
+      round.addOverdueListener(validateInstead);
+      Futures.onComplete(
+          round.getResult(),
+          _ -> {
+            unvalidatedReadCount += readers.size();
+            notifyReaders(readers, EpochReader::onConfirmed);
+          },
+          _ -> validateInstead.run());
+    } else {
+      readers.forEach(validations::add);
     }
-    boolean confirmsHere =
-        calls.getDirectory().countValidations(readers.size())
-            && calls.getScheduler().getPacingLevel() == 0
-            && replicas.stream().noneMatch(calls.getValidationPolicy()::isSuspected);
+    return completedFuture(Empty.INSTANCE);
+  }
+
+  private CompletableFuture<?> sendValidations(List<EpochReader> readers) {
+    int[] hashes = new int[readers.size() * ValidateRequest.HASHES_PER_READ];
+    for (int index = 0; index < readers.size(); index++) {
+      readers.get(index).writeHashes(hashes, index);
+    }
+    ValidateRequest request = new ValidateRequest(groupId, record.epoch(), hashes);
     CompletableFuture<ValidateResponse> call =
         calls
             .getValidationPolicy()
             .callAnyNode(
                 calls.selectPaths(record.witness().node(), replicas),
-                node -> validateAt(node, hashes, confirmsHere),
+                node -> validateAt(node, request),
                 () -> reportDelay(readers));
     Futures.onComplete(
         call,
         response -> {
           for (int index = 0; index < readers.size(); index++) {
-            readers.get(index).onValidated(response.markers()[index], response);
+            EpochReader reader = readers.get(index);
+            long marker = response.markers()[index];
+            loop.deliverResult(reader.executor, () -> reader.onValidated(marker, response));
           }
         },
         _ -> {
-          readers.forEach(Reader::onValidationDelayed);
-          readers.forEach(Reader::onFailure);
+          notifyReaders(readers, EpochReader::onValidationDelayed);
+          notifyReaders(readers, EpochReader::onFailure);
         });
     return call;
   }
 
   /** Notifies {@code sentReaders}, and the readers that are queued behind them. */
-  private void reportDelay(List<Reader> sentReaders) {
-    sentReaders.forEach(Reader::onValidationDelayed);
-    for (Reader reader : validations.drain()) {
-      if (!reader.dropIfObsolete()) {
-        reader.onValidationDelayed();
-        validations.add(reader);
-      }
+  private void reportDelay(List<EpochReader> sentReaders) {
+    notifyReaders(sentReaders, EpochReader::onValidationDelayed);
+    if (validations.isBlocked()) {
+      List<EpochReader> queuedReaders = new ArrayList<>(validations.drain());
+      dropObsoleteReaders(queuedReaders);
+      queuedReaders.forEach(validations::add);
+      notifyReaders(queuedReaders, EpochReader::onValidationDelayed);
     }
   }
 
-  /**
-   * With {@code confirmsHere}, the fence set is asked beside the witness and not by it, which saves
-   * a round trip and costs messages. Both start after the reads arrived, so their order is
-   * irrelevant.
-   */
-  private CompletableFuture<ValidateResponse> validateAt(
-      NodeRef node, int[] hashes, boolean confirmsHere) {
-    ValidateRequest request = new ValidateRequest(groupId, record.epoch(), hashes);
+  /** The markers and the round both start after the reads arrived, so their order is irrelevant. */
+  private CompletableFuture<ValidateResponse> validateAt(NodeRef node, ValidateRequest request) {
     if (!node.equals(record.witness().node())) {
       return callForValidation(node, WitnessRpc.RELAY_VALIDATE, request);
     }
-    if (!confirmsHere) {
+    if (!confirmations.shouldConfirm(record)) {
       return callForValidation(node, WitnessRpc.VALIDATE, request);
     }
     CompletableFuture<ValidateResponse> markers =
         callForValidation(node, WitnessRpc.READ_MARKERS, request);
-    return Quorums.callNodes(record.fenceSet(), record.getMajority(), this::confirmEpoch)
-        .thenCompose(_ -> markers);
+    return confirmations.joinRound(groupId, record).getResult().thenCompose(_ -> markers);
   }
 
-  private CompletableFuture<Empty> confirmEpoch(NodeRef node) {
-    MetadataRpc.GroupEpoch epoch = new MetadataRpc.GroupEpoch(groupId, record.epoch());
-    return callForValidation(
-            node, MetadataRpc.CONFIRM, new MetadataRpc.ConfirmRequest(node.id(), List.of(epoch)))
-        .thenApply(response -> {
-          if (response.results().getFirst() != MetadataRpc.EpochStatus.OPEN) {
-            throw new RpcException(
-                RpcException.Code.UNAVAILABLE, "nodeId=" + node.id() + " did not confirm " + epoch);
-          }
-          return Empty.INSTANCE;
-        });
-  }
-
-  private <Q, R> CompletableFuture<R> callForValidation(
-      NodeRef node, RpcMethod<Q, R> method, Q request) {
+  private CompletableFuture<ValidateResponse> callForValidation(
+      NodeRef node, RpcMethod<ValidateRequest, ValidateResponse> method, ValidateRequest request) {
     return calls.callInEpoch(
-        groupId,
-        record.epoch(),
-        node,
-        method,
-        request,
-        VALIDATE_TIMEOUT_MILLIS + calls.getStarvationMarginMillis());
+        groupId, record.epoch(), node, method, request, calls.getValidationTimeoutMillis());
   }
 
-  private QueryQueue<Reader> createRefillQueue(boolean isRepeated) {
+  private QueryQueue<EpochReader> createRefillQueue(boolean isRepeated) {
     return new QueryQueue<>(
-        calls.getScheduler(), Reader::getQuery, readers -> sendRefills(readers, isRepeated));
+        loop, "refills", reader -> reader.query, readers -> sendRefills(readers, isRepeated));
   }
 
-  private CompletableFuture<Empty> sendRefills(List<Reader> readers, boolean isRepeated) {
-    readers.removeIf(Reader::dropIfObsolete);
+  private CompletableFuture<?> sendRefills(List<EpochReader> readers, boolean isRepeated) {
+    dropObsoleteReaders(readers);
     if (readers.isEmpty()) {
       return completedFuture(Empty.INSTANCE);
     }
-    Comparator<NodeRef> replicaOrder =
+    HedgePolicy policy = calls.getRefillPolicy();
+    List<NodeRef> nodes = new ArrayList<>(replicas);
+    nodes.sort(
         isRepeated
-            ? Comparator.comparing(node -> !calls.getRefillPolicy().getState(node).acceptsHedges())
-            : Comparator.comparing(calls.getRefillPolicy()::getState);
-    QueryBatch<Reader> batch = new QueryBatch<>(readers, Reader::getQuery);
-    ReadRequest request = batch.createRequest(groupId, record.epoch(), sampler.takeKeys());
-    CompletableFuture<ReadResponse> call =
-        calls
-            .getRefillPolicy()
-            .callAnyNode(
-                replicas.stream().sorted(replicaOrder).toList(),
-                node ->
-                    calls.callInEpoch(
-                        groupId,
-                        record.epoch(),
-                        node,
-                        MetadataRpc.READ,
-                        request,
-                        HedgePolicy.CALL_TIMEOUT_MILLIS),
-                () -> {});
-    Futures.onComplete(
-        call,
-        response -> {
-          if (response.fromLeader()) {
-            observeCommit(response.asOf());
-          }
-          List<Reader> unservedReaders =
-              batch.distributeResults(
-                  response,
-                  (query, entry) -> {
-                    if (response.fromLeader()) {
-                      cache.putEntry(query, groupId, entry);
-                    }
-                  },
-                  (reader, entry) -> reader.onRefilled(entry, response.fromLeader()));
-          (isRepeated ? repeatedRefills : refills).requeue(unservedReaders);
-        },
-        failure -> {
-          if (!needsSplit(request, failure)) {
-            readers.forEach(Reader::onFailure);
-          }
-        });
+            ? Comparator.comparing(node -> !policy.getState(node).acceptsHedges())
+            : Comparator.comparing(policy::getState));
     // The followers take turns, so that a retry does not return to one that lags.
     Collections.rotate(replicas.subList(1, replicas.size()), 1);
-    return call.thenApply(_ -> Empty.INSTANCE)
-        .exceptionallyCompose(failure ->
-            needsSplit(request, failure)
-                ? sendHalves(readers, isRepeated)
-                : completedFuture(Empty.INSTANCE));
+    QueryBatch<EpochReader> batch = new QueryBatch<>(readers, reader -> reader.query);
+    ReadRequest request =
+        batch.createRequest(groupId, record.epoch(), sampler.takeKeys(), unvalidatedReadCount);
+    unvalidatedReadCount = 0;
+    CompletableFuture<ReadResponse> call =
+        policy.callAnyNode(
+            nodes,
+            node ->
+                calls.callInEpoch(
+                    groupId,
+                    record.epoch(),
+                    node,
+                    MetadataRpc.READ,
+                    request,
+                    HedgePolicy.CALL_TIMEOUT_MILLIS),
+            () -> {});
+    Futures.onComplete(
+        call,
+        response ->
+            (isRepeated ? repeatedRefills : refills).requeue(distributeEntries(batch, response)),
+        _ -> notifyReaders(readers, EpochReader::onFailure));
+    return call;
   }
 
-  /**
-   * Before wire version 3, a replica cannot end a response early, and refuses one that is too
-   * large.
-   */
-  private static boolean needsSplit(ReadRequest request, Throwable failure) {
-    return request.queries().size() > 1 && RpcException.hasCode(failure, RpcException.Code.ABORTED);
+  /** Returns the readers whose results did not fit {@code response}. */
+  private List<EpochReader> distributeEntries(
+      QueryBatch<EpochReader> batch, ReadResponse response) {
+    boolean fromLeader = response.fromLeader();
+    if (fromLeader) {
+      observeCommit(response.asOf());
+    }
+    return batch.distributeResults(
+        response,
+        (reader, entry, isFirstReader) ->
+            loop.deliverResult(
+                reader.executor,
+                () -> {
+                  if (fromLeader && isFirstReader) {
+                    cache.putEntry(reader.query, groupId, entry);
+                  }
+                  reader.onRefilled(entry, fromLeader);
+                }));
   }
 
-  private CompletableFuture<Empty> sendHalves(List<Reader> readers, boolean isRepeated) {
-    int middleIndex = readers.size() / 2;
-    List<Reader> secondHalf = new ArrayList<>(readers.subList(middleIndex, readers.size()));
-    return sendRefills(new ArrayList<>(readers.subList(0, middleIndex)), isRepeated)
-        .thenCompose(_ -> sendRefills(secondHalf, isRepeated));
+  private void dropObsoleteReaders(List<EpochReader> readers) {
+    readers.removeIf(reader -> {
+      boolean isObsolete = reader.isObsolete();
+      if (isObsolete) {
+        loop.deliverResult(reader.executor, reader::onFailure);
+      }
+      return isObsolete;
+    });
+  }
+
+  private void notifyReaders(List<EpochReader> readers, Consumer<EpochReader> callback) {
+    for (EpochReader reader : readers) {
+      loop.deliverResult(reader.executor, () -> callback.accept(reader));
+    }
   }
 }

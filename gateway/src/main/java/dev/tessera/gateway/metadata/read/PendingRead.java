@@ -2,32 +2,33 @@ package dev.tessera.gateway.metadata.read;
 
 import dev.tessera.gateway.metadata.BucketClosedException;
 import dev.tessera.gateway.metadata.ReadAbandonedException;
-import dev.tessera.gateway.metadata.Requester;
+import dev.tessera.gateway.metadata.ReadListener;
+import dev.tessera.gateway.trace.RequestTrace;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
-import java.util.concurrent.CompletableFuture;
 
 /** A client's read. A validated attempt and a hedge may run at once, and the first result wins. */
 final class PendingRead {
   private final Query query;
-  private final Requester requester;
+  private final ReadListener listener;
   private final long deadlineMillis;
   private final Runnable onFinished;
-  private final CompletableFuture<QueryResult> result = new CompletableFuture<>();
   private final ResultBudget budget;
   private long reservedBytes;
   private boolean hedged;
+  private volatile boolean isFinished;
 
   PendingRead(
       Query query,
-      Requester requester,
+      ReadListener listener,
       long deadlineMillis,
       ResultBudget budget,
       Runnable onFinished) {
     this.budget = budget;
     this.query = query;
-    this.requester = requester;
+    this.listener = listener;
     this.deadlineMillis = deadlineMillis;
     this.onFinished = onFinished;
   }
@@ -40,8 +41,27 @@ final class PendingRead {
     return deadlineMillis;
   }
 
-  CompletableFuture<QueryResult> getResult() {
-    return result;
+  boolean isFinished() {
+    return isFinished;
+  }
+
+  /** Returns whether a result is still needed. Callable from any thread. */
+  boolean isAwaited() {
+    return !isFinished && listener.isWaiting();
+  }
+
+  void traceNode(NodeRef node) {
+    RequestTrace trace = listener.getTrace();
+    if (trace != null && !isFinished) {
+      trace.recordNode(node);
+    }
+  }
+
+  void traceRetry() {
+    RequestTrace trace = listener.getTrace();
+    if (trace != null && !isFinished) {
+      trace.recordRetry();
+    }
   }
 
   /** Returns whether a hedge is queued or in flight. */
@@ -58,8 +78,8 @@ final class PendingRead {
    * waits for its validation. Fails this read if they do not fit.
    */
   void reserveResults(long resultBytes) {
-    long byteCount = requester.getRetainedBytes() + resultBytes;
-    if (result.isDone()) {
+    long byteCount = listener.getRetainedBytes() + resultBytes;
+    if (isFinished) {
       return;
     }
     if (budget.tryResize(reservedBytes, byteCount)) {
@@ -74,29 +94,30 @@ final class PendingRead {
 
   /** Fails this read if its requester has stopped waiting. Returns whether it is finished. */
   boolean finishIfAbandoned() {
-    if (!result.isDone() && !requester.isWaiting()) {
+    if (!isFinished && !listener.isWaiting()) {
       failRead(new ReadAbandonedException());
     }
-    return result.isDone();
+    return isFinished;
   }
 
   void completeRead(QueryResult value) {
     if (value instanceof QueryResult.BucketClosed) {
       failRead(new BucketClosedException(query.getStart().getBucketId()));
-    } else if (!result.isDone()) {
-      releaseResources();
-      result.complete(value);
+    } else if (!isFinished) {
+      markFinished();
+      listener.onReadCompleted(value);
     }
   }
 
   void failRead(RuntimeException failure) {
-    if (!result.isDone()) {
-      releaseResources();
-      result.completeExceptionally(failure);
+    if (!isFinished) {
+      markFinished();
+      listener.onReadFailed(failure);
     }
   }
 
-  private void releaseResources() {
+  private void markFinished() {
+    isFinished = true;
     budget.tryResize(reservedBytes, 0);
     onFinished.run();
   }

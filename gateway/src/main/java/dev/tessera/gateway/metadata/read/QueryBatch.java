@@ -11,7 +11,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
@@ -19,42 +18,48 @@ import java.util.function.Function;
  * because the request is sent after all of them arrived.
  */
 final class QueryBatch<T> {
-  private final Map<Query, List<T>> readersByQuery = new LinkedHashMap<>();
+  interface ResultConsumer<T> {
+    /** {@code isFirstReader} is true for one reader of each query. */
+    void acceptResult(T reader, CacheEntry entry, boolean isFirstReader);
+  }
+
+  private final Map<Query, List<T>> readersByQuery;
 
   QueryBatch(List<T> readers, Function<T, Query> getQuery) {
+    readersByQuery = LinkedHashMap.newLinkedHashMap(readers.size());
     for (T reader : readers) {
       readersByQuery.computeIfAbsent(getQuery.apply(reader), _ -> new ArrayList<>(1)).add(reader);
     }
   }
 
-  ReadRequest createRequest(int groupId, int epoch, List<ObjectKey> sampledKeys) {
+  ReadRequest createRequest(
+      int groupId, int epoch, List<ObjectKey> sampledKeys, int unvalidatedReadCount) {
     return new ReadRequest(
         groupId,
         List.copyOf(readersByQuery.keySet()),
         HedgePolicy.CALL_TIMEOUT_MILLIS / 2,
         epoch,
-        sampledKeys);
+        sampledKeys,
+        unvalidatedReadCount);
   }
 
   /**
-   * Passes each result to {@code onQuery} once, and then to {@code onReader} for each reader.
+   * Passes each reader's result to {@code consumer}.
    *
    * @return the readers whose results did not fit the response
    */
-  List<T> distributeResults(
-      ReadResponse response,
-      BiConsumer<Query, CacheEntry> onQuery,
-      BiConsumer<T, CacheEntry> onReader) {
+  List<T> distributeResults(ReadResponse response, ResultConsumer<T> consumer) {
     Iterator<QueryResult> results = response.results().iterator();
     List<T> unservedReaders = new ArrayList<>();
-    readersByQuery.forEach((query, readers) -> {
+    readersByQuery.forEach((_, readers) -> {
       if (!results.hasNext()) {
         unservedReaders.addAll(readers);
         return;
       }
       CacheEntry entry = new CacheEntry(response.asOf(), results.next());
-      onQuery.accept(query, entry);
-      readers.forEach(reader -> onReader.accept(reader, entry));
+      for (int index = 0; index < readers.size(); index++) {
+        consumer.acceptResult(readers.get(index), entry, index == 0);
+      }
     });
     return unservedReaders;
   }

@@ -1,17 +1,16 @@
 package dev.tessera.gateway.metadata.read;
 
 import dev.tessera.protocol.metadata.Query;
-import dev.tessera.rpc.BatchPacer;
-import dev.tessera.rpc.BatchQueue;
-import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.batch.BatchLoop;
+import dev.tessera.rpc.batch.BatchQueue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** The readers that wait for a request to a replica. Point reads never wait behind listings. */
 final class QueryQueue<T> {
-  private static final BatchQueue.Policy POLICY =
-      new BatchQueue.Policy(2, 2, 256, BatchPacer.Pacing.READS);
+  private static final int MAX_BATCH_WEIGHT = 256;
+  private static final int MAX_FULL_BATCHES_IN_FLIGHT = 2;
   private static final int SCAN_WEIGHT = 8;
 
   private final Function<T, Query> getQuery;
@@ -19,17 +18,21 @@ final class QueryQueue<T> {
   private final BatchQueue<T> listings;
 
   QueryQueue(
-      Scheduler scheduler,
+      BatchLoop loop,
+      String name,
       Function<T, Query> getQuery,
       Function<List<T>, CompletableFuture<?>> sender) {
     this.getQuery = getQuery;
+    BatchQueue.Kind kind =
+        new BatchQueue.Kind(
+            name, /* hasWrites= */ false, MAX_BATCH_WEIGHT, MAX_FULL_BATCHES_IN_FLIGHT);
     pointReads =
         new BatchQueue<>(
-            scheduler,
-            POLICY,
+            loop,
+            kind,
             reader -> getQuery.apply(reader) instanceof Query.GetObject ? 1 : SCAN_WEIGHT,
             sender);
-    listings = new BatchQueue<>(scheduler, POLICY, _ -> SCAN_WEIGHT, sender);
+    listings = new BatchQueue<>(loop, kind, _ -> SCAN_WEIGHT, sender);
   }
 
   void add(T reader) {

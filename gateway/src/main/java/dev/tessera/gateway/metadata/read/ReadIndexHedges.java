@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Sends one event loop's reads whose validation is late to the leader, which serves them with
@@ -43,6 +44,7 @@ final class ReadIndexHedges {
   private record Target(int groupId, boolean followsMove) {}
 
   private final GroupCalls calls;
+  private final Supplier<GroupCalls> senders;
   private final MetadataCache cache;
   private final Counter hedgeCounter;
   private final Map<Target, QueryQueue<Hedge>> queues = new HashMap<>();
@@ -52,8 +54,11 @@ final class ReadIndexHedges {
 
   private double credit;
 
-  ReadIndexHedges(GroupCalls calls, MetadataCache cache, MeterRegistry metrics) {
+  /** {@code senders} returns the calls whose connections are in use. */
+  ReadIndexHedges(
+      GroupCalls calls, Supplier<GroupCalls> senders, MetadataCache cache, MeterRegistry metrics) {
     this.calls = calls;
+    this.senders = senders;
     this.cache = cache;
     this.hedgeCounter = metrics.counter("tessera.metadata.hedged.reads");
     calls.getScheduler().scheduleRepeating(DECAY_PERIOD_MILLIS, () -> credit *= DECAY_PER_PERIOD);
@@ -84,8 +89,9 @@ final class ReadIndexHedges {
   }
 
   private void enqueueHedge(Target target, PendingRead read, Query query) {
-    if (!read.isHedged() && !read.getResult().isDone() && hasBudget()) {
+    if (!read.isHedged() && !read.isFinished() && hasBudget()) {
       read.setHedged(true);
+      read.traceRetry();
       queues.computeIfAbsent(target, this::createQueue).add(new Hedge(read, query));
     }
   }
@@ -96,7 +102,7 @@ final class ReadIndexHedges {
 
   private QueryQueue<Hedge> createQueue(Target target) {
     return new QueryQueue<>(
-        calls.getScheduler(), Hedge::query, hedges -> sendHedges(target, hedges));
+        calls.getLoop(), "readIndexHedges", Hedge::query, hedges -> sendHedges(target, hedges));
   }
 
   private CompletableFuture<?> sendHedges(Target target, List<Hedge> hedges) {
@@ -109,13 +115,18 @@ final class ReadIndexHedges {
     int groupId = target.groupId();
     EpochRecord record = calls.getRecord(groupId);
     QueryBatch<Hedge> batch = new QueryBatch<>(hedges, Hedge::query);
+    MetadataRpc.ReadRequest request =
+        batch.createRequest(
+            groupId, record.epoch(), /* sampledKeys= */ List.of(), /* unvalidatedReadCount= */ 0);
+    GroupCalls sender = senders.get();
     CompletableFuture<MetadataRpc.LinearizableResponse> call =
-        calls.callInTerm(
-            groupId,
-            record,
-            record.leader(),
-            MetadataRpc.READ_LINEARIZABLE,
-            batch.createRequest(groupId, record.epoch(), /* sampledKeys= */ List.of()));
+        sender
+            .getLoop()
+            .submitCall(
+                calls.getScheduler(),
+                () ->
+                    sender.callInTerm(
+                        groupId, record, record.leader(), MetadataRpc.READ_LINEARIZABLE, request));
     Futures.onComplete(
         call,
         response -> {
@@ -129,8 +140,10 @@ final class ReadIndexHedges {
           List<Hedge> unservedHedges =
               batch.distributeResults(
                   response.reads(),
-                  (query, entry) -> cache.putEntry(query, groupId, entry),
-                  (hedge, entry) -> {
+                  (hedge, entry, isFirstReader) -> {
+                    if (isFirstReader) {
+                      cache.putEntry(hedge.query(), groupId, entry);
+                    }
                     if (!(entry.result() instanceof QueryResult.WrongRange)) {
                       hedge.read().completeRead(entry.result());
                     } else if (!target.followsMove()) {

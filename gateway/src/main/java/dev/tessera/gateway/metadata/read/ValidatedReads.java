@@ -1,10 +1,9 @@
 package dev.tessera.gateway.metadata.read;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.gateway.hedge.HedgePolicy;
-import dev.tessera.gateway.metadata.Requester;
+import dev.tessera.gateway.metadata.ReadListener;
 import dev.tessera.gateway.metadata.directory.GroupCalls;
 import dev.tessera.gateway.metadata.directory.GroupDirectory;
 import dev.tessera.gateway.metadata.directory.RoutingTable.Route;
@@ -12,17 +11,15 @@ import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.batch.RequestMeter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The read path of one event loop. Every read gets a marker from the witness, and is served by a
- * cache entry or a refill that is at least as new. A scan is served for the part of its range that
- * the owner of its first position holds.
+ * The read path of one event loop. A read is served under an epoch that was confirmed after it
+ * arrived: by that epoch's leader, or by an entry that is at least as new as the witness's marker.
+ * A scan is served for the part of its range that the owner of its first position holds.
  *
  * <p>No client sees a write before the epoch's leader has applied it. So the leader's current state
  * is fresh enough for any read that has arrived, and no read waits for a pending write.
@@ -30,49 +27,66 @@ import org.jspecify.annotations.Nullable;
 public final class ValidatedReads {
   private static final int MAX_PENDING_READ_COUNT = 32_768;
 
+  private final ReadQueues localQueues;
+  private final ReadQueues sharedQueues;
   private final GroupCalls calls;
   private final MetadataCache cache;
+  private final RequestMeter meter;
   private final CacheAudit audit;
-  private final Map<Integer, EpochChannel> channels = new HashMap<>();
   private final ReadIndexHedges hedges;
+  private final Runnable onReadFinished = this::recordReadEnd;
   private int pendingCount;
 
+  /** Reads use {@code sharedQueues} while those delay them, and {@code localQueues} otherwise. */
   public ValidatedReads(
-      GroupCalls calls, MetadataCache cache, RandomGenerator random, MeterRegistry metrics) {
-    this.calls = calls;
-    this.cache = cache;
-    this.audit = new CacheAudit(calls, this::getChannel, random, metrics);
-    this.hedges = new ReadIndexHedges(calls, cache, metrics);
+      ReadQueues localQueues,
+      ReadQueues sharedQueues,
+      RandomGenerator random,
+      MeterRegistry metrics) {
+    this.localQueues = localQueues;
+    this.sharedQueues = sharedQueues;
+    this.calls = localQueues.getCalls();
+    this.cache = localQueues.getCache();
+    this.meter = calls.getLoop().getMeter();
+    this.audit = new CacheAudit(calls, route -> selectQueues().getChannel(route), random, metrics);
+    this.hedges = new ReadIndexHedges(calls, () -> selectQueues().getCalls(), cache, metrics);
   }
 
-  public CompletableFuture<QueryResult> readQuery(Query query, Requester requester) {
+  public void startRead(Query query, ReadListener listener) {
     if (pendingCount == MAX_PENDING_READ_COUNT) {
-      return failedFuture(
+      listener.onReadFailed(
           new RpcException(
               RpcException.Code.OVERLOADED, "pendingCount=" + pendingCount + " reads are waiting"));
+      return;
     }
     pendingCount++;
+    meter.recordStart();
     hedges.countRead();
     PendingRead read =
         new PendingRead(
             query,
-            requester,
+            listener,
             calls.getScheduler().getMillis() + HedgePolicy.READ_TIMEOUT_MILLIS,
             cache.getResultBudget(),
-            () -> pendingCount--);
+            onReadFinished);
     read.reserveResults(0);
-    if (!read.getResult().isDone()) {
+    if (!read.isFinished()) {
       startAttempt(read);
     }
-    return read.getResult();
   }
 
   /** Notes a version that a write of this loop has shown to be committed. */
   public void observeCommit(int groupId, long version) {
-    EpochChannel channel = channels.get(groupId);
-    if (channel != null) {
-      channel.observeCommit(version);
-    }
+    selectQueues().observeCommit(groupId, version);
+  }
+
+  private ReadQueues selectQueues() {
+    return sharedQueues.getCalls().getLoop().isDelaying() ? sharedQueues : localQueues;
+  }
+
+  private void recordReadEnd() {
+    pendingCount--;
+    meter.recordEnd();
   }
 
   private void startAttempt(PendingRead read) {
@@ -82,16 +96,7 @@ public final class ValidatedReads {
       retryRead(read, GroupDirectory.ALL_GROUPS);
       return;
     }
-    new Attempt(read, route, getChannel(route)).start();
-  }
-
-  private EpochChannel getChannel(Route route) {
-    EpochChannel channel = channels.get(route.groupId());
-    if (channel == null || channel.getEpoch() != route.record().epoch()) {
-      channel = new EpochChannel(route.groupId(), route.record(), calls, cache);
-      channels.put(route.groupId(), channel);
-    }
-    return channel;
+    new Attempt(read, route, selectQueues().getChannel(route)).start();
   }
 
   private void retryRead(PendingRead read, int groupId) {
@@ -111,9 +116,8 @@ public final class ValidatedReads {
   /**
    * A read under one epoch. Its route and arrival version come from exactly the validated epoch.
    */
-  private final class Attempt implements EpochChannel.Reader {
+  private final class Attempt extends EpochReader {
     private final PendingRead read;
-    private final Query query;
     private final byte[] cacheKey;
     private final long arrivalVersion;
     private final EpochChannel channel;
@@ -124,16 +128,17 @@ public final class ValidatedReads {
     private @Nullable CacheEntry entry;
     private long minVersion;
     private long floor;
+    private boolean confirmed;
     private boolean validated;
     private boolean refilling;
     private boolean fromLeader;
     private boolean missed;
     private boolean repeated;
-    private boolean failed;
+    private volatile boolean failed;
 
     Attempt(PendingRead read, Route route, EpochChannel channel) {
+      super(read.getQuery().clipTo(route.getEnd()), calls.getScheduler());
       this.read = read;
-      this.query = read.getQuery().clipTo(route.getEnd());
       this.cacheKey = MetadataCache.createKey(query);
       this.arrivalVersion = route.owned().arrivalVersion();
       this.channel = channel;
@@ -141,24 +146,28 @@ public final class ValidatedReads {
     }
 
     void start() {
-      channel.requestValidation(this);
-      if (!cache.isProbablyPresent(query, cacheKey)) {
-        startRefill();
+      if (cache.isProbablyPresent(query, cacheKey)) {
+        read.traceNode(channel.getRecord().witness().node());
+        channel.requestValidation(this);
+      } else {
+        markMissed();
+        channel.requestMissingEntry(this);
       }
     }
 
     @Override
-    public Query getQuery() {
-      return query;
+    void onConfirmed() {
+      confirmed = true;
+      checkEntry();
     }
 
     @Override
-    public void onValidationDelayed() {
+    void onValidationDelayed() {
       hedges.hedgeRead(channel.getGroupId(), read, query);
     }
 
     @Override
-    public void onValidated(long marker, ValidateResponse response) {
+    void onValidated(long marker, ValidateResponse response) {
       if (Math.max(marker, response.floor()) > response.highWatermark()) {
         // No write has this version, so no refill could reach it.
         audit.reportMarker(channel, query, marker);
@@ -170,29 +179,31 @@ public final class ValidatedReads {
         return;
       }
       validated = true;
+      confirmed = true;
       minVersion = Math.max(marker, arrivalVersion);
       floor = response.floor();
       checkEntry();
     }
 
     @Override
-    public void onRefilled(CacheEntry refilled, boolean isFromLeader) {
+    void onRefilled(CacheEntry refilled, boolean isFromLeader) {
       fromLeader = isFromLeader;
       refilling = false;
       entry = refilled;
       checkEntry();
-      if (!read.getResult().isDone()) {
+      if (!read.isFinished()) {
         read.reserveResults(refilled.result().estimateBytes());
       }
-      if (read.getResult().isDone()) {
+      if (read.isFinished()) {
         entry = null; // The queue of validations still refers to this attempt.
       }
     }
 
     @Override
-    public void onFailure() {
+    void onFailure() {
       if (!failed) {
         failed = true;
+        read.traceRetry();
         if (calls.getRecord(channel.getGroupId()).epoch() == channel.getEpoch()
             || calls.getScheduler().getMillis() >= read.getDeadlineMillis()) {
           retryRead(read, channel.getGroupId());
@@ -203,20 +214,29 @@ public final class ValidatedReads {
     }
 
     @Override
-    public boolean dropIfObsolete() {
-      failed = failed || read.finishIfAbandoned();
-      return failed;
+    boolean isObsolete() {
+      return failed || !read.isAwaited();
+    }
+
+    private boolean dropIfObsolete() {
+      return failed || read.finishIfAbandoned();
     }
 
     private void startRefill() {
+      markMissed();
+      channel.requestRefill(this);
+    }
+
+    private void markMissed() {
       refilling = true;
       missed = true;
-      channel.requestRefill(this);
+      read.traceNode(channel.getRecord().leader());
     }
 
     /** The follower lacks a write. The first repetition is immediate, for a leader that is back. */
     private void repeatRefill() {
       refilling = true;
+      read.traceRetry();
       if (!repeated) {
         repeated = true;
         channel.repeatRefill(this);
@@ -234,12 +254,14 @@ public final class ValidatedReads {
     }
 
     private void checkEntry() {
-      if (!validated || refilling || dropIfObsolete()) {
+      if (!confirmed || refilling || dropIfObsolete()) {
         return;
       }
       CacheEntry refilled = entry;
       if (refilled != null && fromLeader) {
         finishRead(refilled);
+      } else if (!validated) {
+        channel.requestValidation(this);
       } else if (refilled != null && refilled.asOf() >= Math.max(minVersion, floor)) {
         if (refilled.asOf() <= channel.getCommittedVersion()) {
           acceptFollowerEntry(refilled);

@@ -1,5 +1,7 @@
 package dev.tessera.gateway.operation.request;
 
+import dev.tessera.gateway.trace.RequestTrace;
+import dev.tessera.gateway.trace.Traceable;
 import dev.tessera.protocol.cluster.Bucket;
 import java.util.concurrent.CompletableFuture;
 
@@ -7,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
  * The operation of one authorized request on a bucket, confined to the request's event loop. A
  * subclass continues in callbacks, and ends with {@link Request#sendResponse} or {@link #fail}.
  */
-public abstract class BucketOperation {
+public abstract class BucketOperation implements Traceable {
   protected final Store store;
   protected final Request request;
   private int bucketAttemptCount = 1;
@@ -15,6 +17,11 @@ public abstract class BucketOperation {
   protected BucketOperation(Store store, Request request) {
     this.store = store;
     this.request = request;
+  }
+
+  @Override
+  public final RequestTrace getTrace() {
+    return request.trace;
   }
 
   /** Resolves the request's bucket, and starts the operation. */

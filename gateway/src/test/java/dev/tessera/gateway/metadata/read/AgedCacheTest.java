@@ -2,6 +2,7 @@ package dev.tessera.gateway.metadata.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.MockGroup;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.protocol.ObjectKey;
@@ -28,7 +29,7 @@ class AgedCacheTest extends MockGroup {
   private static final long FILL_VERSION = Versions.getOpenVersion(1) + 10;
   private static final long LATEST_VERSION = FILL_VERSION + 5_000_000;
 
-  private final ValidatedReads reads = createReads(new SimpleMeterRegistry());
+  private final MetadataClient reads = createClient(new SimpleMeterRegistry());
   private long version = FILL_VERSION;
   private long floor = Versions.getOpenVersion(1);
   private int storageReadCount;
@@ -37,7 +38,7 @@ class AgedCacheTest extends MockGroup {
   void fillAndRenewEntries() {
     readAllKeys();
     version = LATEST_VERSION;
-    reads.observeCommit(1, version);
+    commitVersion(reads, version);
     readAllKeys();
   }
 

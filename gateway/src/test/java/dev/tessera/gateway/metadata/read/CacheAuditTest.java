@@ -2,6 +2,7 @@ package dev.tessera.gateway.metadata.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.MockGroup;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.protocol.ObjectKey;
@@ -21,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,8 +36,7 @@ class CacheAuditTest extends MockGroup {
 
   private final MeterRegistry metrics = new SimpleMeterRegistry();
   private final MetadataCache cache = new MetadataCache(1 << 20, Arena.ofAuto(), metrics);
-  private final ValidatedReads reads =
-      new ValidatedReads(calls, cache, new SplittableRandom(1), metrics);
+  private final MetadataClient reads = createClient(cache, metrics);
   private final List<Object> reports = new ArrayList<>();
   private long marker = VERSION;
   private long floor;

@@ -2,6 +2,7 @@ package dev.tessera.gateway.metadata.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.MockGroup;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.protocol.ObjectKey;
@@ -15,7 +16,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.foreign.Arena;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,8 +30,7 @@ class CacheRenewalTest extends MockGroup {
 
   private final MeterRegistry metrics = new SimpleMeterRegistry();
   private final MetadataCache cache = new MetadataCache(1 << 20, Arena.ofAuto(), metrics);
-  private final ValidatedReads reads =
-      new ValidatedReads(calls, cache, new SplittableRandom(1), metrics);
+  private final MetadataClient reads = createClient(cache, metrics);
   private ValidateResponse validation = new ValidateResponse(0, new long[0], 0, 0);
 
   @BeforeEach
@@ -39,7 +38,7 @@ class CacheRenewalTest extends MockGroup {
     cache.putEntry(
         QUERY, 1, new CacheEntry(OPEN_VERSION + 10, new QueryResult.FoundObject(new byte[] {1})));
     assertThat(isServedFromCache(10, 0, 10)).isTrue();
-    reads.observeCommit(1, OPEN_VERSION + 30);
+    commitVersion(reads, OPEN_VERSION + 30);
   }
 
   @Test

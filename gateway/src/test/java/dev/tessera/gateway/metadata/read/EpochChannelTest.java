@@ -19,7 +19,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EpochChannelTest extends MockGroup {
   private final EpochChannel channel =
       new EpochChannel(
-          1, RECORD, calls, new MetadataCache(1 << 20, Arena.ofAuto(), new SimpleMeterRegistry()));
+          1,
+          RECORD,
+          calls,
+          new EpochConfirmations(calls),
+          new MetadataCache(1 << 20, Arena.ofAuto(), new SimpleMeterRegistry()));
   private long replicaLatencyMillis;
   private int refillCount;
 
@@ -43,10 +47,9 @@ class EpochChannelTest extends MockGroup {
   }
 
   /** Asks again after each result or failure. */
-  private final class RepeatingReader implements EpochChannel.Reader {
-    @Override
-    public Query getQuery() {
-      return new Query.GetObject(ObjectKey.of(1, "key"));
+  private final class RepeatingReader extends EpochReader {
+    RepeatingReader() {
+      super(new Query.GetObject(ObjectKey.of(1, "key")), scheduler);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tessera.gateway.metadata.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.MockGroup;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.protocol.KeyRange;
@@ -17,7 +18,6 @@ import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -26,10 +26,7 @@ class LargeReadsTest extends MockGroup {
   private static final long VERSION = Versions.getOpenVersion(1);
   private static final Query GET = new Query.GetObject(ObjectKey.of(1, "key"));
 
-  private final ValidatedReads reads = createReads(new SimpleMeterRegistry());
-
-  /** Whether the replica behaves as before wire version 3. */
-  private boolean refusesBatches;
+  private final MetadataClient reads = createClient(new SimpleMeterRegistry());
 
   @Test
   void repeatsTheQueriesThatDidNotFitAResponse() {
@@ -40,16 +37,6 @@ class LargeReadsTest extends MockGroup {
     assertThat(listings)
         .map(listing -> ((QueryResult.UploadSegment) listing.resultNow()).end())
         .isEqualTo(IntStream.range(0, 40).mapToObj(LargeReadsTest::createEnd).toList());
-  }
-
-  @Test
-  void splitsABatchThatAReplicaRefusesAsTooLarge() {
-    refusesBatches = true;
-    List<CompletableFuture<QueryResult>> listings = startListings(40);
-
-    scheduler.advanceClock(4_500);
-
-    assertThat(listings).allMatch(listing -> listing.state() == Future.State.SUCCESS);
   }
 
   @Test
@@ -85,14 +72,6 @@ class LargeReadsTest extends MockGroup {
       long[] markers = new long[validation.hashes().length / ValidateRequest.HASHES_PER_READ];
       scheduler.schedule(
           1, () -> response.complete(new ValidateResponse(VERSION, markers, 0, VERSION)));
-      return;
-    }
-    if (refusesBatches && ((ReadRequest) request).queries().size() > 1) {
-      scheduler.schedule(
-          1,
-          () ->
-              response.completeExceptionally(
-                  new RpcException(RpcException.Code.ABORTED, "Too large")));
       return;
     }
     Query query = ((ReadRequest) request).queries().getFirst();

@@ -2,6 +2,7 @@ package dev.tessera.gateway.metadata.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.MockGroup;
 import dev.tessera.gateway.metadata.ReadAbandonedException;
 import dev.tessera.gateway.metadata.Requester;
@@ -27,7 +28,7 @@ class ValidatedReadsTest extends MockGroup {
   private static final int READ_COUNT = 5_000;
 
   private final MeterRegistry metrics = new SimpleMeterRegistry();
-  private final ValidatedReads reads = createReads(metrics);
+  private final MetadataClient reads = createClient(metrics);
   private boolean witnessAvailable = true;
   private boolean clientsWaiting = true;
   private int refilledQueryCount;

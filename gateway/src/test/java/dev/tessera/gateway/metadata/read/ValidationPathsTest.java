@@ -2,6 +2,7 @@ package dev.tessera.gateway.metadata.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.MockGroup;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.protocol.ObjectKey;
@@ -24,7 +25,7 @@ class ValidationPathsTest extends MockGroup {
   private static final int KEY_COUNT = 10_000;
 
   private final MeterRegistry metrics = new SimpleMeterRegistry();
-  private final ValidatedReads reads = createReads(metrics);
+  private final MetadataClient reads = createClient(metrics);
   private boolean witnessPaused;
   private int readCount;
 

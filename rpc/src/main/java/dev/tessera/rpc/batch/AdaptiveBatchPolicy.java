@@ -1,0 +1,123 @@
+package dev.tessera.rpc.batch;
+
+import dev.tessera.rpc.Scheduler;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntSupplier;
+
+/**
+ * Derives the delay from a process's request rate and its number of peers (journal/batching.md).
+ *
+ * <p>With P peers, r requests/s and a delay t, a request costs up to 2P / (r t) packets and waits
+ * in proportion to t. The sum of both costs is lowest if t grows with the square root of P / r.
+ */
+public final class AdaptiveBatchPolicy implements BatchPolicy {
+  private static final long SAMPLE_PERIOD_MILLIS = 50;
+
+  /** The delay if each peer gets 1,000 requests/s. The property is for experiments. */
+  private static final double BASE_DELAY_NANOS =
+      1_000.0 * Integer.getInteger("tessera.batch.baseDelayMicros", 4_500);
+
+  /** A read can wait for three flushes, so a small cluster with short round trips needs this. */
+  private static final long MAX_DELAY_NANOS_PER_PEER = 300_000;
+
+  private static final long MAX_DELAY_NANOS = 8_000_000;
+
+  /** A shorter delay saves less than the hand-off to a shared loop costs. */
+  private static final long MIN_DELAY_NANOS = 200_000;
+
+  /** Below this, a delay would mostly yield batches of one item. */
+  private static final double MIN_REQUESTS_PER_PEER_AND_FLUSH = 0.5;
+
+  /** Clients with up to this many concurrent requests are never delayed. */
+  private static final int UNDELAYED_PENDING_COUNT = 64;
+
+  /**
+   * A flush collects at most this share of the concurrent requests beyond those. By Little's law,
+   * that bounds the delay's share of the latency, and so the loss of a closed loop. The property is
+   * for experiments.
+   */
+  private static final double MAX_PENDING_SHARE =
+      Integer.getInteger("tessera.batch.pendingPercent", 16) / 100.0;
+
+  private static final int POLLS_PER_DELAY = 2;
+  private static final long MAX_POLL_PERIOD_NANOS = 1_000_000;
+  private static final double PEAK_HALF_LIFE_MILLIS = 2_000;
+  private static final double RATE_HALF_LIFE_MILLIS = 100;
+  private static final double MAX_IDLE_REQUESTS_PER_SECOND = 1_000;
+
+  private final List<RequestMeter> meters = new CopyOnWriteArrayList<>();
+  private long lastStartCount;
+  private long lastSampleMillis;
+  private double requestsPerSecond;
+  private double peakPendingCount;
+  private volatile long delayNanos;
+  private volatile boolean isIdle = true;
+
+  /** Samples the load on {@code scheduler} from now on. */
+  public void start(Scheduler scheduler, IntSupplier peerCount, MeterRegistry metrics) {
+    Gauge.builder("tessera.batch.delay.seconds", () -> delayNanos / 1e9).register(metrics);
+    lastSampleMillis = scheduler.getMillis();
+    scheduler.scheduleRepeating(
+        SAMPLE_PERIOD_MILLIS, () -> sampleLoad(scheduler.getMillis(), peerCount.getAsInt()));
+  }
+
+  @Override
+  public long getDelayNanos() {
+    return delayNanos;
+  }
+
+  /** Returns the period with which the callers' event loops may poll, or 0. */
+  public long getPollPeriodNanos() {
+    return Math.min(MAX_POLL_PERIOD_NANOS, delayNanos / POLLS_PER_DELAY);
+  }
+
+  @Override
+  public boolean isIdle() {
+    return isIdle;
+  }
+
+  @Override
+  public RequestMeter createMeter() {
+    RequestMeter meter = new RequestMeter();
+    meters.add(meter);
+    return meter;
+  }
+
+  private void sampleLoad(long nowMillis, int peerCount) {
+    long startCount = 0;
+    int pendingCount = 0;
+    for (RequestMeter meter : meters) {
+      startCount += meter.getStartCount();
+      pendingCount += meter.takePeakPendingCount();
+    }
+    long elapsedMillis = Math.max(1, nowMillis - lastSampleMillis);
+    double sampledRate = 1_000.0 * (startCount - lastStartCount) / elapsedMillis;
+    lastStartCount = startCount;
+    lastSampleMillis = nowMillis;
+    requestsPerSecond =
+        sampledRate
+            + (requestsPerSecond - sampledRate)
+                * Math.pow(0.5, elapsedMillis / RATE_HALF_LIFE_MILLIS);
+    peakPendingCount =
+        Math.max(
+            pendingCount, peakPendingCount * Math.pow(0.5, elapsedMillis / PEAK_HALF_LIFE_MILLIS));
+    isIdle = requestsPerSecond < MAX_IDLE_REQUESTS_PER_SECOND;
+    delayNanos = computeDelayNanos(requestsPerSecond, Math.max(1, peerCount), peakPendingCount);
+  }
+
+  static long computeDelayNanos(double requestsPerSecond, int peerCount, double pendingCount) {
+    double nanosPerRequest = 1e9 / Math.max(1, requestsPerSecond);
+    double optimalNanos = BASE_DELAY_NANOS * Math.sqrt(peerCount * nanosPerRequest / 1e6);
+    double closedLoopLimitNanos =
+        MAX_PENDING_SHARE * (pendingCount - UNDELAYED_PENDING_COUNT) * nanosPerRequest;
+    long nanos =
+        Math.min(
+            Math.round(Math.min(optimalNanos, closedLoopLimitNanos)),
+            Math.min(MAX_DELAY_NANOS, peerCount * MAX_DELAY_NANOS_PER_PEER));
+    boolean fillsBatches = nanos >= MIN_REQUESTS_PER_PEER_AND_FLUSH * peerCount * nanosPerRequest;
+    return nanos >= MIN_DELAY_NANOS && fillsBatches ? nanos : 0;
+  }
+}

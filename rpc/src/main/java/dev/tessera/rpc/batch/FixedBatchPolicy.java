@@ -1,0 +1,11 @@
+package dev.tessera.rpc.batch;
+
+/** A policy that ignores the load. */
+public record FixedBatchPolicy(long delayNanos, boolean isIdle) implements BatchPolicy {
+  public static final BatchPolicy IDLE = new FixedBatchPolicy(0, true);
+
+  @Override
+  public long getDelayNanos() {
+    return delayNanos;
+  }
+}

@@ -1,0 +1,80 @@
+package dev.tessera.rpc.batch;
+
+import static dev.tessera.rpc.batch.AdaptiveBatchPolicy.computeDelayNanos;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.rpc.VirtualScheduler;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AdaptiveBatchPolicyTest {
+  private static final int PEER_COUNT = 5;
+
+  private final VirtualScheduler scheduler = new VirtualScheduler();
+  private final AdaptiveBatchPolicy policy = new AdaptiveBatchPolicy();
+  private final RequestMeter meter = policy.createMeter();
+
+  @BeforeEach
+  void startPolicy() {
+    policy.start(scheduler, () -> PEER_COUNT, new SimpleMeterRegistry());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5000, 5, 1", "70000, 5, 64", "20000, 30, 64", "500, 30, 5000"})
+  void hasNoDelayForFewClientsOrFewRequests(int rate, int peerCount, int pendingCount) {
+    assertThat(computeDelayNanos(rate, peerCount, pendingCount)).isZero();
+  }
+
+  @Test
+  void growsWithThePeersAndFallsWithTheRate() {
+    long delayNanos = computeDelayNanos(100_000, 10, 10_000);
+    assertThat(computeDelayNanos(100_000, 40, 10_000) / 2).isBetween(delayNanos - 1, delayNanos);
+    assertThat(computeDelayNanos(400_000, 10, 10_000) * 2)
+        .isBetween(delayNanos - 1, delayNanos + 1);
+  }
+
+  @Test
+  void collectsFourRequestsForEachPeerOfABusyFleetGateway() {
+    assertThat(computeDelayNanos(30_000, 30, 1_000) / 1e9 * 30_000 / 30).isBetween(4.0, 5.0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20000, 128", "100000, 512", "30000, 768"})
+  void limitsTheDelayToASixthOfAClosedLoopsLatency(int rate, int connectionCount) {
+    double latencyNanos = 1e9 * connectionCount / rate;
+    assertThat(computeDelayNanos(rate, 30, connectionCount) / latencyNanos).isLessThan(1 / 6.0);
+  }
+
+  @Test
+  void followsTheLoadOfItsMeters() {
+    runLoad(1_000, 1);
+    assertThat(policy.getDelayNanos()).isZero();
+
+    runLoad(1_000, 60);
+    assertThat(policy.isIdle()).isFalse();
+    assertThat(policy.getDelayNanos()).isZero();
+
+    runLoad(1_000, 500);
+    assertThat(policy.getDelayNanos()).isPositive();
+
+    scheduler.advanceClock(1_500);
+    assertThat(policy.isIdle()).isTrue();
+    assertThat(policy.getDelayNanos()).isZero();
+  }
+
+  /** Each request takes 2 ms. */
+  private void runLoad(int durationMillis, int pendingCount) {
+    for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 2) {
+      for (int count = 0; count < pendingCount; count++) {
+        meter.recordStart();
+      }
+      scheduler.advanceClock(2);
+      for (int count = 0; count < pendingCount; count++) {
+        meter.recordEnd();
+      }
+    }
+  }
+}
