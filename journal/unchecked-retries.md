@@ -21,6 +21,8 @@ On real processes, boto3's retry of an applied DeleteObjects got 403 in 4 of 4 c
 
 ## What remains
 
+This was [fixed later](retry-owner.md#deleted-keys-and-revoked-grants).
+
 A request that a browser, a proxy or an SDK without numbers sends again equals a first attempt. It gets 403 if its access key was deleted meanwhile or, as a DeleteObjects, if it lost its grant. `doesNotDenyAnAppliedBatchThatIsSentAgain` is the expected failure.
 
 Two fixes were built, run against `LostResponseTest`, and reverted:

@@ -6,8 +6,11 @@ import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.AccessKey.Grant;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.Command;
+import dev.tessera.protocol.cluster.DeletedKey;
 import dev.tessera.protocol.cluster.StateChange;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -73,7 +76,21 @@ final class AccessKeyCommands {
   }
 
   static Edit deleteKey(ClusterState state, String keyId) {
-    return Edit.of(new StateChange.RemoveAccessKey(getKey(state, keyId).id()));
+    AccessKey key = getKey(state, keyId);
+    List<StateChange> changes = new ArrayList<>(List.of(new StateChange.RemoveAccessKey(key.id())));
+    if (state.map().allowsWireVersion(DeletedKey.WIRE_VERSION)) {
+      if (state.deletedKeys().size() >= MAX_KEY_COUNT) {
+        DeletedKey oldest =
+            Collections.min(
+                state.deletedKeys().values(), Comparator.comparingLong(DeletedKey::baseVersion));
+        changes.add(new StateChange.PutDeletedKey(oldest.id(), null));
+      }
+      // FormerIdExpiry removes it again.
+      changes.add(
+          new StateChange.PutDeletedKey(
+              key.id(), new DeletedKey(key.id(), key.secret(), state.version())));
+    }
+    return new Edit(changes, null);
   }
 
   private static AccessKey getKey(ClusterState state, String keyId) {

@@ -72,7 +72,7 @@ final class AuditEvents {
       case StateChange.PutGroup(GroupPlacement group) -> describeGroup(group);
       case StateChange.RaiseWireVersion(int version) ->
           addEvent(Category.NODE, "RaiseWireVersion", "cluster", "version=" + version);
-      case StateChange.PutVolume _, StateChange.PutFormerIds _ -> {}
+      case StateChange.PutVolume _, StateChange.PutFormerIds _, StateChange.PutDeletedKey _ -> {}
     }
   }
 

@@ -254,6 +254,7 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
           case StateChange.PutBucket put -> "b" + put.bucket().name();
           case StateChange.RemoveBucket remove -> "b" + remove.name();
           case StateChange.PutFormerIds put -> "f" + put.name();
+          case StateChange.PutDeletedKey put -> "d" + put.keyId();
           case StateChange.RaiseWireVersion _ -> "w";
         };
     byte[] key = (STATE_PREFIX + name).getBytes(UTF_8);
@@ -261,6 +262,7 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
       case StateChange.RemoveNode _, StateChange.RemoveAccessKey _, StateChange.RemoveBucket _ ->
           rows.delete(key);
       case StateChange.PutFormerIds put when put.ids().isEmpty() -> rows.delete(key);
+      case StateChange.PutDeletedKey put when put.key() == null -> rows.delete(key);
       default -> rows.put(key, CHANGE_CODEC.encode(change));
     }
   }

@@ -12,8 +12,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Removes the former bucket IDs that one leader has seen, on its monotonic clock, for as long as
- * groups remember calls. A wrong wall clock or a new leader therefore cannot remove one early.
+ * Removes the former bucket IDs and deleted keys that one leader has seen, on its monotonic clock,
+ * for as long as groups remember calls. A wrong wall clock or a new leader therefore cannot remove
+ * one early.
  */
 final class FormerIdExpiry {
   private static final long PERIOD_MILLIS = 70_000;
@@ -39,6 +40,9 @@ final class FormerIdExpiry {
             changes.add(new StateChange.PutFormerIds(name, recentIds));
           }
         });
+    state.deletedKeys().values().stream()
+        .filter(key -> key.baseVersion() < expiredVersion)
+        .forEach(key -> changes.add(new StateChange.PutDeletedKey(key.id(), null)));
     planExpiredDate(state, expiredVersion).ifPresent(changes::add);
     return changes;
   }

@@ -11,6 +11,7 @@ import dev.tessera.protocol.cluster.AccessKey.Grant;
 import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.protocol.cluster.AccessKeys;
 import dev.tessera.protocol.cluster.Command;
+import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import java.nio.file.Path;
@@ -69,6 +70,24 @@ class AccessKeyTest {
     network.runFor(REVOCATION_BOUND_MILLIS);
     assertThat(gateway.isKeySetCurrent()).isTrue();
     assertThat(gateway.getAccessKey(key.id())).isNull();
+  }
+
+  @Test
+  void keepsADeletedKeyWithoutGrantsWhileItsCallsAreRetained() {
+    assertThat(gateway.findDeletedKey(key.id())).isNull();
+    deleteKeyAndWaitForPropagation();
+    network.runFor(Invocation.RETENTION_MILLIS - 60_000);
+
+    assertThat(gateway.getAccessKey(key.id())).isNull();
+    assertThat(gateway.findDeletedKey(key.id()))
+        .isEqualTo(new AccessKey(key.id(), key.secret(), "", List.of()));
+    cluster.killNode("gateway1");
+    cluster.startNode(cluster.nodes.get("gateway1").ref());
+    gateway = cluster.getClient("gateway1");
+    network.runFor(5_000);
+    assertThat(gateway.findDeletedKey(key.id())).as("after a restart").isNotNull();
+    network.runFor(5 * 60_000);
+    assertThat(gateway.findDeletedKey(key.id())).isNull();
   }
 
   @Test

@@ -63,6 +63,7 @@ abstract class GatewayFixture {
   final FakeRegistry registry = new FakeRegistry();
   final Map<String, AccessKey> accessKeys = new ConcurrentHashMap<>();
   final Map<String, AccessKey> keysAfterRefresh = new ConcurrentHashMap<>();
+  final Map<String, AccessKey> deletedKeys = new ConcurrentHashMap<>();
   final MeterRegistry metrics = new SimpleMeterRegistry();
   final List<AuditEvent> auditEvents = new CopyOnWriteArrayList<>();
   volatile boolean auditLogAvailable = true;
@@ -96,7 +97,8 @@ abstract class GatewayFixture {
                     registry,
                     () ->
                         CompletableFuture.runAsync(() -> accessKeys.putAll(keysAfterRefresh), loop),
-                    events -> CompletableFuture.runAsync(() -> appendAuditEvents(events), loop)),
+                    events -> CompletableFuture.runAsync(() -> appendAuditEvents(events), loop),
+                    deletedKeys::get),
             id -> {
               if (!keysAvailable) {
                 throw new RpcException(RpcException.Code.UNAVAILABLE, "The key set is outdated");

@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.AccessKey.Grant;
 import dev.tessera.protocol.cluster.AccessKey.Permission;
-import dev.tessera.rpc.ExpectedFailure;
+import dev.tessera.protocol.cluster.DeletedKey;
 import dev.tessera.rpc.RpcException;
 import java.io.IOException;
 import java.time.Clock;
@@ -302,19 +302,48 @@ class LostResponseTest extends GatewayFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true})
-  @ExpectedFailure("The gateway reads no row for a request that equals a denied first attempt")
-  void doesNotDenyAnAppliedBatchThatIsSentAgain(boolean deletesAccessKey) throws IOException {
+  @ValueSource(booleans = {false, true})
+  void deniesOnlyAnUnappliedWriteAfterItsAccessKeyWasDeleted(boolean isRecreated)
+      throws IOException {
     put("key", "content");
-    String request = signFirstAttempt(0, "POST", "/photos?delete", createBatch(""));
-    getOutcome(request);
-    if (deletesAccessKey) {
-      accessKeys.clear();
-    } else {
-      restrictGrant(Permission.READ);
+    List<String> applied =
+        List.of(
+            signFirstAttempt(0, "POST", "/photos?delete", createBatch("")),
+            signFirstAttempt(0, "PUT", "/photos/key", "first"),
+            signFirstAttempt(0, "PUT", "/albums", ""));
+    for (String request : applied) {
+      assertThat(getOutcome(request)).isEqualTo("200");
+    }
+    AccessKey key = accessKeys.remove("ADMIN");
+    deletedKeys.put("ADMIN", new DeletedKey("ADMIN", key.secret(), 1).toAccessKey());
+    if (isRecreated) {
+      accessKeys.put("ADMIN", new AccessKey("ADMIN", "other-secret", "", key.grants()));
     }
 
-    assertThat(getOutcome(request)).isIn("200", UNKNOWN);
+    assertThat(List.of(getOutcome(applied.get(0)), getOutcome(applied.get(1))))
+        .containsOnly(UNKNOWN);
+    assertThat(getOutcome(applied.get(2))).isIn("200", UNKNOWN);
+    invocationId = new UUID(0, 1).toString();
+    assertThat(
+            List.of(
+                sendAttempt(1, "PUT", "/photos/key", "second"),
+                sendAttempt(2, "PUT", "/photos/key", "second"),
+                sendAttempt(1, "POST", "/photos?delete", createBatch("")),
+                sendAttempt(1, "GET", "/photos/key", "")))
+        .containsOnly(isRecreated ? "403 SignatureDoesNotMatch" : "403 InvalidAccessKeyId");
+    assertThat(metadata.objects.values())
+        .singleElement()
+        .returns(5L, object -> object.summary().size());
+  }
+
+  @Test
+  void commitsNothingForAWrongSignatureOfADeletedKey() throws IOException {
+    accessKeys.clear();
+    deletedKeys.put("ADMIN", new DeletedKey("ADMIN", "other-secret", 1).toAccessKey());
+    metadata.writeDeadlines.clear();
+
+    assertThat(sendAttempt(1, "PUT", "/photos/key", "first")).isEqualTo("403 InvalidAccessKeyId");
+    assertThat(metadata.writeDeadlines).isEmpty();
   }
 
   private void restrictGrant(Permission permission) {

@@ -80,7 +80,8 @@ final class GatewayBackends {
         new ReplicatedBlobClient(local.blobs(), shared.blobs(), blobCache, meters),
         coordinator.createBucketRegistry(loop.scheduler()),
         () -> coordinator.refreshState(loop.scheduler()),
-        events -> coordinator.appendAuditEvents(loop.scheduler(), events));
+        events -> coordinator.appendAuditEvents(loop.scheduler(), events),
+        coordinator::findDeletedKey);
   }
 
   private Queues createQueues(RpcLoop loop, BatchLoop batchLoop) {

@@ -13,6 +13,7 @@ import dev.tessera.protocol.cluster.CommitMark;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
 import dev.tessera.protocol.cluster.CoordinatorRpc.Heartbeat;
+import dev.tessera.protocol.cluster.DeletedKey;
 import dev.tessera.protocol.cluster.LostHistory;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeReport;
@@ -197,6 +198,18 @@ public final class CoordinatorClient {
   /** Returns the locally known key. Authorize with it only while {@link #isKeySetCurrent}. */
   public @Nullable AccessKey getAccessKey(String id) {
     return sync.getPendingRevocations().findKey(local.getState(), id);
+  }
+
+  /** Returns a recently deleted key, without grants. It must authorize nothing. */
+  public @Nullable AccessKey findDeletedKey(String id) {
+    ClusterState state = local.getState();
+    AccessKey revoked = state.accessKeys().get(id);
+    // The state still lists a key whose deletion is not published.
+    DeletedKey deleted =
+        revoked != null && getAccessKey(id) == null
+            ? new DeletedKey(id, revoked.secret(), state.version())
+            : state.deletedKeys().get(id);
+    return deleted == null ? null : deleted.toAccessKey();
   }
 
   /** Returns whether the local keys were confirmed recently enough for the revocation bound. */

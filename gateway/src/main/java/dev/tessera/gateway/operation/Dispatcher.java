@@ -104,7 +104,8 @@ public final class Dispatcher implements RequestHandler {
             admission,
             new ChangeAuditor(backends.appendAuditEvents()));
 
-    authenticator = new Authenticator(accessKeys, backends.refreshAccessKeys());
+    authenticator =
+        new Authenticator(accessKeys, backends.findDeletedKey(), backends.refreshAccessKeys());
     bucketSettings = new BucketSettingsOperations(store);
     locks = new ObjectLocks(store, bucketSettings);
     versionListing = new VersionListing(store);

@@ -91,7 +91,8 @@ final class WarmUpBackends implements AutoCloseable {
             BucketRegistry.class,
             Map.of("getCachedBucket", _ -> bucket, "getFormerIds", _ -> List.of())),
         () -> completedFuture(true),
-        _ -> completedFuture(true));
+        _ -> completedFuture(true),
+        _ -> null);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.tessera.protocol.cluster;
 
 import dev.tessera.protocol.cluster.StateChange.PutAccessKey;
 import dev.tessera.protocol.cluster.StateChange.PutBucket;
+import dev.tessera.protocol.cluster.StateChange.PutDeletedKey;
 import dev.tessera.protocol.cluster.StateChange.PutFormerIds;
 import dev.tessera.protocol.cluster.StateChange.PutGroup;
 import dev.tessera.protocol.cluster.StateChange.PutNode;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param accessKeys by key ID
  * @param buckets by name
  * @param formerBucketIds by bucket name
+ * @param deletedKeys by key ID
  */
 public record ClusterState(
     long clusterId,
@@ -37,9 +39,10 @@ public record ClusterState(
     ClusterMap map,
     Map<String, AccessKey> accessKeys,
     Map<String, Bucket> buckets,
-    Map<String, List<FormerBucketId>> formerBucketIds) {
+    Map<String, List<FormerBucketId>> formerBucketIds,
+    Map<String, DeletedKey> deletedKeys) {
   public static final ClusterState EMPTY =
-      new ClusterState(0, 0, ClusterMap.EMPTY, Map.of(), Map.of(), Map.of());
+      new ClusterState(0, 0, ClusterMap.EMPTY, Map.of(), Map.of(), Map.of(), Map.of());
 
   /**
    * Returns whether {@code delta} is newer than this state and applies to it. It may repeat changes
@@ -60,6 +63,7 @@ public record ClusterState(
     Map<String, @Nullable AccessKey> keyEdits = new HashMap<>();
     Map<String, @Nullable Bucket> bucketEdits = new HashMap<>();
     Map<String, @Nullable List<FormerBucketId>> formerIdEdits = new HashMap<>();
+    Map<String, @Nullable DeletedKey> deletedKeyEdits = new HashMap<>();
     int wireVersion = base.map.wireVersion();
     for (StateChange change : delta.changes()) {
       switch (change) {
@@ -73,6 +77,7 @@ public record ClusterState(
         case RemoveBucket(String name) -> bucketEdits.put(name, null);
         case PutFormerIds(String name, List<FormerBucketId> ids) ->
             formerIdEdits.put(name, ids.isEmpty() ? null : ids);
+        case PutDeletedKey put -> deletedKeyEdits.put(put.keyId(), put.key());
         case RaiseWireVersion(int raised) -> wireVersion = Math.max(wireVersion, raised);
       }
     }
@@ -95,7 +100,8 @@ public record ClusterState(
         nextMap,
         editMap(base.accessKeys, keyEdits),
         editMap(base.buckets, bucketEdits),
-        editMap(base.formerBucketIds, formerIdEdits));
+        editMap(base.formerBucketIds, formerIdEdits),
+        editMap(base.deletedKeys, deletedKeyEdits));
   }
 
   /** Returns the delta that builds this state from nothing. */
@@ -107,6 +113,7 @@ public record ClusterState(
     accessKeys.values().forEach(key -> changes.add(new PutAccessKey(key)));
     buckets.values().forEach(bucket -> changes.add(new PutBucket(bucket)));
     formerBucketIds.forEach((name, ids) -> changes.add(new PutFormerIds(name, ids)));
+    deletedKeys.forEach((keyId, key) -> changes.add(new PutDeletedKey(keyId, key)));
     if (map.wireVersion() != WireVersions.INITIAL_VERSION) {
       changes.add(new RaiseWireVersion(map.wireVersion()));
     }
@@ -123,6 +130,7 @@ public record ClusterState(
     accessKeys.keySet().forEach(keyId -> changes.add(new RemoveAccessKey(keyId)));
     buckets.keySet().forEach(name -> changes.add(new RemoveBucket(name)));
     formerBucketIds.keySet().forEach(name -> changes.add(new PutFormerIds(name, List.of())));
+    deletedKeys.keySet().forEach(keyId -> changes.add(new PutDeletedKey(keyId, null)));
     changes.addAll(newer.toSnapshot().changes());
     return changes;
   }

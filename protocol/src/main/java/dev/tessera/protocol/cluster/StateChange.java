@@ -2,6 +2,7 @@ package dev.tessera.protocol.cluster;
 
 import dev.tessera.rpc.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One edit of the {@link ClusterState}. The coordinator also stores its rows in this form. */
 public sealed interface StateChange {
@@ -44,4 +45,8 @@ public sealed interface StateChange {
   /** Replaces the former IDs of a bucket's name. An empty list removes the row. */
   @Tag(10)
   record PutFormerIds(String name, List<FormerBucketId> ids) implements StateChange {}
+
+  /** Adds or replaces a deleted key, or removes it if {@code key} is null. Needs wire version 4. */
+  @Tag(11)
+  record PutDeletedKey(String keyId, @Nullable DeletedKey key) implements StateChange {}
 }

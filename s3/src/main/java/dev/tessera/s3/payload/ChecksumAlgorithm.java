@@ -3,7 +3,6 @@ package dev.tessera.s3.payload;
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.S3Error;
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
@@ -74,7 +73,10 @@ public enum ChecksumAlgorithm {
   /** Returns the checksum of the parts' checksums, with the part count. */
   public String combineComposite(List<String> partValues) {
     Hasher hasher = createHasher();
-    partValues.forEach(value -> hasher.update(ByteBuffer.wrap(decodeBase64(value))));
+    for (String value : partValues) {
+      byte[] bytes = decodeBase64(value);
+      hasher.update(bytes, bytes.length);
+    }
     return Base64.getEncoder().encodeToString(hasher.finish()) + "-" + partValues.size();
   }
 

@@ -7,17 +7,14 @@ import dev.tessera.s3.Digests;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.Checksum;
 import net.jpountz.xxhash.StreamingXXHash64;
 import net.jpountz.xxhash.XXHashFactory;
 
 /** An incremental digest or checksum with a big-endian result. */
-record Hasher(Consumer<ByteBuffer> updater, Supplier<byte[]> finisher) {
-  private static final int COPY_BUFFER_BYTES = 8192;
-
-  private interface ArrayUpdater {
+record Hasher(Updater updater, Supplier<byte[]> finisher) {
+  interface Updater {
     void update(byte[] bytes, int offset, int length);
   }
 
@@ -32,17 +29,17 @@ record Hasher(Consumer<ByteBuffer> updater, Supplier<byte[]> finisher) {
 
   static Hasher createXxh64() {
     StreamingXXHash64 hash = XXHashFactory.safeInstance().newStreamingHash64(0);
-    return ofArrayUpdater(hash::update, () -> toBytes(hash.getValue(), Long.BYTES));
+    return new Hasher(hash::update, () -> toBytes(hash.getValue(), Long.BYTES));
   }
 
   static Hasher createXxh3() {
     HashStream64 hash = Hashing.xxh3_64().hashStream();
-    return ofArrayUpdater(hash::putBytes, () -> toBytes(hash.getAsLong(), Long.BYTES));
+    return new Hasher(hash::putBytes, () -> toBytes(hash.getAsLong(), Long.BYTES));
   }
 
   static Hasher createXxh128() {
     HashStream128 hash = Hashing.xxh3_128().hashStream();
-    return ofArrayUpdater(
+    return new Hasher(
         hash::putBytes,
         () ->
             ByteBuffer.allocate(2 * Long.BYTES)
@@ -51,26 +48,14 @@ record Hasher(Consumer<ByteBuffer> updater, Supplier<byte[]> finisher) {
                 .array());
   }
 
-  private static Hasher ofArrayUpdater(ArrayUpdater updater, Supplier<byte[]> finisher) {
-    byte[] buffer = new byte[COPY_BUFFER_BYTES];
-    return new Hasher(
-        data -> {
-          while (data.hasRemaining()) {
-            int length = Math.min(buffer.length, data.remaining());
-            data.get(buffer, 0, length);
-            updater.update(buffer, 0, length);
-          }
-        },
-        finisher);
-  }
-
   static byte[] toBytes(long value, int byteCount) {
     byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(value).array();
     return Arrays.copyOfRange(bytes, Long.BYTES - byteCount, Long.BYTES);
   }
 
-  void update(ByteBuffer data) {
-    updater.accept(data);
+  /** Adds the first {@code length} of {@code bytes}. */
+  void update(byte[] bytes, int length) {
+    updater.update(bytes, 0, length);
   }
 
   byte[] finish() {

@@ -4,7 +4,6 @@ import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -18,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PayloadDigests {
   private static final int MD5_BYTES = 16;
+  private static final int COPY_BUFFER_BYTES = 8 << 10;
+
+  /** Each digest would otherwise allocate its own array, and copy direct memory into that. */
+  private static final ThreadLocal<byte[]> COPY_BUFFERS =
+      ThreadLocal.withInitial(() -> new byte[COPY_BUFFER_BYTES]);
 
   private final Hasher md5 = Hasher.ofDigest("MD5");
   private final byte @Nullable [] expectedMd5;
@@ -75,14 +79,17 @@ public final class PayloadDigests {
 
   /** Adds the readable bytes of {@code data} without consuming them. */
   public void addBytes(ByteBuf data) {
-    for (ByteBuffer buffer : data.nioBuffers()) {
+    byte[] bytes = COPY_BUFFERS.get();
+    for (int index = data.readerIndex(); index < data.writerIndex(); index += bytes.length) {
+      int length = Math.min(bytes.length, data.writerIndex() - index);
+      data.getBytes(index, bytes, 0, length);
       if (sha256 != null) {
-        sha256.update(buffer.duplicate());
+        sha256.update(bytes, length);
       }
       if (checksum != null) {
-        checksum.update(buffer.duplicate());
+        checksum.update(bytes, length);
       }
-      md5.update(buffer);
+      md5.update(bytes, length);
     }
   }
 

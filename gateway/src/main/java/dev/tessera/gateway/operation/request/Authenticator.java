@@ -10,6 +10,7 @@ import dev.tessera.rpc.RpcException;
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.QueryParameter;
 import dev.tessera.s3.S3Error;
+import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.S3Request;
 import dev.tessera.s3.auth.LegacySignature;
 import dev.tessera.s3.auth.PayloadSigning;
@@ -31,12 +32,15 @@ public final class Authenticator {
   private final SignatureVerifier stsVerifier = new SignatureVerifier("sts");
   private final SessionTokens tokens = new SessionTokens();
   private final Function<String, @Nullable AccessKey> accessKeys;
+  private final Function<String, @Nullable AccessKey> deletedKeys;
   private final Supplier<CompletableFuture<?>> refreshAccessKeys;
 
   public Authenticator(
       Function<String, @Nullable AccessKey> accessKeys,
+      Function<String, @Nullable AccessKey> deletedKeys,
       Supplier<CompletableFuture<?>> refreshAccessKeys) {
     this.accessKeys = accessKeys;
+    this.deletedKeys = deletedKeys;
     this.refreshAccessKeys = refreshAccessKeys;
   }
 
@@ -51,6 +55,19 @@ public final class Authenticator {
   /** Serves a key that was just created, or a gateway whose key set is outdated. */
   public CompletableFuture<?> authenticateAfterRefresh(Request request) {
     return refreshAccessKeys.get().thenRun(() -> authenticateRequest(request, this::getKey));
+  }
+
+  /**
+   * Gives a {@code request} that has failed its authentication the deleted key that has signed it,
+   * if there is one. That key serves only to find the rows of its SDK call.
+   */
+  void identifyDeletedKey(Request request) {
+    try {
+      request.hasEndedCredentials = authenticateRequest(request, deletedKeys);
+    } catch (S3Exception failure) {
+      // A session that has expired too is still identified.
+      request.hasEndedCredentials = request.accessKey != null;
+    }
   }
 
   private boolean authenticateRequest(Request request, Function<String, @Nullable AccessKey> keys) {

@@ -173,6 +173,11 @@ public final class Request implements Requester, ClientConnection, Caller {
     }
   }
 
+  /** See {@link Authenticator#identifyDeletedKey}. */
+  void identifyDeletedKey() {
+    authenticator.identifyDeletedKey(this);
+  }
+
   RetryState getRetryState() {
     return requireNonNull(retryState);
   }

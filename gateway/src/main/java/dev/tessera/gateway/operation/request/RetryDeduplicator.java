@@ -234,6 +234,13 @@ public final class RetryDeduplicator {
   }
 
   private CompletableFuture<S3Response> finishFailedAttempt(Request request, Throwable failure) {
+    // A form or an STS request has its operation before its signature.
+    if (request.accessKey == null
+        && request.operation == null
+        && (Failures.hasError(failure, S3Error.INVALID_ACCESS_KEY_ID)
+            || Failures.hasError(failure, S3Error.SIGNATURE_DOES_NOT_MATCH))) {
+      request.identifyDeletedKey();
+    }
     if (request.hasEndedCredentials) {
       routeRequest(request);
     }
