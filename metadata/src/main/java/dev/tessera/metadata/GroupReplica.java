@@ -13,7 +13,7 @@ import dev.tessera.metadata.state.GroupState;
 import dev.tessera.metadata.state.GroupStateMachine;
 import dev.tessera.metadata.state.MoveState;
 import dev.tessera.metadata.state.RangeRows;
-import dev.tessera.metadata.state.ReplicatedReads;
+import dev.tessera.metadata.state.RangeExporter;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.EpochRecord;
@@ -141,14 +141,17 @@ public final class GroupReplica {
     return currentLog.awaitReadIndex();
   }
 
-  /** The entry with {@code requestId} has committed, which a ReadIndex tells a follower at once. */
-  CompletableFuture<ReplicaRpc.RangeDigest> readRangeDigest(long requestId) {
-    ReplicatedReads reads = stateMachine.getReplicatedReads();
-    return (reads.hasRequest(requestId) ? completedFuture(Empty.INSTANCE) : awaitReadIndex())
-        .thenCompose(_ -> reads.awaitResult(requestId))
+  /** The end of the segment has committed, which a ReadIndex tells a follower at once. */
+  CompletableFuture<ReplicaRpc.SegmentDigest> readSegmentDigest(
+      MoveState.MoveId id, int segmentIndex) {
+    RangeExporter exporter = stateMachine.getExporter();
+    return (exporter.hasSegment(id, segmentIndex)
+            ? completedFuture(Empty.INSTANCE)
+            : awaitReadIndex())
+        .thenCompose(_ -> exporter.getExport(id).awaitSegment(segmentIndex))
         .thenApply(result -> {
           ReplicatedLog<ApplyResult> currentLog = log;
-          return new ReplicaRpc.RangeDigest(
+          return new ReplicaRpc.SegmentDigest(
               result.digest(), currentLog == null || currentLog.isUnverifiedCopy());
         });
   }

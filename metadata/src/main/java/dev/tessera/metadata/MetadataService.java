@@ -126,6 +126,18 @@ public final class MetadataService {
         scheduler,
         request -> getLeader(request.groupId()).commitCommand(request.command()));
     server.register(
+        MoveRpc.IMPORT_CHUNK,
+        scheduler,
+        request -> getLeader(request.groupId()).importChunk(request.entry()));
+    server.register(
+        MoveRpc.KEEP_RANGES,
+        scheduler,
+        request ->
+            getLeader(request.groupId())
+                .commitCommand(
+                    new GroupCommand.KeepRanges(
+                        request.bucketId(), node.wallClock().millis() + request.durationMillis())));
+    server.register(
         MoveRpc.ADOPT,
         scheduler,
         request ->
@@ -138,10 +150,11 @@ public final class MetadataService {
         request -> getLeader(request.groupId()).prepareAdoption(request.id()));
     server.register(MoveRpc.RELAYED_ADOPT, scheduler, this::adoptRange);
     server.register(
-        ReplicaRpc.READ_RANGE_DIGEST,
+        ReplicaRpc.READ_SEGMENT_DIGEST,
         request -> {
           checkNodeId(request.nodeId());
-          return getReplica(request.groupId()).readRangeDigest(request.requestId());
+          return getReplica(request.id().sourceGroupId())
+              .readSegmentDigest(request.id(), request.segmentIndex());
         });
     server.register(
         ReplicaRpc.CONFIRM_REMOVAL,

@@ -76,7 +76,11 @@ final class CommitFaults implements SimulatedGroup.Observer {
         cluster.getGroup(begin.id().sourceGroupId()).getLeader().failNextProposal();
       }
     }
-    if (simulator.drawBoolean(0.15)) {
+    // Each redelivered chunk is a commit too, so with many chunks the redeliveries would never end.
+    boolean isRepeatedChunk =
+        command instanceof GroupCommand.ImportChunk
+            && before.moves().equals(result.state().moves());
+    if (simulator.drawBoolean(0.15) && !isRepeatedChunk) {
       cluster.getNetwork().redeliverRequests(group.getLeader().getNode());
     }
     if (step == crashStep && simulator.drawBoolean(0.4)) {

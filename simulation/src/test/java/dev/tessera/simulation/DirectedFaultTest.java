@@ -175,10 +175,14 @@ class DirectedFaultTest {
     startCluster(seed);
     SimulatedGroup destination = cluster.getGroup(2);
     List<RangeChange> changes = new ArrayList<>();
-    destination.addObserver((_, command, _, _) -> {
-      if (command instanceof GroupCommand.ImportChunk && group.getRecord().sealed()) {
+    group.addObserver((_, command, _, _) -> {
+      if (command instanceof GroupCommand.Open open
+          && open.rangeChange() instanceof RangeChange.HandOff) {
         group.getLeader().stallApplication(350);
-      } else if (command instanceof GroupCommand.Open open) {
+      }
+    });
+    destination.addObserver((_, command, _, _) -> {
+      if (command instanceof GroupCommand.Open open) {
         changes.add(open.rangeChange());
       }
     });
@@ -374,13 +378,12 @@ class DirectedFaultTest {
   }
 
   @Test
-  @ExpectedFailure("The tail of a move needs two commits within the 500 ms of its seal")
   void movesARangeWhileEachCommitIsSlow() {
     startCluster(0);
     SimulatedGroup destination = cluster.getGroup(2);
     for (SimulatedGroup slow : List.of(group, destination)) {
       slow.addObserver((_, command, _, _) -> {
-        if (command instanceof GroupCommand.ReadRange
+        if (command instanceof GroupCommand.ExportSegment
             || command instanceof GroupCommand.ImportChunk) {
           slow.getLeader().stallApplication(300);
         }

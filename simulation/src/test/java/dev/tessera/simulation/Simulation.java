@@ -33,8 +33,9 @@ public final class Simulation {
           MetadataRpc.READ_CHANGE_LOG,
           MetadataRpc.WRITE,
           MetadataRpc.DESCRIBE_GROUPS,
-          ReplicaRpc.READ_RANGE_DIGEST,
+          ReplicaRpc.READ_SEGMENT_DIGEST,
           MoveRpc.IMPORT,
+          MoveRpc.IMPORT_CHUNK,
           MoveRpc.PREPARE_ADOPTION,
           MoveRpc.ADOPT);
 

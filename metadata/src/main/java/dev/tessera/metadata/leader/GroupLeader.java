@@ -159,6 +159,15 @@ public final class GroupLeader {
   }
 
   public CompletableFuture<Empty> commitCommand(GroupCommand command) {
+    return commitEntry(GroupCommand.CODEC.encode(command), command.getClass());
+  }
+
+  /** Commits an encoded {@code ImportChunk}. */
+  public CompletableFuture<Empty> importChunk(byte[] entry) {
+    return commitEntry(entry, GroupCommand.ImportChunk.class);
+  }
+
+  private CompletableFuture<Empty> commitEntry(byte[] entry, Class<?> type) {
     if (term.isRestarting()) {
       // Its ranges may be outdated, so it must not take part in a move or an orphan round.
       return failedFuture(
@@ -168,18 +177,18 @@ public final class GroupLeader {
     if (term.getLog().isDiskExhausted()) {
       return failedFuture(createExhaustedException());
     }
-    if (command instanceof GroupCommand.ImportChunk && term.getLog().isDiskFull()) {
+    if (type == GroupCommand.ImportChunk.class && term.getLog().isDiskFull()) {
       return failedFuture(
           new RpcException(
               RpcException.Code.INVALID, "A disk of groupId=" + term.getGroupId() + " is full"));
     }
-    return term.propose(command).thenApply(_ -> Empty.INSTANCE);
+    return term.proposeEntry(entry, type).thenApply(_ -> Empty.INSTANCE);
   }
 
   public CompletableFuture<Empty> moveRange(KeyRange range, int destinationGroupId) {
     return term.getLog().isDiskExhausted()
         ? failedFuture(createExhaustedException())
-        : failAtStop(mover.moveRange(range, destinationGroupId));
+        : failAtStop(mover.moveRange(range, destinationGroupId, /* isUrgent= */ true));
   }
 
   public CompletableFuture<MoveRpc.BalanceResponse> runPlannedMove(PlannedMove move) {
@@ -292,7 +301,6 @@ public final class GroupLeader {
 
     @Override
     public void onBatchFinished(List<WriteRequest> requests, @Nullable ApplyResult result) {
-      mover.trackWrites(requests, result);
       load.recordWrites(requests, term.getMillis());
     }
 

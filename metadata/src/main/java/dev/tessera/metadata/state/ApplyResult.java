@@ -8,8 +8,5 @@ import java.util.List;
  *
  * @param state the state after the command
  * @param writeResults for an accepted batch, the result on each request
- * @param versionRows the keys of the rows of noncurrent versions, delete markers and buckets that a
- *     batch has changed
  */
-public record ApplyResult(
-    boolean accepted, GroupState state, List<WriteResult> writeResults, List<byte[]> versionRows) {}
+public record ApplyResult(boolean accepted, GroupState state, List<WriteResult> writeResults) {}

@@ -183,13 +183,6 @@ final class BatchTransaction {
     return dateConflicts == null ? initialDates : dateConflicts.getDates();
   }
 
-  /** Returns the keys of the changed version rows and bucket rows. */
-  List<byte[]> listChangedVersionRows() {
-    return Stream.concat(
-            versionRows.listChangedRows().stream(), changedFences.stream().map(BucketFence::getRow))
-        .toList();
-  }
-
   /** Returns whether a later mutation of the batch has written the object of {@code mutation}. */
   boolean isSuperseded(Mutation mutation) {
     return objects.getSlot(mutation.key()).isSuperseded(mutation);

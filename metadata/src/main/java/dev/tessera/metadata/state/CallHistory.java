@@ -357,10 +357,6 @@ public final class CallHistory {
         new Call(clockMillis + Invocation.RETENTION_MILLIS, 0, List.of(), dates));
   }
 
-  List<byte[]> listChangedRows() {
-    return List.copyOf(changedCalls.keySet());
-  }
-
   void saveTo(WriteSet changes) {
     changedCalls.forEach((row, call) -> changes.put(row, CODEC.encode(call)));
   }

@@ -148,10 +148,21 @@ public sealed interface GroupCommand {
   @Tag(23)
   record RotateCalls(long periodMillis, long retentionMillis) implements GroupCommand {}
 
-  /**
-   * Changes no row. Each replica runs {@code reads} at this log index, so that the leader can
-   * verify the rows of a move. Needs wire version 3.
-   */
+  /** Changes no row. Releases before wire version 4 read the rows of a move at this entry. */
   @Tag(30)
   record ReadRange(long requestId, List<RangeRead> reads) implements GroupCommand {}
+
+  /**
+   * Changes no row. Ends a segment of each replica's {@link RangeExport} of the outgoing move, with
+   * the next {@code maxPageBytes} of its scan. Needs wire version 4.
+   *
+   * @param isFirst whether the export starts here
+   */
+  @Tag(31)
+  record ExportSegment(MoveState.MoveId id, boolean isFirst, int maxPageBytes)
+      implements GroupCommand {}
+
+  /** Stores a row of {@link KeptRanges}. Needs wire version 4. */
+  @Tag(32)
+  record KeepRanges(long bucketId, long untilMillis) implements GroupCommand {}
 }

@@ -35,19 +35,19 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   private volatile @Nullable KeyValueStore store;
   private volatile GroupState state = GroupState.INITIAL;
 
-  private final ReplicatedReads replicatedReads;
+  private final RangeExporter exporter;
   private final ObjectRowCache rowCache;
   private volatile CacheGeneration cachedRows;
   private volatile long outvotedVersion;
 
-  /** Creates a state machine that runs each {@code ReadRange} inside {@link #apply}. */
+  /** Creates a state machine that encodes the segments of a move inside {@link #apply}. */
   public GroupStateMachine(Listener listener, ObjectRowCache rowCache) {
     this(listener, rowCache, Runnable::run);
   }
 
-  /** {@code readExecutor} runs the reads of {@link #getReplicatedReads}. */
+  /** {@code readExecutor} encodes the segments of {@link #getExporter}. */
   public GroupStateMachine(Listener listener, ObjectRowCache rowCache, Executor readExecutor) {
-    this.replicatedReads = new ReplicatedReads(readExecutor);
+    this.exporter = new RangeExporter(readExecutor);
     this.callTable = new CallTable(readExecutor);
     this.rowCache = rowCache;
     cachedRows = rowCache.startGeneration(0);
@@ -64,8 +64,8 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     return outvotedVersion;
   }
 
-  public ReplicatedReads getReplicatedReads() {
-    return replicatedReads;
+  public RangeExporter getExporter() {
+    return exporter;
   }
 
   public KeyValueStore getStore() {
@@ -109,6 +109,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   @Override
   public void restore(KeyValueStore newStore) {
     store = newStore;
+    exporter.cancelExport("the replica has installed a snapshot");
     history.restore(newStore);
     retries.restore(newStore);
     callTable.restore(newStore);
@@ -140,6 +141,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
                 callTable,
                 changes)
             .applyCommand(command, index, term);
+    exporter.recordChanges(changes);
     WriteSet placedChanges = callTable.placeRows(changes, result.state(), current);
     if (!invalidatesCache(command, result.state(), changes)) {
       cachedRows.addBatch(
@@ -151,11 +153,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
       current.write(placedChanges, index);
       cachedRows = rowCache.startGeneration(result.state().version());
     }
-    if (command instanceof GroupCommand.ReadRange read) {
-      replicatedReads.startRead(read, current);
-    } else if (command instanceof GroupCommand.FinishMove) {
-      replicatedReads.discardResult();
-    }
+    exporter.finishEntry(command, result, current);
     publishState(result.state());
     return result;
   }

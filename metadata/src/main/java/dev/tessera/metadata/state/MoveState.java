@@ -62,6 +62,11 @@ public record MoveState(
     return outgoing != null || incoming != null;
   }
 
+  /** Returns whether the outgoing move is {@code number}, and is not decided. */
+  boolean isCopying(long number) {
+    return outgoing != null && outgoing.number() == number && outgoing.phase() == Phase.COPYING;
+  }
+
   public boolean isImporting(MoveId id) {
     return incoming != null && incoming.id().equals(id);
   }

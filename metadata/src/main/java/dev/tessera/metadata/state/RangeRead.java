@@ -1,63 +1,33 @@
 package dev.tessera.metadata.state;
 
-import dev.tessera.disk.KeyValueView;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.rpc.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One read of a range copy. Its result depends on the view alone. */
+/** The format of a {@link GroupCommand.ReadRange}, which old logs contain. Nothing runs it. */
 public sealed interface RangeRead {
-  RangeRows.Page readPage(KeyValueView view);
-
-  /** Returns one page for each of {@code reads}. */
-  static List<RangeRows.Page> readPages(KeyValueView view, List<RangeRead> reads) {
-    return reads.stream().map(read -> read.readPage(view)).toList();
-  }
-
-  /** See {@link RangeRows#readPage}. */
+  /** A page of objects. */
   @Tag(1)
-  record ObjectScan(KeyRange range) implements RangeRead {
-    @Override
-    public RangeRows.Page readPage(KeyValueView view) {
-      return RangeRows.readPage(view, range);
-    }
-  }
+  record ObjectScan(KeyRange range) implements RangeRead {}
 
-  /** See {@link RangeRows#readUploadPage}. */
+  /** A page of uploads and parts. */
   @Tag(2)
-  record UploadScan(RangeRows.UploadPosition position) implements RangeRead {
-    @Override
-    public RangeRows.Page readPage(KeyValueView view) {
-      return RangeRows.readUploadPage(view, position);
-    }
-  }
+  record UploadScan(UploadPosition position) implements RangeRead {}
 
-  /** See {@link RangeRows#readVersionPage}. */
+  /** A page of bucket rows, call rows and version rows. */
   @Tag(3)
-  record VersionScan(KeyRange range, byte @Nullable [] afterRow) implements RangeRead {
-    @Override
-    public RangeRows.Page readPage(KeyValueView view) {
-      return RangeRows.readVersionPage(view, range, afterRow);
-    }
-  }
+  record VersionScan(KeyRange range, byte @Nullable [] afterRow) implements RangeRead {}
 
-  /** See {@link RangeRows#readKeys}. */
+  /** The objects and uploads of some keys. */
   @Tag(4)
-  record KeyLookup(KeyRange range, List<ObjectKey> keys) implements RangeRead {
-    @Override
-    public RangeRows.Page readPage(KeyValueView view) {
-      return RangeRows.readKeys(view, range, keys);
-    }
-  }
+  record KeyLookup(KeyRange range, List<ObjectKey> keys) implements RangeRead {}
 
-  /** See {@link RangeRows#readVersionRows}. */
+  /** Some bucket rows, call rows and version rows. */
   @Tag(5)
-  record VersionLookup(KeyRange range, List<byte[]> rowKeys) implements RangeRead {
-    @Override
-    public RangeRows.Page readPage(KeyValueView view) {
-      return new RangeRows.Page(range.end(), RangeRows.readVersionRows(view, rowKeys), null);
-    }
-  }
+  record VersionLookup(KeyRange range, List<byte[]> rowKeys) implements RangeRead {}
+
+  /** The uploads and parts of {@code range} that follow {@code lastRow}. */
+  record UploadPosition(KeyRange range, byte[] lastRow) {}
 }

@@ -23,7 +23,6 @@ import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RangeRows {
   private static final int MAX_PAGE_BYTES = 256 << 10;
-  private static final int MAX_CHUNK_BYTES = 1 << 20;
+  private static final int MAX_PAGE_PART_BYTES = 1 << 20;
   private static final int MAX_PAGE_UPLOAD_COUNT = 16;
 
   /** Limits the parts of one key in a scan page, for as long as the page cannot end among them. */
@@ -43,132 +42,54 @@ public final class RangeRows {
   /** A stored row. */
   public record Row(byte[] key, byte[] value) {}
 
-  /**
-   * Rows to store after the objects and uploads of {@code replacedKeys}, and {@code removedRows},
-   * have been removed.
-   */
-  public record Chunk(List<ObjectKey> replacedKeys, List<Row> rows, List<byte[]> removedRows) {
-    public Chunk(List<ObjectKey> replacedKeys, List<Row> rows) {
-      this(replacedKeys, rows, List.of());
-    }
-
-    /** Returns a chunk with the effects of both, which must come from one snapshot. */
-    public Chunk merge(Chunk other) {
-      return new Chunk(
-          Stream.concat(replacedKeys.stream(), other.replacedKeys.stream()).toList(),
-          Stream.concat(rows.stream(), other.rows.stream()).toList(),
-          Stream.concat(removedRows.stream(), other.removedRows.stream()).toList());
-    }
-
-    /** Returns chunks that each fit a log entry, and in sequence have the effect of this one. */
-    public List<Chunk> splitBySize() {
-      List<Chunk> chunks =
-          new ArrayList<>(List.of(new Chunk(replacedKeys, new ArrayList<>(), removedRows)));
-      long byteCount =
-          replacedKeys.stream().mapToLong(key -> key.bytes().length).sum()
-              + removedRows.stream().mapToLong(row -> row.length).sum();
-      for (Row row : rows) {
-        int rowBytes = row.key().length + row.value().length;
-        if (byteCount + rowBytes > MAX_CHUNK_BYTES) {
-          chunks.add(new Chunk(List.of(), new ArrayList<>()));
-          byteCount = 0;
-        }
-        chunks.getLast().rows().add(row);
-        byteCount += rowBytes;
-      }
-      return chunks;
-    }
-  }
-
-  /** The uploads and parts of {@code range} that follow the row {@code lastRow}. */
-  public record UploadPosition(KeyRange range, byte[] lastRow) {}
+  /** The row keys from {@code start}, inclusive, to {@code end}, exclusive. */
+  public record RemovedRange(byte[] start, byte[] end) {}
 
   /**
-   * The objects, uploads and parts of the keys before {@code end}.
+   * Rows to store after the removal of {@code removedRows} and {@code removedRanges}.
    *
-   * @param rest if not null, {@link #readUploadPage} has more rows of these keys
+   * @param replacedKeys keys whose objects and uploads are removed too; only releases before wire
+   *     version 4 send any
+   * @param removedRanges empty before wire version 4
    */
-  public record Page(ObjectKey end, Chunk chunk, @Nullable UploadPosition rest) {}
+  public record Chunk(
+      List<ObjectKey> replacedKeys,
+      List<Row> rows,
+      List<byte[]> removedRows,
+      List<RemovedRange> removedRanges) {}
 
-  public static Page readPage(KeyValueView view, KeyRange range) {
-    List<Row> rows = new ArrayList<>();
-    KeyRange page = readObjectRows(view, range, rows);
-    RowCollector uploads = new RowCollector(view, MAX_CHUNK_BYTES);
-    UploadPosition rest = uploads.addUploads(page, null);
-    rows.addAll(uploads.getRows());
-    return new Page(page.end(), new Chunk(List.of(), rows), rest);
+  /** Returns the rows that move with {@code range}, in the order of their keys. */
+  static List<RowRange> listRowRanges(KeyRange range) {
+    List<RowRange> rowRanges = new ArrayList<>();
+    rowRanges.add(RowKeys.getBucketFenceRows(range));
+    rowRanges.add(RowKeys.getCallRows(range));
+    rowRanges.add(RowKeys.getObjectRows(range));
+    rowRanges.add(RowKeys.getPartRows(range));
+    rowRanges.add(RowKeys.getUploadRows(range));
+    rowRanges.add(RowKeys.getVersionRows(range));
+    return rowRanges;
   }
 
-  public static Page readUploadPage(KeyValueView view, UploadPosition position) {
-    RowCollector uploads = new RowCollector(view, MAX_CHUNK_BYTES);
-    UploadPosition rest = uploads.addUploads(position.range(), position.lastRow());
-    return new Page(position.range().end(), new Chunk(List.of(), uploads.getRows()), rest);
+  /** Returns whether the destination removes {@code row} by its age, as the source does. */
+  static boolean expiresByItself(byte[] row) {
+    return row[0] == RowKeys.CALLS;
   }
 
-  /**
-   * Returns the next bucket rows, call rows and version rows of {@code range} after {@code
-   * afterRow}. The page's {@code end} is that of {@code range} if no row follows, else its start.
-   */
-  public static Page readVersionPage(
-      KeyValueView view, KeyRange range, byte @Nullable [] afterRow) {
-    RowCollector page = new RowCollector(ExpiringRows.wrapView(view), MAX_PAGE_BYTES);
-    if (afterRow == null || afterRow[0] == RowKeys.BUCKET_FENCES) {
-      page.addRows(RowKeys.getBucketFenceRows(range).startAfter(afterRow));
-    }
-    if (afterRow == null || afterRow[0] <= RowKeys.CALLS) {
-      page.addRows(RowKeys.getCallRows(range).startAfter(afterRow));
-    }
-    page.addRows(RowKeys.getVersionRows(range).startAfter(afterRow));
-    return new Page(
-        page.isFull() ? range.start() : range.end(),
-        new Chunk(List.of(), exportRows(view, page.getRows())),
-        null);
-  }
-
-  /** Returns the current state of as many of the first {@code rowKeys} as fit a chunk. */
-  public static Chunk readVersionRows(KeyValueView view, List<byte[]> rowKeys) {
-    RowCollector page = new RowCollector(ExpiringRows.wrapView(view), MAX_CHUNK_BYTES);
-    List<byte[]> removedRows = new ArrayList<>();
-    for (int index = 0; index < rowKeys.size() && !page.isFull(); index++) {
-      if (!page.addRow(rowKeys.get(index))) {
-        removedRows.add(rowKeys.get(index));
+  /** Reads the rows of {@code range} after {@code afterRow}. The last page is not full. */
+  static RowCollector readPage(KeyValueView view, KeyRange range, byte[] afterRow, int maxBytes) {
+    RowCollector page = new RowCollector(ExpiringRows.wrapView(view), maxBytes);
+    for (RowRange rows : listRowRanges(range)) {
+      RowRange remaining = rows.startAfter(afterRow);
+      if (!remaining.isEmpty() && !page.isFull()) {
+        page.addRows(remaining);
       }
     }
-    return new Chunk(List.of(), exportRows(view, page.getRows()), removedRows);
+    return page;
   }
 
   /** The clocks of two groups are unrelated, so a call moves with its remaining lifetime. */
-  private static List<Row> exportRows(KeyValueView view, List<Row> rows) {
+  static List<Row> exportRows(KeyValueView view, List<Row> rows) {
     return CallHistory.shiftExpiries(rows, -GroupState.readFrom(view).clockMillis());
-  }
-
-  /** Returns whether a version row, call row or bucket row moves with {@code range}. */
-  public static boolean containsVersionRow(KeyRange range, byte[] row) {
-    return row[0] == RowKeys.BUCKET_FENCES
-        ? RowKeys.getBucketFenceRows(range).contains(row)
-        : range.contains(RowKeys.getVersionKey(row));
-  }
-
-  /**
-   * Returns the current rows of as many of the first {@code keys} as fit a chunk. The rows of the
-   * first and the last bucket of {@code range} are included, because an import of an adjacent range
-   * changes them without a batch.
-   */
-  public static Page readKeys(KeyValueView view, KeyRange range, List<ObjectKey> keys) {
-    RowCollector page = new RowCollector(view, MAX_CHUNK_BYTES);
-    for (ObjectKey bound : List.of(range.start(), range.end())) {
-      page.addRows(RowKeys.getBucketFenceRows(new KeyRange(bound, bound)));
-    }
-    // Most ranges have no upload, and one seek for the range saves one for each key.
-    boolean hasUploads = !keys.isEmpty() && RowKeys.getUploadRows(range).hasRows(view);
-    UploadPosition rest = null;
-    int count = 0;
-    while (count < keys.size() && (count == 0 || !page.isFull())) {
-      ObjectKey key = keys.get(count++);
-      page.addRow(RowKeys.getObjectRow(key));
-      rest = hasUploads ? page.addUploads(KeyRange.ofKey(key), null) : null;
-    }
-    return new Page(range.end(), new Chunk(keys.subList(0, count), page.getRows()), rest);
   }
 
   /** Like the other {@code scanPage}, for a caller that cannot continue among a key's parts. */
@@ -189,7 +110,7 @@ public final class RangeRows {
     List<BlobRef> blobs = new ArrayList<>();
     List<BlobOwner> owners = new ArrayList<>();
     if (request.includeBlobs()) {
-      RowCollector parts = new RowCollector(view, MAX_CHUNK_BYTES);
+      RowCollector parts = new RowCollector(view, MAX_PAGE_PART_BYTES);
       parts.addRows(getRemainingPartRows(request, partStart, page.end()));
       if (parts.isFull()) {
         byte[] lastRow = parts.getRows().getLast().key();
@@ -288,6 +209,7 @@ public final class RangeRows {
   }
 
   static void writeChunk(Chunk chunk, KeyRange range, KeyValueView view, WriteSet changes) {
+    chunk.removedRanges().forEach(removed -> changes.deleteRange(removed.start(), removed.end()));
     chunk.removedRows().forEach(changes::delete);
     chunk.replacedKeys().forEach(key -> changes.delete(RowKeys.getObjectRow(key)));
     // Most ranges have no upload, and one seek for the range saves two for each key.
@@ -321,24 +243,6 @@ public final class RangeRows {
             RowKeys.getPartRows(range))) {
       changes.deleteRange(rows.start(), rows.end());
     }
-  }
-
-  /**
-   * Adds the object rows of the first page of {@code range} to {@code rows}, and returns that page.
-   */
-  private static KeyRange readObjectRows(KeyValueView view, KeyRange range, List<Row> rows) {
-    KeyRange page = limitUploads(view, range);
-    try (KeyValueView.Cursor cursor = RowKeys.getObjectRows(page).openCursor(view)) {
-      for (int byteCount = 0; cursor.isValid(); cursor.next()) {
-        if (byteCount >= MAX_PAGE_BYTES) {
-          return new KeyRange(page.start(), RowKeys.getObjectKey(cursor.getKey()));
-        }
-        Row row = new Row(cursor.getKey(), cursor.getValue());
-        rows.add(row);
-        byteCount += row.key().length + row.value().length;
-      }
-    }
-    return page;
   }
 
   /** Returns the first part of {@code range} that has about one page of uploads. */

@@ -29,15 +29,6 @@ final class RowCollector {
     return byteCount >= maxBytes;
   }
 
-  /** Adds the row {@code rowKey}, and returns whether it exists. */
-  boolean addRow(byte[] rowKey) {
-    byte[] value = view.get(rowKey);
-    if (value != null) {
-      addRow(rowKey, value);
-    }
-    return value != null;
-  }
-
   /** Adds the rows of {@code range} until the page is full. */
   void addRows(RowRange range) {
     try (KeyValueView.Cursor cursor = range.openCursor(view)) {
@@ -45,31 +36,6 @@ final class RowCollector {
         addRow(cursor.getKey(), cursor.getValue());
       }
     }
-  }
-
-  /**
-   * Adds each upload of {@code range}, followed by its parts, so that no part precedes its upload.
-   *
-   * @param afterRow the last row of the previous page, or null
-   * @return the position from which the next page continues, or null if no row remains
-   */
-  RangeRows.@Nullable UploadPosition addUploads(KeyRange range, byte @Nullable [] afterRow) {
-    byte[] afterUpload = afterRow == null ? null : RowKeys.getUploadRow(afterRow);
-    int firstIndex = rows.size();
-    if (afterUpload != null) {
-      RowRange parts = RowKeys.getPartRows(afterUpload);
-      addRows(afterRow != null && parts.contains(afterRow) ? parts.startAfter(afterRow) : parts);
-    }
-    try (KeyValueView.Cursor cursor =
-        RowKeys.getUploadRows(range).startAfter(afterUpload).openCursor(view)) {
-      for (; cursor.isValid() && (!isFull() || rows.size() == firstIndex); cursor.next()) {
-        addRow(cursor.getKey(), cursor.getValue());
-        addRows(RowKeys.getPartRows(cursor.getKey()));
-      }
-    }
-    return isFull() && rows.size() > firstIndex
-        ? new RangeRows.UploadPosition(range, rows.getLast().key())
-        : null;
   }
 
   private void addRow(byte[] key, byte[] value) {

@@ -44,7 +44,6 @@ final class StateTransition {
   private long dateLimitMillis;
   private DateHistory dates;
   private List<WriteResult> writeResults = List.of();
-  private List<byte[]> versionRows = List.of();
 
   StateTransition(
       GroupState state,
@@ -92,6 +91,8 @@ final class StateTransition {
       case GroupCommand.BeginImport begin -> accepted = beginImport(begin);
       case GroupCommand.ImportChunk chunk -> accepted = importChunk(chunk);
       case GroupCommand.ReadRange _ -> {}
+      case GroupCommand.ExportSegment segment -> accepted = moves.isCopying(segment.id().number());
+      case GroupCommand.KeepRanges keep -> KeptRanges.saveRow(keep, changes);
       case GroupCommand.AbortImport abort -> abortImport(abort.id());
       case GroupCommand.ExpireCalls expire ->
           CallHistory.deleteExpiredRows(
@@ -120,7 +121,7 @@ final class StateTransition {
             dateLimitMillis,
             dates.equals(DateHistory.NONE) ? null : dates);
     changes.put(RowKeys.STATE, GroupState.CODEC.encode(state));
-    return new ApplyResult(accepted, state, writeResults, versionRows);
+    return new ApplyResult(accepted, state, writeResults);
   }
 
   private boolean applyBatch(GroupCommand.Batch batch, long term) {
@@ -153,8 +154,6 @@ final class StateTransition {
     for (int index = 0; index < writeResults.size(); index++) {
       markSuperseded(batch.requests().get(index), writeResults.get(index), transaction);
     }
-    versionRows = new ArrayList<>(transaction.listChangedVersionRows());
-    versionRows.addAll(calls.listChangedRows());
     calls.saveTo(changes);
     dates = transaction.getDates();
     if (budget != null) {

@@ -224,6 +224,7 @@ class CallHistoryTest {
   @Test
   void movesACallWithItsRemainingLifetime() {
     sendAttempt(group, PUT, 1);
+    group.write(new Mutation.DeleteObject(PUT.key(), Condition.NONE));
     group.apply(new GroupCommand.Tick(60_000));
     TestGroup destination = new TestGroup(new KeyRange[0]);
     long clockOffsetMillis = 100 * Invocation.RETENTION_MILLIS;
@@ -232,7 +233,7 @@ class CallHistoryTest {
     destination.apply(new GroupCommand.BeginImport(id, KeyRange.ALL));
     destination.apply(
         new GroupCommand.ImportChunk(
-            id, 0, RangeRows.readVersionPage(group.store, KeyRange.ALL, null).chunk()));
+            id, 0, group.exportRows(KeyRange.ALL)));
     destination.changeEpoch(new RangeChange.Adopt(id, 0, List.of()));
 
     expireCalls(destination, clockOffsetMillis + Invocation.RETENTION_MILLIS);

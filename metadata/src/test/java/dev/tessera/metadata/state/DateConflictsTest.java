@@ -135,11 +135,7 @@ class DateConflictsTest {
     KeyRange range = KeyRange.ofBucket(TestGroup.BUCKET_ID);
     MoveState.MoveId id = new MoveState.MoveId(1, 1);
     destination.apply(new GroupCommand.BeginImport(id, range));
-    destination.apply(
-        new GroupCommand.ImportChunk(id, 0, RangeRows.readPage(group.store, range).chunk()));
-    destination.apply(
-        new GroupCommand.ImportChunk(
-            id, 1, RangeRows.readVersionPage(group.store, range, null).chunk()));
+    destination.apply(new GroupCommand.ImportChunk(id, 0, group.exportRows(range)));
     destination.changeEpoch(
         new RangeChange.Adopt(
             id,

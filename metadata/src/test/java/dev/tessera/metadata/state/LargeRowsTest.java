@@ -90,59 +90,20 @@ class LargeRowsTest {
   }
 
   @Test
-  void copiesNoPartWithoutItsUploadAndReplacesAllOfThem() {
-    storeUpload("u2", 0);
+  void removesAllUploadsOfAKeyThatAnEarlierReleaseReplaces() {
+    storeUpload("u1", 0);
+    storeUpload("u2", PART_COUNT);
     TestGroup destination = new TestGroup(new KeyRange[0]);
     MoveState.MoveId id = new MoveState.MoveId(1, 1);
     destination.apply(new GroupCommand.BeginImport(id, KeyRange.ALL));
-    int chunkIndex = 0;
-    RangeRows.Page page = RangeRows.readPage(group.store, KeyRange.ALL);
-    assertThat(page.rest()).isNotNull();
-    storeUpload("u1", PART_COUNT);
-    storeUpload("u3", 2 * PART_COUNT);
-    storeUpload("u4", 3 * PART_COUNT);
+    destination.apply(new GroupCommand.ImportChunk(id, 0, group.exportRows(KeyRange.ALL)));
+    assertThat(destination.countRows((byte) 'P')).isEqualTo(2 * PART_COUNT);
 
-    for (; ; page = RangeRows.readUploadPage(group.store, page.rest())) {
-      destination.apply(new GroupCommand.ImportChunk(id, chunkIndex++, page.chunk()));
-      if (page.rest() == null) {
-        break;
-      }
-    }
-
-    assertThat(destination.countRows((byte) 'U')).isEqualTo(3);
-    assertThat(destination.countRows((byte) 'P')).isEqualTo(3 * PART_COUNT);
     destination.apply(
-        new GroupCommand.ImportChunk(id, chunkIndex, new RangeRows.Chunk(List.of(KEY), List.of())));
+        new GroupCommand.ImportChunk(
+            id, 1, new RangeRows.Chunk(List.of(KEY), List.of(), List.of(), List.of())));
+
     assertThat(destination.countRows((byte) 'U') + destination.countRows((byte) 'P')).isZero();
-  }
-
-  @Test
-  void readsOnlyAsManyDirtyKeysAsFitAChunk() {
-    List<ObjectKey> keys = storeLargeObjects();
-
-    assertThat(RangeRows.readKeys(group.store, KeyRange.ALL, keys).chunk().replacedKeys())
-        .isEqualTo(keys.subList(0, 4));
-  }
-
-  @Test
-  void copiesTheSettingsOfAnInnerBucketInTheBackgroundAndAfterEachChange() {
-    Mutation change =
-        new Mutation.ChangeSettings(createKey(""), BucketSettings.INITIAL.withLock(null));
-    byte[] row = BucketFence.getRow(TestGroup.BUCKET_ID);
-
-    ApplyResult result =
-        group.apply(
-            group.createBatch(
-                group.getState().version() + 1, new int[0], group.createRequest(change)));
-
-    assertThat(result.versionRows()).containsExactly(row);
-    assertThat(RangeRows.containsVersionRow(KeyRange.ALL, row)).isTrue();
-    assertThat(RangeRows.containsVersionRow(KeyRange.ofBucket(TestGroup.BUCKET_ID + 1), row))
-        .isFalse();
-    assertThat(RangeRows.readVersionPage(group.store, KeyRange.ALL, null).chunk().rows())
-        .map(RangeRows.Row::key)
-        .containsExactly(row);
-    assertThat(RangeRows.readVersionPage(group.store, KeyRange.ALL, row).chunk().rows()).isEmpty();
   }
 
   @Test

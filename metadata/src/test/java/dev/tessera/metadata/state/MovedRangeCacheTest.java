@@ -37,7 +37,7 @@ class MovedRangeCacheTest {
     source.write(createPut("x", "etag"));
     group.apply(
         new GroupCommand.ImportChunk(
-            MOVE_ID, 0, RangeRows.readPage(source.store, IMPORTED).chunk()));
+            MOVE_ID, 0, source.exportRows(IMPORTED)));
     KeyRange outgoing = new KeyRange(createKey("c"), OWNED.end());
     group.apply(new GroupCommand.StartMove(2, outgoing));
     group.changeEpoch(new RangeChange.HandOff(group.getState().moves().outgoing().number()));
@@ -108,7 +108,7 @@ class MovedRangeCacheTest {
     source.write(createPut("x", "e".repeat(1_500)));
     group.apply(
         new GroupCommand.ImportChunk(
-            MOVE_ID, 0, RangeRows.readPage(source.store, IMPORTED).chunk()));
+            MOVE_ID, 0, source.exportRows(IMPORTED)));
     group.ordersTimes = true;
     group.maxReadBytes = 1_000;
 
@@ -131,7 +131,7 @@ class MovedRangeCacheTest {
     byte[] row = BucketFence.getRow(TestGroup.BUCKET_ID);
     group.apply(
         new GroupCommand.ImportChunk(
-            MOVE_ID, 0, new RangeRows.Chunk(List.of(), List.of(), List.of(row))));
+            MOVE_ID, 0, new RangeRows.Chunk(List.of(), List.of(), List.of(row), List.of())));
 
     assertThat(group.getMachine().<byte[]>readSnapshot((view, _) -> view.get(row))).isNull();
   }
@@ -142,7 +142,7 @@ class MovedRangeCacheTest {
     source.write(new Mutation.CloseBucket(IMPORTED.start(), IMPORTED.end(), 1));
     group.apply(
         new GroupCommand.ImportChunk(
-            MOVE_ID, 0, RangeRows.readKeys(source.store, IMPORTED, List.of()).chunk()));
+            MOVE_ID, 0, source.exportRows(IMPORTED)));
 
     assertThat(group.write(createPut("b", "etag"))).containsExactly(MutationStatus.BUCKET_CLOSED);
   }

@@ -115,7 +115,7 @@ final class RandomCommands {
     long number = source.getState().moves().outgoing().number();
     MoveState.MoveId id = new MoveState.MoveId(2, number);
     applyCommand(destination, new GroupCommand.BeginImport(id, range));
-    List<RangeRows.Chunk> chunks = readChunks(source.store, range);
+    List<RangeRows.Chunk> chunks = readChunks(source, range);
     for (int index = 0; index < chunks.size(); index++) {
       applyCommand(destination, new GroupCommand.ImportChunk(id, index, chunks.get(index)));
       applyBatch(destination);
@@ -131,11 +131,17 @@ final class RandomCommands {
     applyCommand(source, new GroupCommand.FinishMove(number));
   }
 
-  private static List<RangeRows.Chunk> readChunks(KeyValueView view, KeyRange range) {
+  /** The second chunk has the form in which releases before wire version 4 send a changed key. */
+  private static List<RangeRows.Chunk> readChunks(TestGroup source, KeyRange range) {
+    List<RangeRows.Row> rows = source.exportRows(KeyRange.ofKey(range.start())).rows();
     return List.of(
-        RangeRows.readVersionPage(view, range, null).chunk(),
-        RangeRows.readPage(view, range).chunk(),
-        RangeRows.readKeys(view, range, List.of(range.start())).chunk());
+        source.exportRows(range),
+        new RangeRows.Chunk(List.of(range.start()), rows, List.of(), List.of()));
+  }
+
+  /** Applies a random batch to {@link #getGroup}. */
+  void applyBatch() {
+    applyBatch(group);
   }
 
   private void applyBatch(TestGroup target) {

@@ -68,27 +68,27 @@ class RangeRowsTest {
   }
 
   @Test
-  void copiesExactlyTheRowsOfARangeAndReplacesDirtyKeys() {
+  void copiesExactlyTheRowsOfARangeAndItsLaterDeletions() {
     TestGroup destination = new TestGroup(new KeyRange[0]);
     KeyRange range = new KeyRange(createKey("key050"), createKey("key250"));
-    MoveState.MoveId id = new MoveState.MoveId(1, 1);
+    ExportedRange export = new ExportedRange(source, range);
+    MoveState.MoveId id = export.getId();
     destination.apply(new GroupCommand.BeginImport(id, range));
-    int chunkIndex = 0;
-    for (ObjectKey start = range.start(); start.isBefore(range.end()); chunkIndex++) {
-      RangeRows.Page page = RangeRows.readPage(source.store, new KeyRange(start, range.end()));
-      destination.apply(new GroupCommand.ImportChunk(id, chunkIndex, page.chunk()));
-      start = page.end();
+    while (!export.isScanFinished()) {
+      export.endSegment(100_000).forEach(destination::apply);
     }
-    ObjectKey dirtyKey = createKey("key060");
+    ObjectKey deletedKey = createKey("key060");
     source.write(
-        new Mutation.DeleteObject(dirtyKey, Condition.NONE),
-        new Mutation.AbortUpload(dirtyKey, "u"));
-    RangeRows.Chunk tail = RangeRows.readKeys(source.store, range, List.of(dirtyKey)).chunk();
+        new Mutation.DeleteObject(deletedKey, Condition.NONE),
+        new Mutation.AbortUpload(deletedKey, "u"));
+    GroupCommand.ImportChunk tail = export.sealGroup().getFirst();
 
-    assertThat(destination.apply(new GroupCommand.ImportChunk(id, chunkIndex + 1, tail)).accepted())
+    assertThat(
+            destination
+                .apply(new GroupCommand.ImportChunk(id, tail.chunkIndex() + 1, tail.chunk()))
+                .accepted())
         .isFalse();
-    assertThat(destination.apply(new GroupCommand.ImportChunk(id, chunkIndex, tail)).accepted())
-        .isTrue();
+    assertThat(destination.apply(tail).accepted()).isTrue();
 
     assertThat(
             Stream.of('O', 'U', 'P').map(table -> destination.countRows((byte) table.charValue())))

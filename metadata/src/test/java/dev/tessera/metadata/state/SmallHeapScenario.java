@@ -143,17 +143,12 @@ enum SmallHeapScenario {
     @Override
     void run(TestGroup group, KeyValueStore store) {
       storeUploads(group, LONG_NAME, 6, 1);
-      for (RangeRows.Page page :
-          List.of(
-              RangeRows.readPage(store, KeyRange.ALL),
-              RangeRows.readKeys(store, KeyRange.ALL, List.of(LONG_KEY)))) {
-        int rowCount = page.chunk().rows().size();
-        while (page.rest() != null) {
-          page = RangeRows.readUploadPage(store, page.rest());
-          rowCount += page.chunk().rows().size();
-        }
-        assertThat(rowCount).isEqualTo(6 * (1 + PART_COUNT));
+      int[] rowCount = {0};
+      ExportedRange export = new ExportedRange(group, KeyRange.ALL);
+      while (!export.isScanFinished()) {
+        export.endSegment(2 << 20).forEach(chunk -> rowCount[0] += chunk.chunk().rows().size());
       }
+      assertThat(rowCount[0]).isEqualTo(6 * (1 + PART_COUNT));
     }
   },
   LISTINGS_OF_UPLOADS {
@@ -186,8 +181,11 @@ enum SmallHeapScenario {
         group.write(new Mutation.ChangeSettings(ObjectKey.of(bucketId, ""), settings));
       }
       assertThat(BucketFence.readRuleRevisions(store)).hasSize(1_000);
-      // The source of a move reads this while it is sealed.
-      assertThat(RangeRows.readKeys(store, KeyRange.ALL, List.of()).chunk().rows()).isEmpty();
+      ExportedRange export = new ExportedRange(group, KeyRange.ALL);
+      while (!export.isScanFinished()) {
+        export.endSegment(2 << 20);
+      }
+      assertThat(export.sealGroup()).isEmpty();
     }
   };
 

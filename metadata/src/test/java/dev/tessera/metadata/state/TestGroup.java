@@ -2,6 +2,8 @@ package dev.tessera.metadata.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
+import java.nio.ByteBuffer;
 import dev.tessera.disk.InMemoryKeyValueStore;
 import dev.tessera.disk.KeyValueStore;
 import dev.tessera.disk.KeyValueView;
@@ -207,6 +209,21 @@ public final class TestGroup implements GroupStateMachine.Listener {
             getState().version() + 1,
             new int[0],
             new WriteRequest(groupId, request.id(), request.deadlineMillis(), mutations, origins)));
+  }
+
+  /** Returns all rows of {@code range}, as a move sends them. */
+  public RangeRows.Chunk exportRows(KeyRange range) {
+    List<RangeRows.Row> rows =
+        RangeRows.readPage(store, range, new byte[1], Integer.MAX_VALUE).getRows();
+    return new RangeRows.Chunk(List.of(), RangeRows.exportRows(store, rows), List.of(), List.of());
+  }
+
+  /** Returns the keys and values of {@link #exportRows}, in a form that has {@code equals}. */
+  public List<ByteBuffer> listRows(KeyRange range) {
+    return exportRows(range).rows().stream()
+        .flatMap(row -> Stream.of(row.key(), row.value()))
+        .map(ByteBuffer::wrap)
+        .toList();
   }
 
   public int countCallRows() {

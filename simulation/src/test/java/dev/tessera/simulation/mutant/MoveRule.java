@@ -39,22 +39,32 @@ enum MoveRule implements Rule {
           "RangeMover",
           "adoptionDecision = decision;",
           "$0 if ($OFF) decision.complete(new RangeChange.Adopt(id, 0, List.of()));")),
-  MOVE_READS_IN_LOG(replaceValue("VerifiedRangeReader", "!isVerifying()", "true")),
   MOVED_ROWS_VERIFIED(
+      replaceValue("SegmentVerifier", "Arrays.equals(response.digest(), expectedDigest)", "true")),
+  WRITTEN_ROWS_MOVE(skipStatement("SegmentEncoder", "values.put(put.key(), put.value());")),
+  ROW_DELETIONS_MOVE(skipStatement("SegmentEncoder", "removedRows.add(delete.key());")),
+  CHANGED_VERSIONS_MOVE(
+      new Patch(
+          "SegmentEncoder",
+          "private boolean isScanned(byte[] row) {",
+          "$0 if ($OFF && row[0] == 'V') return false;")),
+  LAST_SCANNED_ROW_TRACKED(
+      new Patch(
+          "SegmentEncoder",
+          "Arrays.compareUnsigned(row, lastScannedRow) <= 0",
+          "Arrays.compareUnsigned(row, lastScannedRow) <= ($OFF ? -1 : 0)")),
+  SEAL_ENDS_SEGMENT(skipStatement("RangeExporter", "endSegment(store, /* maxPageBytes= */ 0);")),
+  SCAN_ENDS_BEFORE_SEAL(new Patch("RangeCopy", "isScanImported = segment.isScanFinished()", "$0 || $OFF")),
+  TAIL_IMPORTED_BEFORE_HANDOFF(
       replaceValue(
-          "VerifiedRangeReader", "Arrays.equals(response.digest(), expectedDigest)", "true")),
-  DIRTY_KEY_COPY(skipStatement("RangeCopy", "dirtyKeys.add(mutation.key());")),
-  DIRTY_VERSION_COPY(skipStatement("RangeCopy", "dirtyVersionRows.add(row);")),
+          "RangeCopy", "imported.thenApply(_ -> Empty.INSTANCE)", "completedFuture(Empty.INSTANCE)")),
+  CHUNKS_IMPORTED_IN_ORDER(
+      replaceValue("StateTransition", "command.chunkIndex() > incoming.nextChunkIndex()", "false")),
   SETTINGS_MOVE_WITH_RANGE(
       replaceValue(
           "RangeRows",
           "BucketFence.CODEC.decode(row.value())",
           "new BucketFence(BucketFence.CODEC.decode(row.value()).attempt(), BucketFence.CODEC.decode(row.value()).closed(), null)")),
-  FAILED_PROPOSAL_ABORTS_COPY(
-      new Patch(
-          "RangeCopy", "trackingLost |= result == null", "if ($OFF && result == null) return; $0")),
-  FAILURE_DURING_START_MOVE_ABORTS_COPY(
-      skipStatement("RangeMover", "rangeCopy.trackWrites(List.of(), null);")),
   CHUNK_IMPORTED_ONCE(
       replaceValue("StateTransition", "command.chunkIndex() == incoming.nextChunkIndex()", "true")),
   IMPORT_BEGINS_ONCE(replaceValue("StateTransition", "moves.hasSeen(begin.id())", "false")),
@@ -79,14 +89,15 @@ enum MoveRule implements Rule {
               new Mutant(ADOPTION_BEFORE_READ, MOVES, P2_FRESHNESS),
               new Mutant(HANDOFF_BEFORE_ADOPTION, MOVES, SINGLE_OWNER),
               new Mutant(MOVED_ROWS_VERIFIED, DIVERGED_LEADER, P1_DURABILITY),
-              new Mutant(DIRTY_KEY_COPY, MOVES, P1_DURABILITY),
-              new Mutant(DIRTY_VERSION_COPY, MOVES, P1_DURABILITY),
+              new Mutant(WRITTEN_ROWS_MOVE, MOVES, P1_DURABILITY),
+              new Mutant(ROW_DELETIONS_MOVE, MOVES, P1_DURABILITY),
+              new Mutant(CHANGED_VERSIONS_MOVE, MOVES, P1_DURABILITY),
+              new Mutant(LAST_SCANNED_ROW_TRACKED, MOVES, P1_DURABILITY),
+              new Mutant(SEAL_ENDS_SEGMENT, MOVES, P1_DURABILITY),
+              new Mutant(SCAN_ENDS_BEFORE_SEAL, MOVES, P1_DURABILITY),
+              new Mutant(TAIL_IMPORTED_BEFORE_HANDOFF, MOVES, P1_DURABILITY),
+              new Mutant(CHUNKS_IMPORTED_IN_ORDER, MOVES, P1_DURABILITY),
               new Mutant(SETTINGS_MOVE_WITH_RANGE, MOVES, BUCKET_SETTINGS),
-              new Mutant(FAILED_PROPOSAL_ABORTS_COPY, MOVES, P1_DURABILITY),
-              new Mutant(
-                  List.of(FAILURE_DURING_START_MOVE_ABORTS_COPY, MOVE_READS_IN_LOG),
-                  MOVES,
-                  P1_DURABILITY),
               new Mutant(CHUNK_IMPORTED_ONCE, MOVES, P1_DURABILITY),
               new Mutant(IMPORT_BEGINS_ONCE, MOVES, SINGLE_OWNER),
               new Mutant(
@@ -97,11 +108,6 @@ enum MoveRule implements Rule {
               new Mutant(BUCKET_FENCE_MOVES, BUCKET_DELETION, BUCKET_STATE),
               new Mutant(DATE_LIMIT_MOVES, MOVES, DISTINCT_DATES)),
           List.of(
-              new RedundantRule(
-                  FAILURE_DURING_START_MOVE_ABORTS_COPY,
-                  MOVES,
-                  "the failed batch precedes the first ReadRange in the log"),
-              new RedundantRule(MOVE_READS_IN_LOG, MOVES, "no replica diverges"),
               new RedundantRule(
                   RANGE_CLEARED_BEFORE_IMPORT, MOVES, "handoffs and aborts have cleared the range"),
               new RedundantRule(

@@ -38,8 +38,8 @@ enum RetryRule implements Rule {
           "for (Period period : periods.periods().reversed())",
           "for (Period period : $OFF ? List.of(periods.getLast()) : periods.periods().reversed())")),
   CALLS_SAVED(skipStatement("StateTransition", "calls.saveTo(changes);")),
-  CALLS_MOVE_WITH_RANGE(skipStatement("RangeRows", "page.addRows(RowKeys.getCallRows(range)")),
-  DIRTY_CALL_COPY(skipStatement("StateTransition", "versionRows.addAll(calls.listChangedRows());"));
+  CALLS_MOVE_WITH_RANGE(skipStatement("RangeRows", "rowRanges.add(RowKeys.getCallRows(range));")),
+  CHANGED_CALLS_MOVE(replaceValue("RangeExport", "rows.contains(row)", "row[0] != 'K' && $0"));
 
   static final Area AREA =
       new Area(
@@ -56,7 +56,7 @@ enum RetryRule implements Rule {
               new Mutant(ALL_PERIODS_MOVE, CALL_PERIODS, EXACTLY_ONCE),
               new Mutant(CALLS_SAVED, MOVES, EXACTLY_ONCE),
               new Mutant(CALLS_MOVE_WITH_RANGE, MOVES, EXACTLY_ONCE),
-              new Mutant(DIRTY_CALL_COPY, MOVES, EXACTLY_ONCE)),
+              new Mutant(CHANGED_CALLS_MOVE, MOVES, EXACTLY_ONCE)),
           List.of());
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.

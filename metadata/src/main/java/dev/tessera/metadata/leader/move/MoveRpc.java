@@ -1,5 +1,6 @@
 package dev.tessera.metadata.leader.move;
 
+import dev.tessera.rpc.WireVersions;
 import dev.tessera.metadata.balance.PlannedMove;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.MoveState;
@@ -10,15 +11,27 @@ import dev.tessera.rpc.RpcMethod;
 
 /** The procedures of range moves. Each goes to a group's leader, except where noted. */
 public final class MoveRpc {
+  /** No move starts before this wire version, whose replicas export ranges as segments. */
+  public static final int SEGMENT_EXPORT_VERSION = WireVersions.VERSION_4;
+
   /** To the source: moves a range, and completes when the destination owns it. */
   public static final RpcMethod<MoveRequest, Empty> MOVE_RANGE =
       RpcMethod.of(60, "moveRange", MoveRequest.class, Empty.class);
 
   /**
-   * To the destination: commits a {@code BeginImport}, {@code ImportChunk} or {@code AbortImport}.
+   * To the destination: commits a {@code BeginImport} or {@code AbortImport}, or an {@code
+   * ImportChunk} of a release before wire version 4.
    */
   public static final RpcMethod<ImportRequest, Empty> IMPORT =
       RpcMethod.of(61, "import", ImportRequest.class, Empty.class).onBulkLane();
+
+  /** To the destination: commits an encoded {@code ImportChunk}. */
+  public static final RpcMethod<ImportChunkRequest, Empty> IMPORT_CHUNK =
+      RpcMethod.of(161, "importChunk", ImportChunkRequest.class, Empty.class).onBulkLane();
+
+  /** To any group: the balancer merges none of its ranges of a bucket for some time. */
+  public static final RpcMethod<KeepRequest, Empty> KEEP_RANGES =
+      RpcMethod.of(162, "keepRanges", KeepRequest.class, Empty.class);
 
   /**
    * To any replica of the destination, after the handoff: completes when the group has adopted the
@@ -52,6 +65,12 @@ public final class MoveRpc {
 
   /** A command for the destination's log. */
   public record ImportRequest(int groupId, GroupCommand command) {}
+
+  /** A log entry for the destination. */
+  public record ImportChunkRequest(int groupId, byte[] entry) {}
+
+  /** The ranges that {@code groupId} has or gets of {@code bucketId}. */
+  public record KeepRequest(int groupId, long bucketId, long durationMillis) {}
 
   /** A move into {@code groupId} whose rows have all been copied. */
   public record PrepareAdoptionRequest(int groupId, MoveState.MoveId id) {}

@@ -74,7 +74,7 @@ public final class RangeBalancer {
         .thenCompose(range ->
             range.isEmpty()
                 ? completedFuture(false)
-                : mover.moveRange(range.get(), move.destinationGroupId()).thenApply(_ -> true))
+                : mover.moveRange(range.get(), move.destinationGroupId(), true).thenApply(_ -> true))
         .thenApply(MoveRpc.BalanceResponse::new);
   }
 

@@ -33,8 +33,10 @@ import org.slf4j.LoggerFactory;
 public final class RangeMover {
   private static final Logger LOGGER = LoggerFactory.getLogger(RangeMover.class);
 
-  /** The move is aborted if the source would stay sealed for longer. */
-  private static final long TAIL_TIMEOUT_MILLIS = 500;
+  // The move is aborted if the source would stay sealed for longer than twice the expected time of
+  // the tail, within these limits. Gateways hold a write for 5 s.
+  private static final long MIN_TAIL_TIMEOUT_MILLIS = 500;
+  private static final long MAX_TAIL_TIMEOUT_MILLIS = 2_000;
 
   /** A prepared destination reopens without the range if the handoff takes longer. */
   private static final long HANDOFF_TIMEOUT_MILLIS = 100;
@@ -49,20 +51,15 @@ public final class RangeMover {
   private CompletableFuture<RangeChange> adoptionDecision = new CompletableFuture<>();
   private boolean busy;
 
-  /** Whether a batch has failed since the last {@code StartMove} was proposed. */
-  private boolean proposalFailed;
-
   public RangeMover(LeaderTerm term, EpochSupervisor epochs) {
     this.term = term;
     this.epochs = epochs;
     this.lostMoves = new LostMoves(term);
   }
 
-  public void trackWrites(List<WriteRequest> requests, @Nullable ApplyResult result) {
-    proposalFailed |= result == null;
-    if (copy != null) {
-      copy.trackWrites(requests, result);
-    }
+  /** Returns false until an upgrade from a release with another copy protocol is finalized. */
+  boolean canStartMoves() {
+    return term.getNode().clusterMap().get().allowsWireVersion(MoveRpc.SEGMENT_EXPORT_VERSION);
   }
 
   /** See {@link RangeCopy#isPausingWrites}. */
@@ -81,8 +78,17 @@ public final class RangeMover {
         .whenComplete((_, _) -> busy = false);
   }
 
-  /** Completes when the destination owns {@code range}, and fails if the move was aborted. */
-  public CompletableFuture<Empty> moveRange(KeyRange range, int destinationGroupId) {
+  /**
+   * Completes when the destination owns {@code range}, and fails if the move was aborted. See
+   * {@link RangeCopy} for {@code isUrgent}.
+   */
+  public CompletableFuture<Empty> moveRange(
+      KeyRange range, int destinationGroupId, boolean isUrgent) {
+    if (!canStartMoves()) {
+      return failedFuture(
+          new RpcException(
+              RpcException.Code.INVALID, "A range move needs `tessera upgrade finalize`"));
+    }
     if (busy
         || destinationGroupId == term.getGroupId()
         || term.getNode().findPlacement(destinationGroupId) == null) {
@@ -96,7 +102,7 @@ public final class RangeMover {
                   + " now"));
     }
     busy = true;
-    proposalFailed = false;
+    long startMillis = term.getMillis();
     LOGGER.info(
         "Moving range={} from groupId={} to destinationGroupId={}",
         range,
@@ -105,22 +111,27 @@ public final class RangeMover {
     GroupCaller destination = new GroupCaller(term, destinationGroupId);
     return term.propose(new GroupCommand.StartMove(destinationGroupId, range))
         .thenApply(result -> requireNonNull(result.state().moves().outgoing()))
-        .thenCompose(move ->
-            copyAndHandOff(move, destination).thenCompose(_ -> finishMove(move, destination)))
-        .whenComplete((_, _) -> busy = false)
-        .thenApply(handedOff -> {
-          if (!handedOff) {
-            throw new RpcException(
-                RpcException.Code.UNAVAILABLE, "The move of range=" + range + " was aborted");
-          }
-          LOGGER.info(
-              "Moved range={} from groupId={} to destinationGroupId={}",
-              range,
-              term.getGroupId(),
-              destinationGroupId);
-          term.getNode().metrics().counter("tessera.range.moves").increment();
-          return Empty.INSTANCE;
-        });
+        .thenCompose(move -> {
+          RangeCopy rangeCopy = new RangeCopy(term, destination, move, isUrgent);
+          return copyAndHandOff(rangeCopy, move, destination)
+              .thenCompose(_ -> finishMove(move, destination))
+              .thenApply(handedOff -> {
+                if (!handedOff) {
+                  throw new RpcException(
+                      RpcException.Code.UNAVAILABLE, "The move of range=" + range + " was aborted");
+                }
+                LOGGER.info(
+                    "Moved range={} from groupId={} to destinationGroupId={} byteCount={} in {} ms",
+                    range,
+                    term.getGroupId(),
+                    destinationGroupId,
+                    rangeCopy.getCopiedByteCount(),
+                    term.getMillis() - startMillis);
+                term.getNode().metrics().counter("tessera.range.moves").increment();
+                return Empty.INSTANCE;
+              });
+        })
+        .whenComplete((_, _) -> busy = false);
   }
 
   /** On the destination: starts an epoch change that waits for {@link #adoptRange}. */
@@ -153,13 +164,9 @@ public final class RangeMover {
   }
 
   /** Never fails: without a handoff, {@link #finishMove} aborts the move. */
-  private CompletableFuture<Empty> copyAndHandOff(Outgoing move, GroupCaller destination) {
-    RangeCopy rangeCopy = new RangeCopy(term, destination, move);
+  private CompletableFuture<Empty> copyAndHandOff(
+      RangeCopy rangeCopy, Outgoing move, GroupCaller destination) {
     copy = rangeCopy;
-    // A batch that failed while the StartMove was in flight may commit after the scan.
-    if (proposalFailed) {
-      rangeCopy.trackWrites(List.of(), null);
-    }
     return rangeCopy
         .copyInBackground()
         .thenCompose(_ ->
@@ -167,6 +174,7 @@ public final class RangeMover {
                 "it hands off a range", () -> copyTail(rangeCopy, move, destination)))
         .handle((_, failure) -> {
           copy = null;
+          rangeCopy.stop();
           if (failure != null) {
             term.logFailure("The range copy", Futures.unwrap(failure));
           }
@@ -185,7 +193,12 @@ public final class RangeMover {
 
   private CompletableFuture<RangeChange> copyTail(
       RangeCopy rangeCopy, Outgoing move, GroupCaller destination) {
-    CompletableFuture<RangeChange> decision = createDecision(TAIL_TIMEOUT_MILLIS);
+    CompletableFuture<RangeChange> decision = 
+        createDecision(
+            Math.clamp(
+                2 * rangeCopy.estimateTailMillis(),
+                MIN_TAIL_TIMEOUT_MILLIS,
+                MAX_TAIL_TIMEOUT_MILLIS));
     Futures.onComplete(
         rangeCopy.copyTail(),
         _ -> {
@@ -197,7 +210,10 @@ public final class RangeMover {
                 new MoveRpc.PrepareAdoptionRequest(move.destinationGroupId(), id));
           }
         },
-        _ -> decision.complete(new RangeChange.Keep()));
+        failure -> {
+          term.logFailure("The tail of the range copy", failure);
+          decision.complete(new RangeChange.Keep());
+        });
     return decision;
   }
 
@@ -221,14 +237,6 @@ public final class RangeMover {
     });
   }
 
-  private long getAdoptionSequence() {
-    long sequence = term.getState().moves().sequence();
-    return sequence > 0
-            || term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3)
-        ? sequence + 1
-        : 0;
-  }
-
   private void deliverDecision(
       Outgoing move, GroupCaller destination, CompletableFuture<Empty> delivered) {
     MoveState.MoveId id = new MoveState.MoveId(term.getGroupId(), move.number());
@@ -245,7 +253,7 @@ public final class RangeMover {
                                 id,
                                 term.getState().minGeneration(),
                                 retryResults,
-                                getAdoptionSequence(),
+                                term.getState().moves().sequence() + 1,
                                 term.getState().dateLimitMillis(),
                                 term.getState().getDates().deletedMillis(),
                                 term.getState().getDates().lostDates()))))

@@ -2,6 +2,7 @@ package dev.tessera.metadata.leader.term;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.function.Function;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
@@ -18,15 +19,25 @@ public final class GroupCaller {
 
   private final LeaderTerm term;
   private final int groupId;
-  private int replicaIndex;
+  private int lastReplicaIndex;
 
   public GroupCaller(LeaderTerm term, int groupId) {
     this.term = term;
     this.groupId = groupId;
   }
 
+  public int getGroupId() {
+    return groupId;
+  }
+
   /** Tries each replica at most once. */
   public <Q> CompletableFuture<Empty> callLeader(RpcMethod<Q, Empty> method, Q request) {
+    return callLeader(method, request, CALL_TIMEOUT_MILLIS);
+  }
+
+  /** Like the other {@code callLeader}, with {@code timeoutMillis} for each replica. */
+  public <Q> CompletableFuture<Empty> callLeader(
+      RpcMethod<Q, Empty> method, Q request, long timeoutMillis) {
     GroupPlacement placement = term.getNode().findPlacement(groupId);
     if (placement == null) {
       return failedFuture(
@@ -35,21 +46,28 @@ public final class GroupCaller {
     }
     // The previous leader of a group whose replicas are changing may be outside the placement, but
     // it hands over as soon as the new replicas vote.
-    return callReplica(placement.replicas(), new ArrayList<>(), method, request);
+    return callReplica(
+        placement.replicas(),
+        lastReplicaIndex,
+        new ArrayList<>(),
+        address -> term.call(address, method, request, timeoutMillis));
   }
 
-  private <Q> CompletableFuture<Empty> callReplica(
-      List<NodeRef> replicas, List<String> errors, RpcMethod<Q, Empty> method, Q request) {
+  private CompletableFuture<Empty> callReplica(
+      List<NodeRef> replicas,
+      int replicaIndex,
+      List<String> errors,
+      Function<String, CompletableFuture<Empty>> call) {
     String address = replicas.get(replicaIndex % replicas.size()).address();
-    return term.call(address, method, request, CALL_TIMEOUT_MILLIS)
+    return call.apply(address)
         .exceptionallyCompose(failure -> {
           if (RpcException.hasCode(failure, RpcException.Code.INVALID)) {
             return failedFuture(failure);
           }
-          replicaIndex = (replicaIndex + 1) % replicas.size();
+          lastReplicaIndex = (replicaIndex + 1) % replicas.size();
           errors.add(address + ": " + Futures.unwrap(failure).getMessage());
           return errors.size() < replicas.size()
-              ? callReplica(replicas, errors, method, request)
+              ? callReplica(replicas, replicaIndex + 1, errors, call)
               : failedFuture(
                   new RpcException(
                       RpcException.Code.UNAVAILABLE,

@@ -9,7 +9,7 @@ import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.metadata.state.GroupStateMachine;
-import dev.tessera.metadata.state.ReplicatedReads;
+import dev.tessera.metadata.state.RangeExporter;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.rpc.Empty;
@@ -124,15 +124,20 @@ public final class LeaderTerm {
 
   /** Commits {@code command}. The future also fails if the state machine rejects it. */
   public CompletableFuture<ApplyResult> propose(GroupCommand command) {
+    return proposeEntry(GroupCommand.CODEC.encode(command), command.getClass());
+  }
+
+  /** Like {@link #propose}, for an encoded command of {@code type}. */
+  public CompletableFuture<ApplyResult> proposeEntry(byte[] entry, Class<?> type) {
     if (!active) {
       return failedFuture(createEndedException());
     }
-    return completeOnScheduler(log.propose(GroupCommand.CODEC.encode(command), term))
+    return completeOnScheduler(log.propose(entry, term))
         .thenApply(result -> {
           if (!result.accepted()) {
             throw new RpcException(
                 RpcException.Code.INVALID,
-                "groupId=" + groupId + " rejected " + command.getClass().getSimpleName());
+                "groupId=" + groupId + " rejected " + type.getSimpleName());
           }
           return result;
         });
@@ -172,9 +177,8 @@ public final class LeaderTerm {
                 node.scanExecutor()));
   }
 
-  /** See {@link ReplicatedReads#awaitResult}. */
-  public CompletableFuture<ReplicatedReads.Result> awaitReplicatedRead(long requestId) {
-    return completeOnScheduler(stateMachine.getReplicatedReads().awaitResult(requestId));
+  public RangeExporter getExporter() {
+    return stateMachine.getExporter();
   }
 
   public <T> CompletableFuture<T> readStore(Function<KeyValueStore, T> reader) {

@@ -1,5 +1,6 @@
 package dev.tessera.metadata.leader.term;
 
+import dev.tessera.metadata.state.MoveState;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcMethod;
@@ -17,17 +18,17 @@ public final class ReplicaRpc {
   public static final RpcMethod<Empty, ClockReading> READ_WALL_CLOCK =
       RpcMethod.of(69, "readWallClock", Empty.class, ClockReading.class);
 
-  /** From the leader to each voter, after a {@code ReadRange} has committed. */
-  public static final RpcMethod<DigestRequest, RangeDigest> READ_RANGE_DIGEST =
-      RpcMethod.of(65, "readRangeDigest", DigestRequest.class, RangeDigest.class);
+  /** From the leader to each voter, after the end of a move's segment has committed. */
+  public static final RpcMethod<DigestRequest, SegmentDigest> READ_SEGMENT_DIGEST =
+      RpcMethod.of(160, "readSegmentDigest", DigestRequest.class, SegmentDigest.class);
 
   private ReplicaRpc() {}
 
-  /** The {@code ReadRange} with {@code requestId}, on the replica of {@code nodeId}. */
-  public record DigestRequest(int groupId, int nodeId, long requestId) {}
+  /** A segment of the move {@code id}, on the source's replica of {@code nodeId}. */
+  public record DigestRequest(int nodeId, MoveState.MoveId id, int segmentIndex) {}
 
-  /** The SHA-256 of the pages that a replica has read, and whether it is an unverified copy. */
-  public record RangeDigest(byte[] digest, boolean isUnverifiedCopy) {}
+  /** The SHA-256 of a replica's segment, and whether that replica is an unverified copy. */
+  public record SegmentDigest(byte[] digest, boolean isUnverifiedCopy) {}
 
   /** A node's wall clock. */
   public record ClockReading(long millis) {}

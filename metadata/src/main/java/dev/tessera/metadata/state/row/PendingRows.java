@@ -92,10 +92,6 @@ public final class PendingRows {
     return range != null && Arrays.compareUnsigned(row, range.getValue()) < 0;
   }
 
-  List<byte[]> listChangedRows() {
-    return List.copyOf(changedRows.keySet());
-  }
-
   public void saveTo(WriteSet changes) {
     RowDeleter deleter = new RowDeleter(view, changes);
     deletedRanges.forEach((start, end) -> deleter.deleteRows(new RowKeys.RowRange(start, end)));

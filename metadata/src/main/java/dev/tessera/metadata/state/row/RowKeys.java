@@ -43,6 +43,9 @@ public final class RowKeys {
   /** The {@code CallHistory}, whose row keys have the layout of {@link #VERSIONS}. */
   public static final byte CALLS = 'K';
 
+  /** The buckets that an operator has split. */
+  public static final byte KEPT_RANGES = 'M';
+
   /** Current objects. */
   private static final byte OBJECTS = 'O';
 
@@ -75,6 +78,17 @@ public final class RowKeys {
 
     public boolean contains(byte[] row) {
       return Arrays.compareUnsigned(start, row) <= 0 && Arrays.compareUnsigned(row, end) < 0;
+    }
+
+    public boolean isEmpty() {
+      return Arrays.compareUnsigned(start, end) >= 0;
+    }
+
+    /** Returns the common part of both ranges, which may be empty. */
+    public RowRange intersect(RowRange other) {
+      return new RowRange(
+          Arrays.compareUnsigned(start, other.start) < 0 ? other.start : start,
+          Arrays.compareUnsigned(end, other.end) < 0 ? end : other.end);
     }
 
     public void forEachRow(KeyValueView view, BiConsumer<byte[], byte[]> action) {
@@ -169,24 +183,15 @@ public final class RowKeys {
     return new RowRange(getPartRow(key, uploadId, 0), getPartRow(key, uploadId, Integer.MAX_VALUE));
   }
 
-  /** Returns the part rows of the upload in {@code uploadRow}. */
-  public static RowRange getPartRows(byte[] uploadRow) {
-    ByteBuffer row = ByteBuffer.allocate(uploadRow.length + Integer.BYTES).put(uploadRow);
-    byte[] start = row.put(0, PARTS).array().clone();
-    return new RowRange(start, row.putInt(Integer.MAX_VALUE).array());
-  }
-
-  /** Returns the upload row of an upload row or part row. */
-  public static byte[] getUploadRow(byte[] row) {
-    byte[] uploadRow = Arrays.copyOf(row, row.length - (row[0] == PARTS ? Integer.BYTES : 0));
-    uploadRow[0] = UPLOADS;
-    return uploadRow;
-  }
-
   /** Returns the fence rows of every bucket that has a position in {@code range}. */
   public static RowRange getBucketFenceRows(KeyRange range) {
-    byte[] last = getBucketFenceBound(range.end());
-    return new RowRange(getBucketFenceBound(range.start()), Arrays.copyOf(last, last.length + 1));
+    return getBucketRows(BUCKET_FENCES, range);
+  }
+
+  /** Like {@link #getBucketFenceRows}, for any table whose rows are numbered by bucket ID. */
+  public static RowRange getBucketRows(byte table, KeyRange range) {
+    byte[] last = getBucketBound(table, range.end());
+    return new RowRange(getBucketBound(table, range.start()), Arrays.copyOf(last, last.length + 1));
   }
 
   public static byte[] getUploadRow(ObjectKey key, String uploadId) {
@@ -207,9 +212,9 @@ public final class RowKeys {
     return new ObjectKey(key.toByteArray());
   }
 
-  private static byte[] getBucketFenceBound(ObjectKey position) {
+  private static byte[] getBucketBound(byte table, ObjectKey position) {
     byte[] bucketId = Arrays.copyOf(position.bytes(), ObjectKey.BUCKET_ID_LENGTH);
-    return getNumberedRow(BUCKET_FENCES, ByteBuffer.wrap(bucketId).getLong());
+    return getNumberedRow(table, ByteBuffer.wrap(bucketId).getLong());
   }
 
   private static RowRange getEscapedRows(byte table, KeyRange range) {

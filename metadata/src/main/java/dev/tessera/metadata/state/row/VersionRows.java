@@ -80,10 +80,6 @@ public final class VersionRows {
     }
   }
 
-  public List<byte[]> listChangedRows() {
-    return rows.listChangedRows();
-  }
-
   public void saveTo(WriteSet changes) {
     rows.saveTo(changes);
   }

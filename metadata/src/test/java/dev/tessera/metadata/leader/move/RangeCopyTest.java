@@ -3,6 +3,11 @@ package dev.tessera.metadata.leader.move;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.tessera.rpc.RpcException;
+import java.util.function.IntSupplier;
+import java.util.Random;
 import dev.tessera.metadata.leader.term.GroupCaller;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.leader.term.NodeContext;
@@ -44,270 +49,255 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A range copy from the real state machine, while SDK calls add rows behind its scan. */
+/** A range copy between two real state machines, whose commits take virtual time. */
 class RangeCopyTest implements RpcClient {
-  private static final int CALLS_PER_CHUNK = 1_000;
-  private static final int LOADED_CHUNK_COUNT = 20;
-  private static final int HOT_KEY_COUNT = 2_049;
+  private static final int COMMIT_MILLIS = 100;
   private static final int MAX_ROUND_COUNT = 500;
   private static final int DESTINATION_ID = 2;
+  private static final int OBJECT_BYTES = 64 << 10;
+  private static final int OBJECTS_PER_MIB = (1 << 20) / OBJECT_BYTES;
+  private static final NodeRef SELF = new NodeRef(1, "node");
   private static final KeyRange RANGE = KeyRange.ofBucket(TestGroup.BUCKET_ID);
 
   private final VirtualScheduler scheduler = new VirtualScheduler();
-  private final TestGroup group = new TestGroup();
-  private final RangeCopy copy = createCopy(this);
-
-  /** The rows that were written during the copy, and that the destination lacks. */
-  private final Set<ByteBuffer> unsentRows = new HashSet<>();
-
-  private int maxUnsentCount;
-  private int chunkCount;
-  private long nextCallHash = 1;
+  private final TestGroup source = new TestGroup();
+  private final TestGroup destination = new TestGroup(new KeyRange[0]);
+  private int wireVersion = MoveRpc.SEGMENT_EXPORT_VERSION;
+  private final LeaderTerm term = createTerm();
+  private IntSupplier drawChunkMillis = () -> COMMIT_MILLIS;
+  private RangeCopy copy;
+  private int pendingCallCount;
+  private int maxPendingCallCount;
+  private int rejectedChunkCount;
+  private int roundCount;
 
   @Test
-  void boundsTheDirtyRowsDuringTheScanOfCalls() {
-    for (int batchCount = 0; batchCount < 10; batchCount++) {
-      writeCalls("z".repeat(500));
-    }
+  void copiesSeveralMebibytesForEachCommit() {
+    writeObjects("old/", 40 * OBJECTS_PER_MIB);
 
-    CompletableFuture<Empty> copied = copy.copyInBackground();
-    scheduler.advanceClock(1);
+    assertThat(runCopy(/* isUrgent= */ true, _ -> {})).isCompleted();
 
-    assertThat(copied).isCompleted();
-    assertThat(chunkCount).isEqualTo(LOADED_CHUNK_COUNT);
-    assertThat(maxUnsentCount).isLessThan(5 * CALLS_PER_CHUNK);
+    assertThat(roundCount).isLessThan(15);
+    assertRowsMove();
   }
 
   @Test
-  void finishesWhileEachRoundHasMoreWritesThanAChunk() {
-    HotKeyLoad load = new HotKeyLoad();
-    RangeCopy loadedCopy = createCopy(load);
+  void sendsOneChunkAtATimeUnlessItIsUrgent() {
+    writeObjects("old/", 8 * OBJECTS_PER_MIB);
 
-    CompletableFuture<Empty> copied = loadedCopy.copyInBackground();
-    load.runRounds(copied, loadedCopy::trackWrites);
+    assertThat(runCopy(/* isUrgent= */ false, _ -> {})).isCompleted();
+
+    assertThat(maxPendingCallCount).isOne();
+    assertRowsMove();
+  }
+
+  @Test
+  void sendsAChunkAgainThatHasOvertakenAnother() {
+    Random random = new Random(1);
+    drawChunkMillis = () -> random.nextInt(1, COMMIT_MILLIS);
+    writeObjects("old/", 12 * OBJECTS_PER_MIB);
+
+    assertThat(runCopy(/* isUrgent= */ true, _ -> {})).isCompleted();
+
+    assertThat(rejectedChunkCount).isPositive();
+    assertRowsMove();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void throttlesAppendsThatOutrunTheCopy(boolean isUrgent) {
+    writeObjects("a/", 8 * OBJECTS_PER_MIB);
+    List<Integer> pausedRounds = new ArrayList<>();
+
+    CompletableFuture<Empty> copied =
+        runCopy(
+            isUrgent,
+            round -> {
+              if (copy.isPausingWrites()) {
+                pausedRounds.add(round);
+              } else {
+                writeObjects("log/" + (1_000 + round), 6 * OBJECTS_PER_MIB);
+              }
+            });
 
     assertThat(copied).isCompleted();
+    assertThat(pausedRounds).isNotEmpty();
+    assertRowsMove();
+  }
+
+  @Test
+  void failsAndResumesTheWritesIfTheirPauseDoesNotSuffice() {
+    drawChunkMillis = () -> 4_000;
+    writeObjects("a/", 1);
+
+    CompletableFuture<Empty> copied =
+        runCopy(
+            /* isUrgent= */ true,
+            _ -> {
+              if (!copy.isPausingWrites()) {
+                writeObjects("hot/", 4 * OBJECTS_PER_MIB);
+              }
+            });
+
+    assertThat(copied).isCompletedExceptionally();
+    assertThat(roundCount).isLessThan(20);
+    assertThat(copy.isPausingWrites()).isFalse();
+  }
+
+  @Test
+  void doesNotThrottleWritesThatTheCopyOutruns() {
+    writeObjects("old/", 40 * OBJECTS_PER_MIB);
+
+    CompletableFuture<Empty> copied =
+        runCopy(
+            /* isUrgent= */ true,
+            round -> {
+              writeObjects("new/" + round + "/", OBJECTS_PER_MIB / 2);
+              assertThat(copy.isPausingWrites()).isFalse();
+            });
+
+    assertThat(copied).isCompleted();
+    assertRowsMove();
+  }
+
+  @Test
+  void sendsTheTailWithOneCommit() {
+    assertThat(runCopy(/* isUrgent= */ false, _ -> {})).isCompleted();
+    writeObjects("key", 3 * OBJECTS_PER_MIB);
+    source.apply(new GroupCommand.Seal());
+
+    CompletableFuture<?> copied = copy.copyTail();
+    scheduler.advanceClock(COMMIT_MILLIS + 1);
+
+    assertThat(copied).isCompleted();
+    assertThat(destination.listRows(RANGE)).isEqualTo(source.listRows(RANGE));
   }
 
   @Test
   void moveThatCannotFinishDoesNotBlockOtherMoves() {
-    HotKeyLoad load = new HotKeyLoad();
-    RangeMover mover = new RangeMover(createTerm(load), null);
-    load.runRounds(mover.moveRange(RANGE, DESTINATION_ID), mover::trackWrites);
+    drawChunkMillis = () -> 4_000;
+    writeObjects("a/", 1);
+    RangeMover mover = new RangeMover(term, null);
+    runRounds(
+        mover.moveRange(RANGE, DESTINATION_ID, /* isUrgent= */ true),
+        _ -> {
+          if (!mover.isPausingWrites()) {
+            writeObjects("hot/", 4 * OBJECTS_PER_MIB);
+          }
+        });
 
     CompletableFuture<Empty> nextMove =
-        mover.moveRange(KeyRange.ofBucket(TestGroup.BUCKET_ID + 1), DESTINATION_ID);
+        mover.moveRange(
+            KeyRange.ofBucket(TestGroup.BUCKET_ID + 1), DESTINATION_ID, /* isUrgent= */ true);
 
     assertThat(nextMove).isNotCompletedExceptionally();
   }
 
   @Test
-  void throttlesWritesThatOutrunTheCopy() {
-    DelayedDestination destination = new DelayedDestination();
+  void startsNoMoveUntilAnUpgradeIsFinalized() {
+    wireVersion--;
 
-    CompletableFuture<Empty> copied =
-        destination.runCopy(round -> {
-          if (!destination.copy.isPausingWrites()) {
-            destination.trackDeletions(round + "/", 5_000);
-          }
-        });
-
-    assertThat(copied).isCompleted();
-  }
-
-  @Test
-  void failsAndResumesTheWritesIfTheirPauseDoesNotSuffice() {
-    DelayedDestination destination = new DelayedDestination();
-
-    CompletableFuture<Empty> copied =
-        destination.runCopy(_ -> destination.trackDeletions("hot/", 30_000));
-
-    assertThat(copied).isCompletedExceptionally();
-    assertThat(destination.copy.isPausingWrites()).isFalse();
-  }
-
-  @Test
-  void doesNotThrottleWritesThatTheCopyOutruns() {
-    DelayedDestination destination = new DelayedDestination();
-
-    CompletableFuture<Empty> copied =
-        destination.runCopy(round -> {
-          destination.trackDeletions(round + "/", round == 1 ? 100_000 : 1_000);
-          assertThat(destination.copy.isPausingWrites()).isFalse();
-        });
-
-    assertThat(copied).isCompleted();
-  }
-
-  @Test
-  void endsTheScanOfCallsWhileEachRoundAppendsOne() {
-    DelayedDestination destination = new DelayedDestination();
-
-    CompletableFuture<Empty> copied =
-        destination.runCopy(round ->
-            destination.copy.trackWrites(List.of(), writeCalls("log/" + (1_000 + round), 1)));
-
-    assertThat(copied).isCompleted();
-  }
-
-  @Test
-  void sendsTheKeysAndRowsOfTheTailInOneChunk() {
-    DelayedDestination destination = new DelayedDestination();
-    assertThat(destination.runCopy(_ -> {})).isCompleted();
-    destination.trackDeletions("key", 1);
-    destination.copy.trackWrites(List.of(), writeCalls("key", 1));
-
-    CompletableFuture<Empty> copied = destination.copy.copyTail();
-    destination.runRounds(copied, round -> assertThat(round).isZero());
-
-    assertThat(copied).isCompleted();
-  }
-
-  /** A destination that answers each call after 100 ms. */
-  private final class DelayedDestination implements RpcClient {
-    final RangeCopy copy = createCopy(this);
-
-    @Override
-    @SuppressWarnings("unchecked") // The copy calls only the import method.
-    public <Q, R> CompletableFuture<R> call(
-        String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
-      CompletableFuture<R> response = new CompletableFuture<>();
-      scheduler.schedule(100, () -> response.complete((R) Empty.INSTANCE));
-      return response;
-    }
-
-    CompletableFuture<Empty> runCopy(IntConsumer load) {
-      CompletableFuture<Empty> copied = copy.copyInBackground();
-      runRounds(copied, load);
-      return copied;
-    }
-
-    /** Runs {@code load} once during each call, for at most {@code MAX_ROUND_COUNT} calls. */
-    void runRounds(CompletableFuture<?> operation, IntConsumer load) {
-      scheduler.advanceClock(1);
-      for (int round = 0; round < MAX_ROUND_COUNT && !operation.isDone(); round++) {
-        load.accept(round);
-        scheduler.advanceClock(100);
-      }
-    }
-
-    void trackDeletions(String prefix, int keyCount) {
-      copy.trackWrites(
-          List.of(
-              new WriteRequest(1, new WriteRequest.Id(1, 1), 0, createDeletions(prefix, keyCount))),
-          group.apply(new GroupCommand.Tick(0, 0)));
-    }
-  }
-
-  private static List<Mutation> createDeletions(String prefix, int keyCount) {
-    return IntStream.range(0, keyCount)
-        .<Mutation>mapToObj(
-            index -> new Mutation.DeleteObject(TestGroup.createKey(prefix + index), Condition.NONE))
-        .toList();
-  }
-
-  /** A destination that answers each call after one write to each hot key of the source. */
-  private final class HotKeyLoad implements RpcClient {
-    private final Queue<Runnable> pendingResponses = new ArrayDeque<>();
-
-    @Override
-    @SuppressWarnings("unchecked") // The copy calls only the import method.
-    public <Q, R> CompletableFuture<R> call(
-        String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
-      CompletableFuture<R> response = new CompletableFuture<>();
-      pendingResponses.add(() -> response.complete((R) Empty.INSTANCE));
-      return response;
-    }
-
-    /** Returns when {@code operation} is done, or after {@code MAX_ROUND_COUNT} rounds. */
-    void runRounds(
-        CompletableFuture<?> operation, BiConsumer<List<WriteRequest>, ApplyResult> writeTracker) {
-      List<Mutation> mutations = createDeletions("k", HOT_KEY_COUNT);
-      WriteRequest request = new WriteRequest(1, new WriteRequest.Id(1, 1), 0, mutations);
-      ApplyResult result = group.writeCalls(mutations, List.of());
-      scheduler.advanceClock(1);
-      for (int round = 0; round < MAX_ROUND_COUNT && !operation.isDone(); round++) {
-        writeTracker.accept(List.of(request), result);
-        pendingResponses.remove().run();
-        scheduler.advanceClock(100);
-      }
-    }
+    assertThat(new RangeMover(term, null).moveRange(RANGE, DESTINATION_ID, /* isUrgent= */ true))
+        .isCompletedExceptionally();
+    scheduler.advanceClock(10 * COMMIT_MILLIS);
+    assertThat(source.getState().moves().isMoving()).isFalse();
   }
 
   @Override
-  @SuppressWarnings("unchecked") // The copy calls only the import method.
+  @SuppressWarnings("unchecked") // The copy calls only the import methods.
   public <Q, R> CompletableFuture<R> call(
       String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
-    if (((MoveRpc.ImportRequest) request).command() instanceof GroupCommand.ImportChunk chunk
-        && chunkCount < LOADED_CHUNK_COUNT) {
-      chunk.chunk().rows().forEach(row -> unsentRows.remove(ByteBuffer.wrap(row.key())));
-      chunkCount++;
-      ApplyResult result = writeCalls("a");
-      copy.trackWrites(List.of(), result);
-      result.versionRows().forEach(row -> unsentRows.add(ByteBuffer.wrap(row)));
-      maxUnsentCount = Math.max(maxUnsentCount, unsentRows.size());
+    GroupCommand command =
+        request instanceof MoveRpc.ImportChunkRequest chunk
+            ? GroupCommand.CODEC.decode(chunk.entry())
+            : ((MoveRpc.ImportRequest) request).command();
+    CompletableFuture<R> response = new CompletableFuture<>();
+    maxPendingCallCount = Math.max(maxPendingCallCount, ++pendingCallCount);
+    scheduler.schedule(
+        command instanceof GroupCommand.ImportChunk ? drawChunkMillis.getAsInt() : COMMIT_MILLIS,
+        () -> {
+          pendingCallCount--;
+          if (destination.apply(command).accepted()) {
+            response.complete((R) Empty.INSTANCE);
+          } else {
+            rejectedChunkCount++;
+            response.completeExceptionally(new RpcException(RpcException.Code.INVALID, "rejected"));
+          }
+        });
+    return response;
+  }
+
+  private CompletableFuture<Empty> runCopy(boolean isUrgent, IntConsumer load) {
+    MoveState.Outgoing move =
+        source.apply(new GroupCommand.StartMove(DESTINATION_ID, RANGE)).state().moves().outgoing();
+    copy = new RangeCopy(term, new GroupCaller(term, DESTINATION_ID), move, isUrgent);
+    CompletableFuture<Empty> copied = copy.copyInBackground();
+    runRounds(copied, load);
+    return copied;
+  }
+
+  /** Runs {@code load} once for each commit, at most {@code MAX_ROUND_COUNT} times. */
+  private void runRounds(CompletableFuture<?> operation, IntConsumer load) {
+    scheduler.advanceClock(1);
+    for (; roundCount < MAX_ROUND_COUNT && !operation.isDone(); roundCount++) {
+      load.accept(roundCount);
+      scheduler.advanceClock(COMMIT_MILLIS);
     }
-    return completedFuture((R) Empty.INSTANCE);
   }
 
-  private ApplyResult writeCalls(String prefix) {
-    return writeCalls(prefix, CALLS_PER_CHUNK);
+  private void assertRowsMove() {
+    source.apply(new GroupCommand.Seal());
+    CompletableFuture<?> copied = copy.copyTail();
+    runRounds(copied, _ -> {});
+    assertThat(copied).isCompleted();
+    assertThat(destination.listRows(RANGE).equals(source.listRows(RANGE))).isTrue();
   }
 
-  private ApplyResult writeCalls(String prefix, int callCount) {
-    List<Mutation> mutations = new ArrayList<>();
-    List<WriteRequest.Origin> origins = new ArrayList<>();
-    for (int index = 0; index < callCount; index++) {
-      long hash = nextCallHash++;
-      mutations.add(new Mutation.DeleteObject(TestGroup.createKey(prefix + index), Condition.NONE));
-      origins.add(
-          new WriteRequest.Origin(0, new Invocation(hash, 1, hash, Invocation.Kind.WRITE), 0));
+  private void writeObjects(String prefix, int count) {
+    String etag = roundCount + "e".repeat(OBJECT_BYTES);
+    for (int index = 0; index < count; index++) {
+      source.write(TestGroup.createPut(prefix + index, etag));
     }
-    return group.writeCalls(mutations, origins);
   }
 
-  private RangeCopy createCopy(RpcClient client) {
-    LeaderTerm term = createTerm(client);
-    return new RangeCopy(
-        term,
-        new GroupCaller(term, DESTINATION_ID),
-        new MoveState.Outgoing(1, DESTINATION_ID, RANGE, MoveState.Phase.COPYING));
-  }
-
-  /** Returns a log that supports only {@code propose}, and applies each entry at once. */
+  /** Returns the log of a group with one voter. */
   @SuppressWarnings("unchecked")
   private ReplicatedLog<ApplyResult> createLog() {
     return (ReplicatedLog<ApplyResult>)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {ReplicatedLog.class},
-            (_, method, arguments) -> {
-              if (!method.getName().equals("propose")) {
-                throw new UnsupportedOperationException("method=" + method.getName());
-              }
-              return completedFuture(group.apply(GroupCommand.CODEC.decode((byte[]) arguments[0])));
-            });
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "propose" -> commitEntry((byte[]) arguments[0]);
+                  case "getVoters" -> List.of(SELF);
+                  case "isUnverifiedCopy" -> false;
+                  default -> throw new UnsupportedOperationException("method=" + method.getName());
+                });
   }
 
-  /** Before wire version 3, a copy reads snapshots and needs no log. */
-  private LeaderTerm createTerm(RpcClient client) {
-    NodeRef self = new NodeRef(1, "node");
-    GroupPlacement destination =
-        new GroupPlacement(DESTINATION_ID, List.of(), List.of(), List.of(self), 0);
+  private CompletableFuture<ApplyResult> commitEntry(byte[] entry) {
+    CompletableFuture<ApplyResult> result = new CompletableFuture<>();
+    scheduler.schedule(
+        COMMIT_MILLIS, () -> result.complete(source.apply(GroupCommand.CODEC.decode(entry))));
+    return result;
+  }
+
+  private LeaderTerm createTerm() {
+    GroupPlacement placement =
+        new GroupPlacement(DESTINATION_ID, List.of(), List.of(), List.of(SELF), 0);
     NodeContext node =
         new NodeContext(
-            self,
+            SELF,
             scheduler,
-            client,
+            this,
             Runnable::run,
             new ObjectRowCache(64 << 10, Arena.ofAuto()),
-            ReadLimits.NONE,
-            () ->
-                new ClusterMap(
-                    1, List.of(), List.of(destination), List.of(), WireVersions.VERSION_3 - 1),
+            ReadLimits.DEFAULT,
+            () -> new ClusterMap(1, List.of(), List.of(placement), List.of(), wireVersion),
             () -> Instant.EPOCH,
             new SplittableRandom(1),
             new SimpleMeterRegistry());
-    return new LeaderTerm(1, 1, node, createLog(), group.getMachine());
+    return new LeaderTerm(1, 1, node, createLog(), source.getMachine());
   }
 }

@@ -1,15 +1,14 @@
 package dev.tessera.metadata.leader.move;
 
+import dev.tessera.metadata.leader.term.GroupCaller;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.leader.term.ReplicaRpc;
-import dev.tessera.metadata.state.GroupCommand;
-import dev.tessera.metadata.state.RangeRead;
-import dev.tessera.metadata.state.RangeRows;
+
+import dev.tessera.metadata.state.MoveState;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.WireVersions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,43 +16,28 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the rows of a move. The handoff deletes them on every replica of the source, so a row that
- * is wrong on the leader alone must not reach the destination. All replicas therefore read each
- * page at one log index, and it counts only if a majority of them, or all, have the leader's
- * digest.
+ * Compares the segments of a move with those of the other replicas. The handoff deletes the rows on
+ * every replica of the source, so a row that is wrong on the leader alone must not reach the
+ * destination. A segment counts only if a majority of the voters, or all, have the leader's digest.
  */
-final class VerifiedRangeReader {
-  private static final Logger LOGGER = LoggerFactory.getLogger(VerifiedRangeReader.class);
+final class SegmentVerifier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentVerifier.class);
 
   /** The followers of an overloaded group lag, and that group needs the move most. */
   private static final long DIGEST_TIMEOUT_MILLIS = 5_000;
 
   private final LeaderTerm term;
+  private final MoveState.MoveId id;
   private boolean hasReportedMismatch;
 
-  VerifiedRangeReader(LeaderTerm term) {
+  SegmentVerifier(LeaderTerm term, MoveState.MoveId id) {
     this.term = term;
+    this.id = id;
   }
 
-  /** Returns false before wire version 3, whose replicas cannot apply a {@code ReadRange}. */
-  boolean isVerifying() {
-    return term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);
-  }
-
-  CompletableFuture<RangeRows.Page> readPage(RangeRead read) {
-    return readPages(List.of(read)).thenApply(List::getFirst);
-  }
-
-  /** Returns one page for each of {@code reads}, which reflect every entry applied so far. */
-  CompletableFuture<List<RangeRows.Page>> readPages(List<RangeRead> reads) {
-    if (!isVerifying()) {
-      return term.readSnapshot(view -> RangeRead.readPages(view, reads));
-    }
-    long requestId = term.getNode().random().nextLong();
-    return term.propose(new GroupCommand.ReadRange(requestId, reads))
-        .thenCompose(_ -> term.awaitReplicatedRead(requestId))
-        .thenCompose(result ->
-            new Verification(result.digest()).askVoters(requestId).thenApply(_ -> result.pages()));
+  /** Fails unless enough voters have {@code expectedDigest} for the segment. */
+  CompletableFuture<Empty> verifySegment(int segmentIndex, byte[] expectedDigest) {
+    return new Verification(expectedDigest).askVoters(segmentIndex);
   }
 
   private void reportMismatch(NodeRef voter) {
@@ -67,7 +51,7 @@ final class VerifiedRangeReader {
     }
   }
 
-  /** Counts the digests of one entry. */
+  /** Counts the digests of one segment. */
   private final class Verification {
     private final List<NodeRef> voters = term.getLog().getVoters();
     private final CompletableFuture<Empty> verified = new CompletableFuture<>();
@@ -82,17 +66,17 @@ final class VerifiedRangeReader {
       this.expectedDigest = expectedDigest;
     }
 
-    CompletableFuture<Empty> askVoters(long requestId) {
+    CompletableFuture<Empty> askVoters(int segmentIndex) {
       for (NodeRef voter : voters) {
         if (voter.equals(term.getNode().self())) {
           addDigest(
-              voter, new ReplicaRpc.RangeDigest(expectedDigest, term.getLog().isUnverifiedCopy()));
+              voter, new ReplicaRpc.SegmentDigest(expectedDigest, term.getLog().isUnverifiedCopy()));
         } else {
           Futures.onComplete(
               term.call(
                   voter.address(),
-                  ReplicaRpc.READ_RANGE_DIGEST,
-                  new ReplicaRpc.DigestRequest(term.getGroupId(), voter.id(), requestId),
+                  ReplicaRpc.READ_SEGMENT_DIGEST,
+                  new ReplicaRpc.DigestRequest(voter.id(), id, segmentIndex),
                   DIGEST_TIMEOUT_MILLIS),
               response -> addDigest(voter, response),
               _ -> finishVoter());
@@ -101,7 +85,7 @@ final class VerifiedRangeReader {
       return verified;
     }
 
-    private void addDigest(NodeRef voter, ReplicaRpc.RangeDigest response) {
+    private void addDigest(NodeRef voter, ReplicaRpc.SegmentDigest response) {
       if (Arrays.equals(response.digest(), expectedDigest)) {
         equalCount++;
         independentCount += response.isUnverifiedCopy() ? 0 : 1;

@@ -1,0 +1,114 @@
+package dev.tessera.metadata.leader.move;
+
+import dev.tessera.metadata.leader.term.GroupCaller;
+import dev.tessera.metadata.leader.term.LeaderTerm;
+import dev.tessera.metadata.leader.term.ReplicaRpc;
+
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+
+/**
+ * Sends the chunks of a move to the destination's log, several at a time. The destination rejects a
+ * chunk that has overtaken another. So a failed chunk is sent again once all earlier ones are
+ * acknowledged, and the copy fails only if a chunk fails in that position.
+ */
+final class ChunkSender {
+  /** The destination commits up to a window of chunks before this one. */
+  private static final long CHUNK_TIMEOUT_MILLIS = 5_000;
+
+  private static final class Chunk {
+    final byte[] entry;
+    final CompletableFuture<Empty> acknowledged = new CompletableFuture<>();
+    boolean isAcknowledged;
+    boolean needsResending;
+
+    Chunk(byte[] entry) {
+      this.entry = entry;
+    }
+  }
+
+  private final LeaderTerm term;
+  private final GroupCaller destination;
+  private final IntSupplier getWindowSize;
+  private final Queue<Chunk> unsent = new ArrayDeque<>();
+  private final Deque<Chunk> window = new ArrayDeque<>();
+  private long acknowledgedByteCount;
+  private long lastCallMillis;
+  private boolean isStopped;
+
+  ChunkSender(LeaderTerm term, GroupCaller destination, IntSupplier getWindowSize) {
+    this.term = term;
+    this.destination = destination;
+    this.getWindowSize = getWindowSize;
+  }
+
+  long getAcknowledgedByteCount() {
+    return acknowledgedByteCount;
+  }
+
+  /** Returns the duration of the last successful call. */
+  long getLastCallMillis() {
+    return lastCallMillis;
+  }
+
+  /** Completes when the destination has committed {@code entry} and all earlier ones. */
+  CompletableFuture<Empty> sendChunk(byte[] entry) {
+    Chunk chunk = new Chunk(entry);
+    unsent.add(chunk);
+    fillWindow();
+    return chunk.acknowledged;
+  }
+
+  void stop() {
+    isStopped = true;
+    unsent.clear();
+  }
+
+  private void fillWindow() {
+    while (!window.isEmpty() && window.getFirst().isAcknowledged) {
+      Chunk first = window.removeFirst();
+      acknowledgedByteCount += first.entry.length;
+      first.acknowledged.complete(Empty.INSTANCE);
+    }
+    if (!isStopped && !window.isEmpty() && window.getFirst().needsResending) {
+      window.getFirst().needsResending = false;
+      callDestination(window.getFirst());
+    }
+    while (!isStopped
+        && !unsent.isEmpty()
+        && window.size() < getWindowSize.getAsInt()
+        && window.stream().noneMatch(chunk -> chunk.needsResending)) {
+      window.add(unsent.remove());
+      callDestination(window.getLast());
+    }
+  }
+
+  private void callDestination(Chunk chunk) {
+    boolean isFirst = chunk == window.getFirst();
+    long startMillis = term.getMillis();
+    Futures.onComplete(
+        destination.callLeader(
+            MoveRpc.IMPORT_CHUNK,
+            new MoveRpc.ImportChunkRequest(destination.getGroupId(), chunk.entry),
+            CHUNK_TIMEOUT_MILLIS),
+        _ -> {
+          lastCallMillis = term.getMillis() - startMillis;
+          chunk.isAcknowledged = true;
+          fillWindow();
+        },
+        failure -> {
+          if (isFirst) {
+            stop();
+            chunk.acknowledged.completeExceptionally(failure);
+          } else {
+            chunk.needsResending = true;
+            fillWindow();
+          }
+        });
+  }
+}
