@@ -40,7 +40,9 @@ final class GroupChecker implements SimulatedGroup.Observer {
       case GroupCommand.Open open -> checkOpenedEpoch(group, open, before);
       case GroupCommand.AbortMove _ -> simulator.countPath(RarePath.MOVE_ABORTED);
       case GroupCommand.ImportChunk chunk -> {
-        simulator.countPathIf(cluster.getGroup(chunk.id().sourceGroupId()).getRecord().sealed(), RarePath.TAIL_COPIED);
+        simulator.countPathIf(
+            cluster.getGroup(chunk.id().sourceGroupId()).getRecord().sealed(),
+            RarePath.TAIL_COPIED);
         simulator.countPathIf(
             !chunk.chunk().removedRows().isEmpty(), RarePath.VERSION_REMOVAL_COPIED);
         simulator.countPathIf(chunk.chunkIndex() > 1, RarePath.MULTIPLE_PAGES_COPIED);

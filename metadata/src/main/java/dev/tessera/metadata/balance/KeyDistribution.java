@@ -49,6 +49,11 @@ public final class KeyDistribution {
     return periods.stream().map(period -> period.getShare(range));
   }
 
+  /** Returns the mean of {@link #getShares}. */
+  public Load getMeanShare(KeyRange range) {
+    return getShares(range).reduce(Load.ZERO, Load::add).multiply(1.0 / PERIOD_COUNT);
+  }
+
   private static List<ObjectKey> sortPeriod(List<ObjectKey> keys, int index) {
     return keys
         .subList(keys.size() * index / PERIOD_COUNT, keys.size() * (index + 1) / PERIOD_COUNT)

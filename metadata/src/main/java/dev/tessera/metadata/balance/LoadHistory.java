@@ -28,6 +28,7 @@ final class LoadHistory {
   private @Nullable Load predictedShare;
 
   private Load lastShare = Load.ZERO;
+  private Load shareBeforeMove = Load.ZERO;
   private boolean moving;
 
   static Load getRates(GroupStatus status) {
@@ -52,22 +53,34 @@ final class LoadHistory {
   }
 
   void startMove(Load addedShare) {
-    predictedShare = getShare().add(addedShare);
+    shareBeforeMove = getShare();
+    predictedShare = shareBeforeMove.add(addedShare);
     moving = true;
   }
 
-  void finishMove(boolean moved) {
-    moving = false;
-    if (moved) {
-      discardSamples();
-    } else {
-      predictedShare = null;
-    }
+  boolean isMoving() {
+    return moving;
   }
 
-  /** Returns whether the share is measured, and no planned move is about to change it. */
-  boolean isCurrent() {
-    return !moving && !samples.isEmpty();
+  Load getShareBeforeMove() {
+    return shareBeforeMove;
+  }
+
+  /** {@code addedShare} is what the source's sample of keys says about the moved range. */
+  void finishMove(Load addedShare) {
+    moving = false;
+    predictedShare = shareBeforeMove.add(addedShare);
+    discardSamples();
+  }
+
+  void cancelMove() {
+    moving = false;
+    predictedShare = samples.isEmpty() ? shareBeforeMove : null;
+  }
+
+  /** Returns whether the share is measured or predicted, and no planned move is changing it. */
+  boolean isKnown() {
+    return !moving && (!samples.isEmpty() || predictedShare != null);
   }
 
   /** Returns the relative difference of the last two shares, if both exist and are not 0. */

@@ -1,5 +1,6 @@
 package dev.tessera.metadata.balance;
 
+import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.OwnedRange;
@@ -8,28 +9,29 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.random.RandomGenerator;
 
 /**
  * Measures a leader's request rates in windows of about a second, and samples the requests' keys.
  * Confined to the node's scheduler, except where noted.
  */
 public final class LoadMeter {
-  private static final int SAMPLED_WRITES_PER_SECOND = 1_000;
+  /** A shorter sample cannot tell ascending names from random ones. */
+  private static final long MIN_SAMPLE_MILLIS = 500;
 
-  private final RandomGenerator random;
+  /** Enough for a boundary inside a prefix. */
+  private static final int MIN_SAMPLED_KEY_COUNT = 400;
+
   private final Counter readCounter;
   private final Counter writeCounter;
   private final KeySample readKeys = new KeySample();
   private final KeySample writtenKeys = new KeySample();
   private final LongAdder readCount = new LongAdder();
-  private List<OwnedRange> ranges = List.of();
+  private volatile List<KeyRange> ranges = List.of();
   private long windowStartMillis;
   private long writeCount;
   private volatile Load rates = Load.ZERO;
 
-  public LoadMeter(RandomGenerator random, MeterRegistry metrics, long nowMillis) {
-    this.random = random;
+  public LoadMeter(MeterRegistry metrics, long nowMillis) {
     this.readCounter = metrics.counter("tessera.leader.reads");
     this.writeCounter = metrics.counter("tessera.leader.writes");
     this.windowStartMillis = nowMillis;
@@ -42,18 +44,22 @@ public final class LoadMeter {
 
   /** Callable from any thread. */
   public KeyDistribution getDistribution() {
-    return new KeyDistribution(readKeys.listKeys(), writtenKeys.listKeys());
+    return new KeyDistribution(listOwnedKeys(readKeys), listOwnedKeys(writtenKeys));
+  }
+
+  /** Returns whether {@link #getDistribution} would gain little from further requests. */
+  public boolean hasEnoughKeys(long nowMillis) {
+    return readKeys.countKeys() + writtenKeys.countKeys() >= MIN_SAMPLED_KEY_COUNT
+        && Math.max(readKeys.getSpanMillis(nowMillis), writtenKeys.getSpanMillis(nowMillis))
+            >= MIN_SAMPLE_MILLIS;
   }
 
   public void recordWrites(List<WriteRequest> requests, long nowMillis) {
-    double writesPerSecond = rates.writes();
     for (WriteRequest request : requests) {
       writeCounter.increment(request.mutations().size());
       for (Mutation mutation : request.mutations()) {
         writeCount++;
-        if (random.nextDouble() * writesPerSecond < SAMPLED_WRITES_PER_SECOND) {
-          writtenKeys.addKey(mutation.key(), nowMillis);
-        }
+        writtenKeys.addKey(mutation.key(), nowMillis);
       }
     }
   }
@@ -69,13 +75,14 @@ public final class LoadMeter {
     keys.forEach(key -> readKeys.addKey(key, nowMillis));
   }
 
-  /** Discards the samples if they were taken with other ranges. */
-  public void setRanges(List<OwnedRange> currentRanges) {
-    if (!currentRanges.equals(ranges)) {
-      ranges = currentRanges;
+  /** Discards the samples if the group has gained a range, which they would underrate. */
+  public void setRanges(List<OwnedRange> ownedRanges) {
+    List<KeyRange> currentRanges = ownedRanges.stream().map(OwnedRange::range).toList();
+    if (!KeyRange.subtractAll(currentRanges, ranges).isEmpty()) {
       readKeys.clear();
       writtenKeys.clear();
     }
+    ranges = currentRanges;
   }
 
   public void closeWindow(long nowMillis) {
@@ -85,5 +92,12 @@ public final class LoadMeter {
     writeCount = 0;
     readKeys.expireKeys(nowMillis);
     writtenKeys.expireKeys(nowMillis);
+  }
+
+  private List<ObjectKey> listOwnedKeys(KeySample sample) {
+    List<KeyRange> currentRanges = ranges;
+    return sample.listKeys().stream()
+        .filter(key -> currentRanges.stream().anyMatch(range -> range.contains(key)))
+        .toList();
   }
 }

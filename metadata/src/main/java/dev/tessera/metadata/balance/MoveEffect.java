@@ -7,6 +7,15 @@ public record MoveEffect(List<Change> changes) {
   /** Balancing ends when no process exceeds the mean by more than this fraction. */
   static final double BALANCED_MARGIN = 0.1;
 
+  /** Balancing starts when a process exceeds the mean by this fraction. */
+  static final double UNBALANCED_MARGIN = 0.2;
+
+  /** The busiest process limits the throughput, so the load beyond that margin weighs more. */
+  private static final double EXCESS_WEIGHT = 8;
+
+  /** The best share is then exact to 0.2%. */
+  private static final int BISECTION_STEP_COUNT = 9;
+
   /** A smaller increase, relative to the mean, is acceptable even for an overloaded process. */
   private static final double NEGLIGIBLE_LOAD = 0.002;
 
@@ -39,29 +48,28 @@ public record MoveEffect(List<Change> changes) {
   }
 
   /**
-   * Returns how much the sum of the squared loads falls if {@code share} of the source's requests
-   * moves. Every move by load lowers that sum, so under a steady load the moves end.
+   * Returns how much the sum of the processes' costs falls if {@code share} of the source's
+   * requests moves. Every move by load lowers that sum, so under a steady load the moves end.
    */
   double computeGain(Load share) {
     double gain = 0;
     for (Change change : changes) {
-      double before = change.predictLoad(Load.ZERO);
-      double after = change.predictLoad(share);
-      gain += before * before - after * after;
+      gain += computeCost(change.predictLoad(Load.ZERO)) - computeCost(change.predictLoad(share));
     }
     return gain;
   }
 
   /** Returns the equal share of reads and writes that has the highest gain. */
   Load findBestShare() {
-    double slope = 0;
-    double curvature = 0;
-    for (Change change : changes) {
-      double delta = (double) (change.readDelta + change.writeDelta);
-      slope -= change.load * delta;
-      curvature += delta * delta;
+    // The gain is concave, so its slope says on which side the maximum is.
+    double share = 0;
+    for (int index = 1; index <= BISECTION_STEP_COUNT; index++) {
+      double middle = share + Math.scalb(1.0, -index);
+      double before = middle - Math.scalb(1.0, -BISECTION_STEP_COUNT);
+      if (computeGain(new Load(middle, middle)) > computeGain(new Load(before, before))) {
+        share = middle;
+      }
     }
-    double share = curvature == 0 ? 0 : Math.clamp(slope / curvature, 0, 1);
     return new Load(share, share);
   }
 
@@ -73,5 +81,10 @@ public record MoveEffect(List<Change> changes) {
           double after = change.predictLoad(share);
           return after <= Math.max(1 + BALANCED_MARGIN, before + NEGLIGIBLE_LOAD);
         });
+  }
+
+  private static double computeCost(double load) {
+    double excess = Math.max(0, load - 1 - UNBALANCED_MARGIN);
+    return load * load + EXCESS_WEIGHT * excess * excess;
   }
 }

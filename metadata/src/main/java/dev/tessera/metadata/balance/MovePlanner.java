@@ -8,6 +8,7 @@ import dev.tessera.protocol.metadata.OwnedRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,13 +19,22 @@ import java.util.function.ToDoubleFunction;
 /**
  * Decides for the whole cluster which groups give a range to which. It runs in rounds of about a
  * second. Each group is in one move at a time, and all such pairs move in parallel.
+ *
+ * <p>The end of a move by load starts a follow-up round, which predicts the loads of its two groups
+ * instead of waiting for their reports. So the groups of a hot bucket double with each move.
  */
 public final class MovePlanner {
-  /** Balancing starts when a process exceeds the mean by this fraction. */
-  private static final double UNBALANCED_MARGIN = 0.2;
-
   /** Added to the margin for a share from one report, and less for more reports. */
   private static final double NOISE_MARGIN = 0.3;
+
+  /**
+   * The margin for a share that is only predicted. It also applies to all groups while one above it
+   * is moving, because that one needs the idle groups next.
+   */
+  private static final double PREDICTION_MARGIN = 0.6;
+
+  /** The fraction of a destination's gain that it loses if its nodes follow the source's load. */
+  private static final double BUSY_PEERS_DISCOUNT = 0.2;
 
   /** A margin is at least this many standard errors of the share, or noise would cause moves. */
   private static final double MIN_STANDARD_ERROR_COUNT = 5;
@@ -59,6 +69,10 @@ public final class MovePlanner {
   private static final int EMPTY_RANGE_ROUND_COUNT = 30;
 
   private record Group(GroupPlacement placement, GroupStatus status, LoadHistory history) {
+    boolean isMeasured() {
+      return history.getSampleCount() > 0;
+    }
+
     boolean hasTooManyRanges() {
       return status.record().ranges().size() > MAX_RANGE_COUNT;
     }
@@ -68,11 +82,21 @@ public final class MovePlanner {
     }
   }
 
+  private record Survey(
+      List<GroupPlacement> placements,
+      Map<Integer, GroupStatus> statuses,
+      Set<Integer> healthyGroupIds) {}
+
   private record Attempt(int sourceGroupId, Reason reason) {}
 
   private final Map<Integer, LoadHistory> histories = new HashMap<>();
   private final Map<Attempt, Long> retryRounds = new HashMap<>();
   private final Map<Integer, Integer> mergeAttemptCounts = new HashMap<>();
+  private Survey survey = new Survey(List.of(), Map.of(), Set.of());
+
+  /** The groups whose move has ended since {@link #survey}, which may show them as moving. */
+  private final Set<Integer> finishedGroupIds = new HashSet<>();
+
   private Load clusterRates = Load.ZERO;
 
   /** About the standard deviation of one report's share, relative to that share. */
@@ -82,7 +106,8 @@ public final class MovePlanner {
   private long balancingEndRound;
 
   /**
-   * Returns the moves to start. The caller must pass the outcome of each to {@link #finishMove}.
+   * Returns the moves to start. The caller must pass the outcome of each to {@link #finishMove} or
+   * {@link #cancelMove}.
    *
    * @param statuses the reports of the leaders that responded, by group ID
    * @param healthyGroupIds the groups that may receive a range
@@ -96,21 +121,36 @@ public final class MovePlanner {
     clusterRates = clusterRates.multiply(1 - RATE_SMOOTHING).add(total.multiply(RATE_SMOOTHING));
     statuses.forEach((groupId, status) -> getHistory(groupId).addReport(status, total));
     measureNoise();
-    return new Round(placements, statuses, healthyGroupIds).planMoves();
+    survey = new Survey(placements, statuses, healthyGroupIds);
+    finishedGroupIds.clear();
+    return new Round().planMoves();
   }
 
-  public void finishMove(PlannedMove move, boolean moved) {
-    getHistory(move.sourceGroupId()).finishMove(moved);
-    getHistory(move.destinationGroupId()).finishMove(moved);
-    Attempt attempt = new Attempt(move.sourceGroupId(), move.reason());
-    if (!moved) {
-      retryRounds.put(attempt, roundIndex + RETRY_ROUND_COUNT);
-      return;
+  /**
+   * Records that a range has moved, and returns the moves to start next, like {@link #planMoves}.
+   *
+   * @param movedShare the range's fractions of its source's reads and writes
+   */
+  public List<PlannedMove> finishMove(PlannedMove move, Load movedShare) {
+    LoadHistory source = getHistory(move.sourceGroupId());
+    Load clusterShare = source.getShareBeforeMove().multiply(movedShare);
+    source.finishMove(clusterShare.multiply(-1));
+    getHistory(move.destinationGroupId()).finishMove(clusterShare);
+    finishedGroupIds.addAll(List.of(move.sourceGroupId(), move.destinationGroupId()));
+    retryRounds.remove(new Attempt(move.sourceGroupId(), move.reason()));
+    if (move.reason() != Reason.LOAD) {
+      return List.of();
     }
-    retryRounds.remove(attempt);
-    if (move.reason() == Reason.LOAD) {
-      balancingEndRound = roundIndex + BALANCING_ROUND_COUNT;
-    }
+    balancingEndRound = roundIndex + BALANCING_ROUND_COUNT;
+    return new Round().planMovesByLoad();
+  }
+
+  /** Records that a move has failed, or that its source has no suitable range. */
+  public void cancelMove(PlannedMove move) {
+    getHistory(move.sourceGroupId()).cancelMove();
+    getHistory(move.destinationGroupId()).cancelMove();
+    retryRounds.put(
+        new Attempt(move.sourceGroupId(), move.reason()), roundIndex + RETRY_ROUND_COUNT);
   }
 
   /** The median ignores the groups whose load has really shifted. */
@@ -136,39 +176,48 @@ public final class MovePlanner {
   private final class Round {
     private final ProcessLoads loads;
     private final boolean singleCell;
-    private final Set<Integer> healthyGroupIds;
+    private final boolean isSpreading;
 
     /** The groups that may still get a move in this round. */
     private final List<Group> available = new ArrayList<>();
 
     private final List<PlannedMove> moves = new ArrayList<>();
 
-    Round(
-        List<GroupPlacement> placements,
-        Map<Integer, GroupStatus> statuses,
-        Set<Integer> healthyGroupIds) {
-      this.healthyGroupIds = healthyGroupIds;
+    Round() {
+      List<GroupPlacement> placements = survey.placements;
       loads = new ProcessLoads(placements, MovePlanner.this::getRates);
       singleCell =
           placements.stream().flatMap(group -> group.replicas().stream()).distinct().count()
               <= CELL_NODE_COUNT;
+      isSpreading =
+          placements.stream()
+              .anyMatch(group ->
+                  getHistory(group.id()).isMoving()
+                      && loads.getLeaderLoad(group) > 1 + PREDICTION_MARGIN);
       for (GroupPlacement placement : placements) {
-        GroupStatus status = statuses.get(placement.id());
+        GroupStatus status = survey.statuses.get(placement.id());
         LoadHistory history = getHistory(placement.id());
         if (status != null
-            && !status.moving()
-            && !status.record().sealed()
-            && history.isCurrent()) {
+            && (finishedGroupIds.contains(placement.id())
+                || (!status.moving() && !status.record().sealed()))
+            && history.isKnown()) {
           available.add(new Group(placement, status, history));
         }
       }
     }
 
-    List<PlannedMove> planMoves() {
+    List<PlannedMove> planMovesByLoad() {
       pairGroups(
           Reason.LOAD,
           group -> getRates(group.placement).getLeaderCost(),
           this::findLoadDestination);
+      return moves;
+    }
+
+    List<PlannedMove> planMoves() {
+      planMovesByLoad();
+      // The other moves are not urgent, and need sizes and loads from after the last move.
+      available.removeIf(group -> !group.isMeasured());
       pairGroups(
           Reason.SIZE, group -> (double) group.status.sizeBytes(), this::findSizeDestination);
       pairGroups(
@@ -186,7 +235,7 @@ public final class MovePlanner {
       sources.sort(Comparator.comparingDouble(getPriority).reversed());
       for (Group source : sources) {
         Attempt attempt = new Attempt(source.placement.id(), reason);
-        if (source.history.isCurrent() && roundIndex >= retryRounds.getOrDefault(attempt, 0L)) {
+        if (source.history.isKnown() && roundIndex >= retryRounds.getOrDefault(attempt, 0L)) {
           findDestination
               .apply(source)
               .ifPresent(destination -> addMove(reason, source, destination));
@@ -218,7 +267,7 @@ public final class MovePlanner {
       loads.moveLoad(source.placement, destination.placement, movedShare.multiply(clusterRates));
       source.history.startMove(movedShare.multiply(-1));
       destination.history.startMove(movedShare);
-      available.removeIf(group -> !group.history.isCurrent());
+      available.removeIf(group -> !group.history.isKnown());
     }
 
     /** An overloaded source may choose any group, and one above the mean an underloaded group. */
@@ -231,16 +280,18 @@ public final class MovePlanner {
       }
       boolean overloaded = sourceLoad > 1 + getMargin(source);
       Group best = null;
-      double bestGain = 0;
+      double bestScore = 0;
       for (Group group : available) {
         if (overloaded || loads.getLeaderLoad(group.placement) < 1 - 2 * getMargin(group)) {
           MoveEffect effect = predictEffect(source, group);
           double gain = effect.computeGain(effect.findBestShare());
           double minGain =
               MoveEffect.computeLevelingGain(Math.max(getMargin(source), getMargin(group)));
-          if (gain > Math.max(bestGain, minGain) && acceptsRange(group)) {
+          double peerLoad = Math.min(1, loads.getPeerLoad(group.placement) / sourceLoad);
+          double score = gain * (1 - BUSY_PEERS_DISCOUNT * peerLoad);
+          if (gain > minGain && score > bestScore && acceptsRange(group)) {
             best = group;
-            bestGain = gain;
+            bestScore = score;
           }
         }
       }
@@ -277,13 +328,18 @@ public final class MovePlanner {
     }
 
     private boolean acceptsRange(Group group) {
-      return healthyGroupIds.contains(group.placement.id());
+      return survey.healthyGroupIds.contains(group.placement.id());
     }
 
     private double getMargin(Group group) {
       int sampleCount = group.history.getSampleCount();
+      if (sampleCount == 0 || isSpreading) {
+        return PREDICTION_MARGIN;
+      }
       double margin =
-          roundIndex < balancingEndRound ? MoveEffect.BALANCED_MARGIN : UNBALANCED_MARGIN;
+          roundIndex < balancingEndRound
+              ? MoveEffect.BALANCED_MARGIN
+              : MoveEffect.UNBALANCED_MARGIN;
       return Math.max(
           margin + NOISE_MARGIN / (sampleCount * sampleCount),
           MIN_STANDARD_ERROR_COUNT * noise / Math.sqrt(sampleCount));

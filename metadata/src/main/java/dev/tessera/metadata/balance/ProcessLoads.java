@@ -16,6 +16,8 @@ final class ProcessLoads {
   /** A lower mean counts as this much, so a light load stays in few groups. */
   private static final double MIN_MEAN_COST = 600;
 
+  private static final double MAX_IDLE_LOAD = 0.25;
+
   private final Map<Integer, Double> costs = new HashMap<>();
   private final Map<Integer, Double> meanCosts = new HashMap<>();
 
@@ -37,16 +39,23 @@ final class ProcessLoads {
     return getLoad(group.replicas().getFirst().id());
   }
 
+  /** Returns the load that the group's other replicas lead, and that its leader then follows. */
+  double getPeerLoad(GroupPlacement group) {
+    return group.replicas().stream().skip(1).mapToDouble(node -> getLoad(node.id())).sum();
+  }
+
   MoveEffect predictEffect(GroupPlacement source, GroupPlacement destination, Load sourceRates) {
     Map<Integer, Double> readDeltas =
         computeDeltas(source, destination, new Load(sourceRates.reads(), 0));
     Map<Integer, Double> writeDeltas =
         computeDeltas(source, destination, new Load(0, sourceRates.writes()));
+    int destinationId = destination.replicas().getFirst().id();
+    double reservedLoad = computeReservedLoad(getLeaderLoad(source), getLeaderLoad(destination));
     return new MoveEffect(
         readDeltas.keySet().stream()
             .map(nodeId ->
                 MoveEffect.Change.of(
-                    getLoad(nodeId),
+                    getLoad(nodeId) + (nodeId == destinationId ? reservedLoad : 0),
                     new Load(normalize(readDeltas, nodeId), normalize(writeDeltas, nodeId))))
             .toList());
   }
@@ -54,6 +63,18 @@ final class ProcessLoads {
   void moveLoad(GroupPlacement source, GroupPlacement destination, Load rates) {
     computeDeltas(source, destination, rates)
         .forEach((nodeId, delta) -> costs.merge(nodeId, delta, Double::sum));
+  }
+
+  /**
+   * Returns what a move adds to the load of its destination, so that an idle one gets a whole
+   * number of means. Three means then split into two and one, and need two moves. Equal halves
+   * would need further moves, from two sources to each remaining group.
+   */
+  private static double computeReservedLoad(double sourceLoad, double destinationLoad) {
+    long meanCount = Math.round(sourceLoad + destinationLoad);
+    return destinationLoad < MAX_IDLE_LOAD && meanCount > 1 && meanCount % 2 == 1
+        ? (sourceLoad + destinationLoad) / meanCount
+        : 0;
   }
 
   private double getLoad(int nodeId) {

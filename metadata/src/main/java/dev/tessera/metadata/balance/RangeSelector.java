@@ -1,11 +1,11 @@
 package dev.tessera.metadata.balance;
 
 import dev.tessera.disk.KeyValueStore;
+import dev.tessera.metadata.state.KeptRanges;
 import dev.tessera.metadata.state.RangeRows;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -47,11 +47,14 @@ public final class RangeSelector {
   private final PlannedMove move;
   private final KeyDistribution distribution;
   private final KeyValueStore store;
+  private final long wallClockMillis;
 
-  public RangeSelector(PlannedMove move, KeyDistribution distribution, KeyValueStore store) {
+  public RangeSelector(
+      PlannedMove move, KeyDistribution distribution, KeyValueStore store, long wallClockMillis) {
     this.move = move;
     this.distribution = distribution;
     this.store = store;
+    this.wallClockMillis = wallClockMillis;
   }
 
   /** Returns the part of {@code ranges} to move, unless none serves the move's purpose. */
@@ -79,12 +82,14 @@ public final class RangeSelector {
   }
 
   private boolean canMerge(KeyRange range) {
-    if (move.sizeBytes() > 0) {
-      return keepsBalance(range) && estimateSize(range) <= move.sizeBytes();
-    }
     try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
-      return distribution.listKeys(range).isEmpty()
-          && RangeRows.findFirstKey(snapshot, range) == null;
+      if (KeptRanges.isKept(snapshot, range, wallClockMillis)) {
+        return false;
+      }
+      return move.sizeBytes() > 0
+          ? keepsBalance(range) && estimateSize(range) <= move.sizeBytes()
+          : distribution.listKeys(range).isEmpty()
+              && RangeRows.findFirstKey(snapshot, range) == null;
     }
   }
 
@@ -137,32 +142,17 @@ public final class RangeSelector {
     List<Boundary> boundaries = new ArrayList<>(List.of(new Boundary(range.start(), 1)));
     List<ObjectKey> keys = distribution.listKeys(range);
     for (int index = 1; index < keys.size(); index++) {
-      ObjectKey previous = keys.get(index - 1);
       ObjectKey key = keys.get(index);
-      int commonLength = Arrays.mismatch(previous.bytes(), key.bytes());
-      Optional<ObjectKey> prefixBoundary =
-          findLongerPrefix(key, commonLength)
-              .or(() -> findLongerPrefix(previous, commonLength).map(ObjectKey::getPrefixEnd));
-      if (prefixBoundary.isPresent()) {
-        boundaries.add(new Boundary(prefixBoundary.get(), 1));
+      SplitPoints.SplitPoint point = SplitPoints.findBetween(keys.get(index - 1), key);
+      if (!point.splitsPrefix()) {
+        boundaries.add(new Boundary(point.position(), 1));
       } else if (distribution.listKeys(KeyRange.ofPrefix(key.getParent())).size()
           >= MIN_SPLIT_PREFIX_KEY_COUNT) {
-        boundaries.add(new Boundary(key, SPLIT_PREFIX_DISCOUNT));
+        boundaries.add(new Boundary(point.position(), SPLIT_PREFIX_DISCOUNT));
       }
     }
     boundaries.add(new Boundary(range.end(), 1));
     return boundaries;
-  }
-
-  /** Returns the shortest prefix above {@code length} bytes that is a bucket or ends in a slash. */
-  private static Optional<ObjectKey> findLongerPrefix(ObjectKey key, int length) {
-    byte[] bytes = key.bytes();
-    for (int end = Math.max(length + 1, ObjectKey.BUCKET_ID_LENGTH); end <= bytes.length; end++) {
-      if (end == ObjectKey.BUCKET_ID_LENGTH || bytes[end - 1] == '/') {
-        return Optional.of(new ObjectKey(Arrays.copyOf(bytes, end)));
-      }
-    }
-    return Optional.empty();
   }
 
   private boolean keepsBalance(KeyRange range) {

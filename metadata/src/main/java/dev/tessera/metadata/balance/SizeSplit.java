@@ -72,10 +72,8 @@ final class SizeSplit {
     if (firstKey == null) {
       return range.end();
     }
-    ObjectKey prefix = firstKey.getParent();
-    return RangeRows.estimateSize(store, KeyRange.ofPrefix(prefix)) <= roundingBytes
-        ? prefix
-        : firstKey;
+    long prefixBytes = RangeRows.estimateSize(store, KeyRange.ofPrefix(firstKey.getParent()));
+    return SplitPoints.findBefore(firstKey, /* maySplitPrefix= */ prefixBytes > roundingBytes);
   }
 
   private static BigInteger toNumber(ObjectKey position) {

@@ -67,7 +67,7 @@ public final class GroupLeader {
     this.epochs = new EpochSupervisor(term, new Events());
     this.mover = new RangeMover(term, epochs);
     this.replicas = new ReplicaReconciler(term, epochs, handovers);
-    this.load = new LoadMeter(term.getNode().random(), term.getNode().metrics(), term.getMillis());
+    this.load = new LoadMeter(term.getNode().metrics(), term.getMillis());
     this.balancer = new RangeBalancer(term, mover, load);
   }
 

@@ -14,7 +14,9 @@ import java.nio.ByteBuffer;
 public final class KeptRanges {
   private KeptRanges() {}
 
-  /** Returns whether {@code range} overlaps an open bucket whose time is after {@code nowMillis}. */
+  /**
+   * Returns whether {@code range} overlaps an open bucket whose time is after {@code nowMillis}.
+   */
   public static boolean isKept(KeyValueView view, KeyRange range, long nowMillis) {
     try (KeyValueView.Cursor cursor =
         RowKeys.getBucketRows(RowKeys.KEPT_RANGES, range).openCursor(view)) {

@@ -2,12 +2,9 @@ package dev.tessera.metadata.state;
 
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.state.RangeRows.Row;
-import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.metadata.state.row.RowKeys.RowRange;
-import dev.tessera.protocol.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Collects the rows of one page. The page is full with the row that reaches {@code maxBytes}. */
 final class RowCollector {

@@ -22,13 +22,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Groups that receive a workload, and carry out the planner's moves at once. */
+/** Groups that receive a workload, and carry out the planner's moves within a second. */
 final class ModeledGroups {
   private static final int KEYS_PER_GROUP_AND_SECOND = 400;
 
   /** One group, with its requests of the last second. */
   static final class Group {
-    final GroupPlacement placement;
+    GroupPlacement placement;
     final KeySample readKeys = new KeySample();
     final KeySample writtenKeys = new KeySample();
     List<KeyRange> ranges = List.of();
@@ -40,6 +40,12 @@ final class ModeledGroups {
     Group(GroupPlacement placement) {
       this.placement = placement;
       this.leader = placement.replicas().getFirst();
+    }
+
+    void setWitness(int nodeId) {
+      placement =
+          new GroupPlacement(
+              placement.id(), placement.replicas(), List.of(), placement.replicas(), nodeId);
     }
 
     void setRanges(List<KeyRange> newRanges) {
@@ -83,7 +89,8 @@ final class ModeledGroups {
 
   final List<Group> groups = new ArrayList<>();
   private final MovePlanner planner = new MovePlanner();
-  private final TestGroup objects = new TestGroup();
+  final TestGroup objects = new TestGroup();
+  private final List<PlannedMove> followUps = new ArrayList<>();
   private long nowMillis;
 
   /** Draws the factor by which a group's rates of one second differ from their mean. */
@@ -125,10 +132,15 @@ final class ModeledGroups {
         witnessCosts.merge(
             group.placement.preferredWitness(), group.rates.getWitnessCost(), Double::sum);
       }
-      for (PlannedMove move : planMoves()) {
-        boolean moved = runMove(move);
-        planner.finishMove(move, moved);
-        moveCount += moved ? 1 : 0;
+      List<PlannedMove> moves = new ArrayList<>(followUps);
+      followUps.clear();
+      moves.addAll(planMoves());
+      for (PlannedMove move : moves) {
+        Optional<Load> movedShare = runMove(move);
+        movedShare.ifPresentOrElse(
+            share -> followUps.addAll(planner.finishMove(move, share)),
+            () -> planner.cancelMove(move));
+        moveCount += movedShare.isPresent() ? 1 : 0;
       }
     }
     return new Outcome(moveCount, computeMaxLoad(nodeCosts), computeMaxLoad(witnessCosts));
@@ -182,20 +194,20 @@ final class ModeledGroups {
     groups.forEach(group -> group.rates = group.rates.multiply(burstFactor.getAsDouble()));
   }
 
-  private boolean runMove(PlannedMove move) {
+  private Optional<Load> runMove(PlannedMove move) {
     Group source = groups.get(move.sourceGroupId() - 1);
     Group destination = groups.get(move.destinationGroupId() - 1);
     KeyDistribution distribution =
         new KeyDistribution(source.readKeys.listKeys(), source.writtenKeys.listKeys());
     Optional<KeyRange> selected =
-        new RangeSelector(move, distribution, objects.store).selectRange(source.ranges);
+        new RangeSelector(move, distribution, objects.store, nowMillis).selectRange(source.ranges);
     selected.ifPresent(range -> {
       source.setRanges(KeyRange.subtractAll(source.ranges, List.of(range)));
       List<KeyRange> ranges = new ArrayList<>(destination.ranges);
       ranges.add(range);
       destination.setRanges(ranges);
     });
-    return selected.isPresent();
+    return selected.map(distribution::getMeanShare);
   }
 
   private static double computeMaxLoad(Map<Integer, Double> costs) {

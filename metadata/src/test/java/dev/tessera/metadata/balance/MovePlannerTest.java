@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.metadata.balance.ModeledGroups.Outcome;
 import dev.tessera.metadata.balance.ModeledGroups.Workload;
+import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import java.util.List;
@@ -33,6 +34,72 @@ class MovePlannerTest {
 
     assertThat(cluster.listBoundaries()).allMatch(boundary -> boundary.toString().endsWith("/"));
     assertThat(cluster.listBoundaries()).hasSizeLessThan(4 * cluster.groups.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "4, users",
+    "8, users",
+    "7, flat",
+    "8, flat",
+    "8, orderedUsers",
+    "8, streams",
+    "16, users"
+  })
+  void doublesTheGroupsOfAHotBucketWithEachMove(int cellCount, String layout) {
+    ModeledGroups cluster = new ModeledGroups(cellCount);
+    int groupCount = cluster.groups.size();
+    AtomicInteger counter = new AtomicInteger(100_000_000);
+    Supplier<ObjectKey> keys =
+        switch (layout) {
+          case "users" -> anyUser;
+          case "flat" -> () -> ObjectKey.of(9, Long.toHexString(random.nextLong()));
+          // Each user's 30 objects follow each other, and the users' names are hashes.
+          case "orderedUsers" ->
+              () ->
+                  ObjectKey.of(
+                      9,
+                      Integer.toHexString(counter.incrementAndGet() / 30 * 0x9E3779B1)
+                          + "/"
+                          + counter.get());
+          default -> () -> ObjectKey.of(9, random.nextInt(200) + "/" + counter.incrementAndGet());
+        };
+    Workload workload = new Workload(new Load(0, 50_000), keys, keys);
+    int doublingCount = Integer.SIZE - Integer.numberOfLeadingZeros(groupCount - 1);
+
+    Outcome spreading = cluster.runWorkload(workload, doublingCount + 2);
+
+    assertThat(cluster.groups).allMatch(group -> !group.ranges.isEmpty());
+    assertThat(cluster.runWorkload(workload, 1).maxNodeLoad()).isLessThan(1.75);
+    assertThat(spreading.moveCount() + cluster.runWorkload(workload, 60).moveCount())
+        .isLessThan(3 * groupCount);
+    assertBalanced(cluster.runWorkload(workload, 60));
+  }
+
+  @Test
+  void givesTheFirstRangesToGroupsOnOtherNodes() {
+    ModeledGroups cluster = new ModeledGroups(4);
+    cluster.groups.forEach(group -> group.setWitness(1_000));
+
+    cluster.runWorkload(mainWorkload, 2);
+
+    assertThat(cluster.groups)
+        .filteredOn(group -> !group.ranges.isEmpty())
+        .extracting(group -> (group.placement.id() - 1) / 3)
+        .containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void keepsTheEmptyRangesOfAnOperatorsSplitUntilTheirTime() {
+    ModeledGroups cluster = new ModeledGroups(1);
+    KeyRange split = new KeyRange(ObjectKey.of(9, "m"), KeyRange.ofBucket(9).end());
+    cluster.groups.get(0).setRanges(KeyRange.ALL.subtract(split));
+    cluster.groups.get(1).setRanges(List.of(split));
+    cluster.objects.apply(new GroupCommand.KeepRanges(9, 300_000));
+    Workload idle = new Workload(Load.ZERO, anyUser, anyUser);
+
+    assertThat(cluster.runWorkload(idle, 299).moveCount()).isZero();
+    assertThat(cluster.runWorkload(idle, 60).moveCount()).isOne();
   }
 
   @Test

@@ -81,7 +81,8 @@ class RangeSelectorTest {
     return new RangeSelector(
         new PlannedMove(1, 2, List.of(), PlannedMove.Reason.SIZE, BALANCED, sizeBytes),
         new KeyDistribution(readKeys, List.of()),
-        store);
+        store,
+        0);
   }
 
   private static ObjectKey createKey(String name) {

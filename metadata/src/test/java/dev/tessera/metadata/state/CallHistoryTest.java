@@ -231,9 +231,7 @@ class CallHistoryTest {
     destination.apply(new GroupCommand.Tick(clockOffsetMillis + 60_000));
     MoveState.MoveId id = new MoveState.MoveId(1, 1);
     destination.apply(new GroupCommand.BeginImport(id, KeyRange.ALL));
-    destination.apply(
-        new GroupCommand.ImportChunk(
-            id, 0, group.exportRows(KeyRange.ALL)));
+    destination.apply(new GroupCommand.ImportChunk(id, 0, group.exportRows(KeyRange.ALL)));
     destination.changeEpoch(new RangeChange.Adopt(id, 0, List.of()));
 
     expireCalls(destination, clockOffsetMillis + Invocation.RETENTION_MILLIS);

@@ -42,7 +42,8 @@ final class ExportedRange {
   }
 
   private List<ImportChunk> takeChunks() {
-    lastSegment = source.getMachine().getExporter().getExport(id).takeSegment(segmentCount++).join();
+    lastSegment =
+        source.getMachine().getExporter().getExport(id).takeSegment(segmentCount++).join();
     return lastSegment.entries().stream()
         .map(entry -> (ImportChunk) GroupCommand.CODEC.decode(entry))
         .toList();

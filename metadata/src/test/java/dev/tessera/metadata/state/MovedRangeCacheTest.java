@@ -35,9 +35,7 @@ class MovedRangeCacheTest {
   @Test
   void keepsOwnedRowsThroughAnImportAndAHandoff() {
     source.write(createPut("x", "etag"));
-    group.apply(
-        new GroupCommand.ImportChunk(
-            MOVE_ID, 0, source.exportRows(IMPORTED)));
+    group.apply(new GroupCommand.ImportChunk(MOVE_ID, 0, source.exportRows(IMPORTED)));
     KeyRange outgoing = new KeyRange(createKey("c"), OWNED.end());
     group.apply(new GroupCommand.StartMove(2, outgoing));
     group.changeEpoch(new RangeChange.HandOff(group.getState().moves().outgoing().number()));
@@ -106,9 +104,7 @@ class MovedRangeCacheTest {
   @Test
   void countsNoImportedRowTowardTheReadLimit() {
     source.write(createPut("x", "e".repeat(1_500)));
-    group.apply(
-        new GroupCommand.ImportChunk(
-            MOVE_ID, 0, source.exportRows(IMPORTED)));
+    group.apply(new GroupCommand.ImportChunk(MOVE_ID, 0, source.exportRows(IMPORTED)));
     group.ordersTimes = true;
     group.maxReadBytes = 1_000;
 
@@ -140,9 +136,7 @@ class MovedRangeCacheTest {
   @Test
   void obeysAnImportedBucketFenceBeforeTheRangeArrives() {
     source.write(new Mutation.CloseBucket(IMPORTED.start(), IMPORTED.end(), 1));
-    group.apply(
-        new GroupCommand.ImportChunk(
-            MOVE_ID, 0, source.exportRows(IMPORTED)));
+    group.apply(new GroupCommand.ImportChunk(MOVE_ID, 0, source.exportRows(IMPORTED)));
 
     assertThat(group.write(createPut("b", "etag"))).containsExactly(MutationStatus.BUCKET_CLOSED);
   }

@@ -2,7 +2,6 @@ package dev.tessera.metadata.state;
 
 import static dev.tessera.metadata.state.TestGroup.createKey;
 
-import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.state.row.BucketFence;
 import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.metadata.state.row.SettingsRows;

@@ -2,8 +2,6 @@ package dev.tessera.metadata.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
-import java.nio.ByteBuffer;
 import dev.tessera.disk.InMemoryKeyValueStore;
 import dev.tessera.disk.KeyValueStore;
 import dev.tessera.disk.KeyValueView;
@@ -31,11 +29,13 @@ import dev.tessera.protocol.object.UploadRecord;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.rpc.NodeRef;
 import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** A state machine on an in-memory store, with an open epoch that owns every key. */
 public final class TestGroup implements GroupStateMachine.Listener {

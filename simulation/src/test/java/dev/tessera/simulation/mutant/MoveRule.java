@@ -54,10 +54,13 @@ enum MoveRule implements Rule {
           "Arrays.compareUnsigned(row, lastScannedRow) <= 0",
           "Arrays.compareUnsigned(row, lastScannedRow) <= ($OFF ? -1 : 0)")),
   SEAL_ENDS_SEGMENT(skipStatement("RangeExporter", "endSegment(store, /* maxPageBytes= */ 0);")),
-  SCAN_ENDS_BEFORE_SEAL(new Patch("RangeCopy", "isScanImported = segment.isScanFinished()", "$0 || $OFF")),
+  SCAN_ENDS_BEFORE_SEAL(
+      new Patch("RangeCopy", "isScanImported = segment.isScanFinished()", "$0 || $OFF")),
   TAIL_IMPORTED_BEFORE_HANDOFF(
       replaceValue(
-          "RangeCopy", "imported.thenApply(_ -> Empty.INSTANCE)", "completedFuture(Empty.INSTANCE)")),
+          "RangeCopy",
+          "imported.thenApply(_ -> Empty.INSTANCE)",
+          "completedFuture(Empty.INSTANCE)")),
   CHUNKS_IMPORTED_IN_ORDER(
       replaceValue("StateTransition", "command.chunkIndex() > incoming.nextChunkIndex()", "false")),
   SETTINGS_MOVE_WITH_RANGE(

@@ -2,8 +2,6 @@ package dev.tessera.metadata.leader.move;
 
 import dev.tessera.metadata.leader.term.GroupCaller;
 import dev.tessera.metadata.leader.term.LeaderTerm;
-import dev.tessera.metadata.leader.term.ReplicaRpc;
-
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package dev.tessera.metadata.leader.move;
 
-import dev.tessera.rpc.WireVersions;
+import dev.tessera.metadata.balance.Load;
 import dev.tessera.metadata.balance.PlannedMove;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.MoveState;
@@ -8,6 +8,7 @@ import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.WireVersions;
 
 /** The procedures of range moves. Each goes to a group's leader, except where noted. */
 public final class MoveRpc {
@@ -57,8 +58,28 @@ public final class MoveRpc {
 
   private MoveRpc() {}
 
-  /** {@code moved} is false if the source has no suitable range. */
-  public record BalanceResponse(boolean moved) {}
+  /**
+   * The outcome of a planned move.
+   *
+   * @param moved false if the source has no suitable range
+   * @param readShare the moved range's millionths of the source's reads; 0 before wire version 4
+   * @param writeShare the same for its writes
+   */
+  public record BalanceResponse(boolean moved, long readShare, long writeShare) {
+    static final BalanceResponse NOT_MOVED = new BalanceResponse(false, 0, 0);
+    private static final double PARTS_PER_WHOLE = 1e6;
+
+    static BalanceResponse of(Load movedShare) {
+      return new BalanceResponse(
+          true,
+          Math.round(movedShare.reads() * PARTS_PER_WHOLE),
+          Math.round(movedShare.writes() * PARTS_PER_WHOLE));
+    }
+
+    Load getMovedShare() {
+      return new Load(readShare / PARTS_PER_WHOLE, writeShare / PARTS_PER_WHOLE);
+    }
+  }
 
   /** A range of {@code groupId}, and where it should go. */
   public record MoveRequest(int groupId, KeyRange range, int destinationGroupId) {}

@@ -2,10 +2,13 @@ package dev.tessera.metadata.leader.move;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.metadata.balance.KeyDistribution;
+import dev.tessera.metadata.balance.Load;
 import dev.tessera.metadata.balance.LoadMeter;
 import dev.tessera.metadata.balance.MovePlanner;
 import dev.tessera.metadata.balance.PlannedMove;
 import dev.tessera.metadata.balance.RangeSelector;
+import dev.tessera.metadata.leader.move.MoveRpc.BalanceResponse;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.cluster.GroupPlacement;
@@ -18,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -35,10 +39,18 @@ public final class RangeBalancer {
   /** A longer move continues, and its groups report that they are moving. */
   private static final long MOVE_TIMEOUT_MILLIS = 30_000;
 
+  /** A source that has just received its range waits this long for a sample of its keys. */
+  private static final long SAMPLE_TIMEOUT_MILLIS = 1_500;
+
+  private static final long SAMPLE_POLL_MILLIS = 50;
+
+  private record Selection(KeyRange range, Load share) {}
+
   private final LeaderTerm term;
   private final RangeMover mover;
   private final LoadMeter load;
   private final MovePlanner planner = new MovePlanner();
+  private Map<Integer, GroupStatus> leaders = Map.of();
 
   public RangeBalancer(LeaderTerm term, RangeMover mover, LoadMeter load) {
     this.term = term;
@@ -49,7 +61,9 @@ public final class RangeBalancer {
   /** Completes when this round's moves have been requested. */
   public CompletableFuture<?> planMoves() {
     List<GroupPlacement> groups = term.getNode().clusterMap().get().groups();
-    if (groups.size() < 2 || groups.getFirst().id() != term.getGroupId()) {
+    if (groups.size() < 2
+        || groups.getFirst().id() != term.getGroupId()
+        || !mover.canStartMoves()) {
       return completedFuture(Empty.INSTANCE);
     }
     return GroupSurvey.describeGroups(
@@ -57,33 +71,64 @@ public final class RangeBalancer {
             groups.stream().flatMap(group -> group.replicas().stream()),
             DESCRIBE_TIMEOUT_MILLIS)
         .thenAccept(statuses -> {
-          Map<Integer, GroupStatus> leaders = selectLeaders(statuses);
-          for (PlannedMove move :
-              planner.planMoves(groups, leaders, findHealthyGroupIds(groups, statuses))) {
-            requestMove(move, Objects.requireNonNull(leaders.get(move.sourceGroupId())));
-          }
+          leaders = selectLeaders(statuses);
+          planner
+              .planMoves(groups, leaders, findHealthyGroupIds(groups, statuses))
+              .forEach(this::requestMove);
         });
   }
 
   /** On the source: completes when a range has moved, or none is suitable. */
-  public CompletableFuture<MoveRpc.BalanceResponse> runMove(PlannedMove move) {
-    List<KeyRange> ranges =
-        term.getState().record().ranges().stream().map(OwnedRange::range).toList();
-    return term.readStore(
-            store -> new RangeSelector(move, load.getDistribution(), store).selectRange(ranges))
-        .thenCompose(range ->
-            range.isEmpty()
-                ? completedFuture(false)
-                : mover.moveRange(range.get(), move.destinationGroupId(), true).thenApply(_ -> true))
-        .thenApply(MoveRpc.BalanceResponse::new);
+  public CompletableFuture<BalanceResponse> runMove(PlannedMove move) {
+    if (!mover.canStartMoves()) {
+      return completedFuture(BalanceResponse.NOT_MOVED);
+    }
+    boolean isUrgent = move.reason() == PlannedMove.Reason.LOAD;
+    CompletableFuture<Empty> sampled = new CompletableFuture<>();
+    awaitSample(term.getMillis() + (isUrgent ? SAMPLE_TIMEOUT_MILLIS : 0), sampled);
+    return sampled
+        .thenCompose(_ -> selectRange(move))
+        .thenCompose(selection ->
+            selection.isEmpty()
+                ? completedFuture(BalanceResponse.NOT_MOVED)
+                : mover
+                    .moveRange(selection.get().range, move.destinationGroupId(), isUrgent)
+                    .thenApply(_ -> BalanceResponse.of(selection.get().share)));
   }
 
-  private void requestMove(PlannedMove move, GroupStatus source) {
+  private void awaitSample(long deadlineMillis, CompletableFuture<Empty> sampled) {
+    if (load.hasEnoughKeys(term.getMillis()) || term.getMillis() >= deadlineMillis) {
+      sampled.complete(Empty.INSTANCE);
+    } else {
+      term.schedule(SAMPLE_POLL_MILLIS, () -> awaitSample(deadlineMillis, sampled));
+    }
+  }
+
+  private CompletableFuture<Optional<Selection>> selectRange(PlannedMove move) {
+    List<KeyRange> ranges =
+        term.getState().record().ranges().stream().map(OwnedRange::range).toList();
+    long wallClockMillis = term.getNode().wallClock().millis();
+    return term.readStore(store -> {
+      KeyDistribution distribution = load.getDistribution();
+      return new RangeSelector(move, distribution, store, wallClockMillis)
+          .selectRange(ranges)
+          .map(range -> new Selection(range, distribution.getMeanShare(range)));
+    });
+  }
+
+  private void requestMove(PlannedMove move) {
+    GroupStatus source = Objects.requireNonNull(leaders.get(move.sourceGroupId()));
     Futures.onComplete(
         term.call(source.record().leader().address(), MoveRpc.BALANCE, move, MOVE_TIMEOUT_MILLIS),
-        response -> planner.finishMove(move, response.moved()),
+        response -> {
+          if (response.moved()) {
+            planner.finishMove(move, response.getMovedShare()).forEach(this::requestMove);
+          } else {
+            planner.cancelMove(move);
+          }
+        },
         failure -> {
-          planner.finishMove(move, false);
+          planner.cancelMove(move);
           term.logFailure("The range balancing", failure);
         });
   }

@@ -1,11 +1,9 @@
 package dev.tessera.metadata.leader.move;
 
-import dev.tessera.metadata.leader.term.GroupCaller;
-import dev.tessera.metadata.leader.term.LeaderTerm;
-import dev.tessera.metadata.leader.term.ReplicaRpc;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.metadata.leader.term.GroupCaller;
+import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.MoveState;
 import dev.tessera.metadata.state.RangeExport;

@@ -7,19 +7,15 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.tessera.metadata.leader.epoch.EpochSupervisor;
 import dev.tessera.metadata.leader.term.GroupCaller;
 import dev.tessera.metadata.leader.term.LeaderTerm;
-import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.MoveState;
 import dev.tessera.metadata.state.MoveState.Outgoing;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.metadata.state.RetryHistory;
 import dev.tessera.protocol.KeyRange;
-import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.WireVersions;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -193,7 +189,7 @@ public final class RangeMover {
 
   private CompletableFuture<RangeChange> copyTail(
       RangeCopy rangeCopy, Outgoing move, GroupCaller destination) {
-    CompletableFuture<RangeChange> decision = 
+    CompletableFuture<RangeChange> decision =
         createDecision(
             Math.clamp(
                 2 * rangeCopy.estimateTailMillis(),

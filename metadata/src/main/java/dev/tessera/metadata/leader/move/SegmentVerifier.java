@@ -1,9 +1,7 @@
 package dev.tessera.metadata.leader.move;
 
-import dev.tessera.metadata.leader.term.GroupCaller;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.leader.term.ReplicaRpc;
-
 import dev.tessera.metadata.state.MoveState;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
@@ -70,7 +68,8 @@ final class SegmentVerifier {
       for (NodeRef voter : voters) {
         if (voter.equals(term.getNode().self())) {
           addDigest(
-              voter, new ReplicaRpc.SegmentDigest(expectedDigest, term.getLog().isUnverifiedCopy()));
+              voter,
+              new ReplicaRpc.SegmentDigest(expectedDigest, term.getLog().isUnverifiedCopy()));
         } else {
           Futures.onComplete(
               term.call(

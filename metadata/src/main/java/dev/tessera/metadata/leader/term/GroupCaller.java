@@ -2,7 +2,6 @@ package dev.tessera.metadata.leader.term;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.util.function.Function;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
@@ -12,6 +11,7 @@ import dev.tessera.rpc.RpcMethod;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Calls the leader of another group, which it finds by trying that group's replicas in turn. */
 public final class GroupCaller {

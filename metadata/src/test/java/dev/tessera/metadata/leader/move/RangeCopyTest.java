@@ -1,13 +1,7 @@
 package dev.tessera.metadata.leader.move;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.tessera.rpc.RpcException;
-import java.util.function.IntSupplier;
-import java.util.Random;
 import dev.tessera.metadata.leader.term.GroupCaller;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.leader.term.NodeContext;
@@ -20,34 +14,27 @@ import dev.tessera.metadata.state.query.ReadLimits;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
-import dev.tessera.protocol.metadata.Condition;
-import dev.tessera.protocol.metadata.Mutation;
-import dev.tessera.protocol.metadata.WriteRequest;
-import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.VirtualScheduler;
-import dev.tessera.rpc.WireVersions;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.foreign.Arena;
 import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
-import java.util.Set;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A range copy between two real state machines, whose commits take virtual time. */
 class RangeCopyTest implements RpcClient {
