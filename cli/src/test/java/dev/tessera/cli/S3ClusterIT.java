@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
@@ -170,8 +172,29 @@ class S3ClusterIT {
             .requireSuccess();
 
     assertThat(output)
-        .contains("| assume-role of main |", "| gateway | total |", "| write, typical |")
+        .contains("| assume-role of main |", "| gateway | total |", "| read, typical |")
         .containsPattern("Failed; unsent; 503s \\|  \\| 0;");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"noisy-listings", "noisy-denied-puts"})
+  void servesTheLoadGeneratorBesideANoisyUser(String scenario) {
+    String output =
+        cluster
+            .runCommand(
+                "bench",
+                "--scenario=" + scenario,
+                "--scenario-connections=4",
+                "--objects=200",
+                "--rate=100",
+                "--warm-up=0",
+                "--duration=2s",
+                "--threads=1")
+            .requireSuccess();
+
+    assertThat(output)
+        .contains("At 100/s, control:")
+        .containsPattern("noisy: [1-9]\\d* requests/s");
   }
 
   @Test

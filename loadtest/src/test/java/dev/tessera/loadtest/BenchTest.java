@@ -58,7 +58,8 @@ class BenchTest {
   private static final String WRITE_HEAVY_MIX =
       "get=30,head=20,conditional-get=20,list=10,put=6,overwrite=10,delete=4";
   private static final ScenarioSettings MAIN_SCENARIO =
-      new ScenarioSettings(Scenario.MAIN, null, null, null, null, NameOrder.ASCENDING, 0, true);
+      new ScenarioSettings(
+          Scenario.MAIN, null, null, null, null, NameOrder.ASCENDING, 0, true, false);
   private static final int OBJECT_COUNT = 60;
 
   private FakeS3 store;
@@ -147,7 +148,7 @@ class BenchTest {
   void sharesKeyBetweenGenerators() {
     ScenarioSettings scenario =
         new ScenarioSettings(
-            Scenario.SHARED_KEY, 0.0, null, null, null, NameOrder.ASCENDING, 0, true);
+            Scenario.SHARED_KEY, 0.0, null, null, null, NameOrder.ASCENDING, 0, true, false);
 
     CompletableFuture<BenchReport> other =
         CompletableFuture.supplyAsync(() -> runScenario(scenario, "other/"));
@@ -395,7 +396,8 @@ class BenchTest {
   void usesTheWarmUpWriteRateOnlyInTheWarmUp() {
     // The warm-up is a closed loop, and at the measured rate no write is due.
     ScenarioSettings scenario =
-        new ScenarioSettings(Scenario.VIRAL, 1e-6, 0.0, 0.0, 4, NameOrder.ASCENDING, 0, false);
+        new ScenarioSettings(
+            Scenario.VIRAL, 1e-6, 0.0, 0.0, 4, NameOrder.ASCENDING, 0, false, false);
     Session session = createSession();
     BenchReport report =
         session.runSteps(
@@ -410,7 +412,7 @@ class BenchTest {
   @EnumSource(names = {"ASCENDING", "RANDOM"})
   void writesViralTrafficIntoOnePrefix(NameOrder order) {
     BenchReport report =
-        runScenario(new ScenarioSettings(Scenario.VIRAL, 0.0, null, 0.0, 4, order, 0, true));
+        runScenario(new ScenarioSettings(Scenario.VIRAL, 0.0, null, 0.0, 4, order, 0, true, false));
 
     assertThat(report.error()).isNull();
     assertThat(report.violations()).isZero();
@@ -428,7 +430,7 @@ class BenchTest {
     BenchReport report =
         runScenario(
             new ScenarioSettings(
-                scenario, 0.0, null, 0.0, 4, NameOrder.ASCENDING, 20_000_003, false));
+                scenario, 0.0, null, 0.0, 4, NameOrder.ASCENDING, 20_000_003, false, false));
 
     assertThat(report.error()).isNull();
     assertThat(report.violations()).isZero();
@@ -446,7 +448,15 @@ class BenchTest {
     BenchReport report =
         runScenario(
             new ScenarioSettings(
-                Scenario.SLOW_CLIENTS, null, null, null, 100, NameOrder.ASCENDING, 0, false));
+                Scenario.SLOW_CLIENTS,
+                null,
+                null,
+                null,
+                100,
+                NameOrder.ASCENDING,
+                0,
+                false,
+                false));
 
     assertThat(report.error()).isNull();
     assertThat(report.violations()).isZero();
@@ -482,6 +492,69 @@ class BenchTest {
 
     assertThat(report.error()).isNull();
     assertThat(report.findPhase(Session.LOAD_PHASE)).isPresent();
+  }
+
+  @Test
+  void delaysTheBodiesOfSlowUploadsAfterTheirControl() {
+    Session session = createSession();
+    ScenarioSettings scenario =
+        new ScenarioSettings(
+            Scenario.SLOW_UPLOADS, 0.0, null, null, 4, NameOrder.ASCENDING, 0, false, false);
+
+    BenchReport report =
+        session.runSteps(() -> {
+          scenario
+              .listPhases()
+              .forEach(phase -> new Scenarios(session, createSettings(phase, 1)).runScenario());
+          session.verifyDataSets();
+        });
+
+    assertThat(report.error()).isNull();
+    assertThat(report.violations()).isZero();
+    assertThat(report.phases())
+        .extracting(PhaseReport::name)
+        .containsSubsequence("control", "load");
+    assertThat(getLoad(report).traffic().getFirst().writes().p50Millis())
+        .isGreaterThanOrEqualTo(100);
+  }
+
+  @Test
+  void opensAConnectionForEachRequestOfVisitors() {
+    runUntilConnectionCount(Scenario.NEW_CONNECTIONS, null, 50);
+
+    assertThat(store.scenarioRequestCounts.values()).containsOnly(1);
+  }
+
+  @Test
+  void opensAllIdleConnections() {
+    runUntilConnectionCount(Scenario.IDLE_CONNECTIONS, 30, 30);
+
+    // A few more open if all connections to the drawn endpoint are busy.
+    assertThat(store.scenarioRequestCounts).hasSizeBetween(30, 45);
+  }
+
+  private void runUntilConnectionCount(Scenario kind, Integer connections, int expectedCount) {
+    Session session = createSession();
+    ScenarioSettings scenario =
+        new ScenarioSettings(
+            kind, null, null, 100.0, connections, NameOrder.ASCENDING, 0, false, false);
+    BenchReport report =
+        session.runSteps(() -> {
+          List<TrafficSpec> traffic =
+              new Scenarios(session, createSettings(scenario, 1)).createLoadTraffic();
+          store.scenarioRequestCounts.clear();
+          session.runLoad(
+              traffic,
+              Duration.ofSeconds(2),
+              () ->
+                  CompletableFuture.runAsync(() ->
+                      await()
+                          .atMost(Duration.ofMinutes(2))
+                          .until(() -> store.scenarioRequestCounts.size() >= expectedCount)));
+        });
+    assertThat(report.error()).isNull();
+    assertThat(report.violations()).isZero();
+    assertThat(store.scenarioRequestCounts).hasSizeGreaterThanOrEqualTo(expectedCount);
   }
 
   private Session createSession() {

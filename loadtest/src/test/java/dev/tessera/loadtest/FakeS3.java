@@ -23,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -84,6 +85,10 @@ final class FakeS3 implements AutoCloseable {
   private final Set<String> overtakenKeys = new HashSet<>();
   private long requestCount;
   private boolean isVersioned;
+
+  /** The requests of each connection, for the keys of the main data set's siblings. */
+  final Map<InetSocketAddress, Integer> scenarioRequestCounts = new ConcurrentHashMap<>();
+
   final FakeVersions versions = new FakeVersions();
   volatile Defect defect = Defect.NONE;
 
@@ -129,6 +134,9 @@ final class FakeS3 implements AutoCloseable {
   private void handleExchange(HttpExchange exchange) throws IOException {
     try (exchange) {
       String key = exchange.getRequestURI().getPath().replaceFirst("^/bench/?", "");
+      if (key.startsWith("run.")) {
+        scenarioRequestCounts.merge(exchange.getRemoteAddress(), 1, Integer::sum);
+      }
       byte[] body = exchange.getRequestBody().readAllBytes();
       if (defect == Defect.NON_MONOTONIC_READ && exchange.getRequestMethod().equals("PUT")) {
         exposeWriteInProgress(key, body);

@@ -159,7 +159,7 @@ public final class ChaosCommand implements Callable<Integer> {
           requireNonNull(spec).commandLine(), "chaos takes only one --rate");
     }
     BenchSettings settings =
-        workload.createSettings(Duration.ZERO, scenario.createSettings()).getFirst();
+        workload.createSettings(Duration.ZERO, scenario.createSettings()).getLast();
     if (!settings.scenario().kind().isContinuous()) {
       throw new ParameterException(
           requireNonNull(spec).commandLine(),

@@ -17,14 +17,14 @@ final class ScenarioOptions {
       converter = ScenarioConverter.class,
       defaultValue = "main",
       description =
-          "main, viral, hot-object, shared-key, photos, bulk-upload, slow-clients, multipart, recursive-list or delete-objects.")
+          "main, viral, hot-object, shared-key, photos, bulk-upload, slow-clients, slow-uploads, idle-connections, new-connections, noisy-listings, noisy-downloads, noisy-denied-puts, noisy-hot-key, multipart, recursive-list or delete-objects.")
   Scenario scenario = Scenario.MAIN;
 
   @Option(
       names = "--write-rate",
       paramLabel = "N",
       description =
-          "Scenario writes per second; 0 runs a closed loop. Default: viral 60000, hot-object 0, shared-key 10, photos none, bulk-upload 0, slow-clients 10.")
+          "Scenario writes per second; 0 runs a closed loop. Default: viral 60000, hot-object 0, shared-key 10, photos none, bulk-upload 0, slow-clients 10, slow-uploads 4000.")
   @Nullable Double writeRate;
 
   @Option(
@@ -38,13 +38,14 @@ final class ScenarioOptions {
       names = "--read-rate",
       paramLabel = "N",
       description =
-          "Scenario reads per second; 0 runs a closed loop. Default: viral 5000, hot-object 100000, photos 0 unless it writes, slow-clients 10.")
+          "Scenario reads per second; 0 runs a closed loop. Default: viral 5000, hot-object 100000, photos 0 unless it writes, slow-clients 10, new-connections 800.")
   @Nullable Double readRate;
 
   @Option(
       names = "--scenario-connections",
       paramLabel = "N",
-      description = "Limit on requests in flight for each class of scenario traffic.")
+      description =
+          "Limit on requests in flight for each class of scenario traffic; for idle-connections, their number.")
   @Nullable Integer connections;
 
   @Option(
@@ -90,6 +91,7 @@ final class ScenarioOptions {
         connections,
         hasRandomNames ? NameOrder.RANDOM : NameOrder.ASCENDING,
         multipartBytes,
-        !skipsMainTraffic);
+        !skipsMainTraffic,
+        false);
   }
 }

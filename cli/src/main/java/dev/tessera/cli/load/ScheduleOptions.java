@@ -10,8 +10,8 @@ import picocli.CommandLine.TypeConversionException;
 
 /** The wall-clock times at which several generators start their phases together. */
 final class ScheduleOptions {
-  /** Lets the requests of one rate end before the warm-up of the next. */
-  private static final Duration PAUSE_BETWEEN_RATES = Duration.ofSeconds(2);
+  /** Lets the requests of one phase end before the warm-up of the next. */
+  private static final Duration PAUSE_BETWEEN_PHASES = Duration.ofSeconds(2);
 
   private static final Duration MAX_DISTANCE = Duration.ofDays(1);
 
@@ -27,7 +27,7 @@ final class ScheduleOptions {
       paramLabel = "SECONDS",
       converter = TimeConverter.class,
       description =
-          "Start the first warm-up at this Unix time, and each later one 2 s after the previous rate's end.")
+          "Start the first warm-up at this Unix time, and each later one 2 s after the previous phase's end.")
   @Nullable Instant startTime;
 
   static final class TimeConverter implements ITypeConverter<Instant> {
@@ -43,15 +43,15 @@ final class ScheduleOptions {
     }
   }
 
-  /** Returns the start of the warm-up for a rate, or null if it starts when it can. */
-  @Nullable Instant computeWarmUpTime(int rateIndex, BenchSettings settings) {
+  /** Returns the start of the warm-up of a measured phase, or null if it starts when it can. */
+  @Nullable Instant computeWarmUpTime(int phaseIndex, BenchSettings settings) {
     return startTime == null
         ? null
         : startTime.plus(
             settings
                 .warmUp()
                 .plus(settings.duration())
-                .plus(PAUSE_BETWEEN_RATES)
-                .multipliedBy(rateIndex));
+                .plus(PAUSE_BETWEEN_PHASES)
+                .multipliedBy(phaseIndex));
   }
 }

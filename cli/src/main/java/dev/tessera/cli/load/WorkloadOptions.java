@@ -211,7 +211,7 @@ final class WorkloadOptions {
   }
 
   /**
-   * Returns the settings of each rate.
+   * Returns the settings of each rate, after those of its control if it has one.
    *
    * @throws IllegalArgumentException if a value is out of range
    */
@@ -222,7 +222,11 @@ final class WorkloadOptions {
     String root =
         requireNonNullElse(
             prefix, "run-" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt()));
-    return rates.stream().map(rate -> createSettings(root, rate, duration, scenario)).toList();
+    return rates.stream()
+        .flatMap(rate ->
+            scenario.listPhases().stream()
+                .map(phase -> createSettings(root, rate, duration, phase)))
+        .toList();
   }
 
   private BenchSettings createSettings(

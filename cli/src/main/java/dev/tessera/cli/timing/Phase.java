@@ -54,7 +54,7 @@ record Phase(List<Part> parts) {
   }
 
   boolean isLoad() {
-    return parts.getFirst().report.name().equals(Session.LOAD_PHASE);
+    return Session.isTimedPhase(parts.getFirst().report.name());
   }
 
   String getTitle() {
@@ -63,9 +63,11 @@ record Phase(List<Part> parts) {
       return first.name() + " of " + first.traffic().getFirst().name();
     }
     double offeredRate = sumTraffic(TrafficReport::offeredRate);
-    return first.traffic().getFirst().offeredRate() == 0
-        ? "closed loop"
-        : String.format(Locale.ROOT, "%,.0f/s offered", offeredRate);
+    String pace =
+        first.traffic().getFirst().offeredRate() == 0
+            ? "closed loop"
+            : String.format(Locale.ROOT, "%,.0f/s offered", offeredRate);
+    return first.name().equals(Session.CONTROL_PHASE) ? pace + ", control" : pace;
   }
 
   long getStartMillis() {

@@ -17,6 +17,9 @@ final class StageTable {
   private static final List<Selection> SELECTIONS =
       List.of(new Selection("typical", 0.45, 0.55), new Selection("slowest 1%", 0.99, 1));
 
+  /** Fewer requests have no slowest 1%. */
+  private static final int MIN_REQUEST_COUNT = 100;
+
   private record Row(List<String> titles, Map<String, Double> millisByStage) {}
 
   /** The requests of one latency band, and their seconds in each stage. */
@@ -94,6 +97,9 @@ final class StageTable {
   /** A band that is selected in part contributes its mean for that part. */
   private static Map<String, Double> computeMeanMillis(List<Band> bands, Selection selection) {
     double totalCount = bands.stream().mapToDouble(band -> band.requestCount).sum();
+    if (totalCount < MIN_REQUEST_COUNT) {
+      return Map.of();
+    }
     double fromRank = selection.fromQuantile * totalCount;
     double toRank = selection.toQuantile * totalCount;
     Map<String, Double> millisByStage = new TreeMap<>();

@@ -157,6 +157,8 @@ class TimingTableTest {
             0,
             0,
             0,
+            0,
+            0,
             Map.of(),
             Map.of(),
             reads,

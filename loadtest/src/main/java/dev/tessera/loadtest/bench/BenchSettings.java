@@ -5,6 +5,7 @@ import dev.tessera.loadtest.driver.Pace;
 import dev.tessera.loadtest.workload.DataSetSpec;
 import dev.tessera.loadtest.workload.Workload;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ public record BenchSettings(
    * The parameters of a scenario's own traffic. Null selects the scenario's default.
    *
    * @param includesMainTraffic whether the main traffic runs beside it
+   * @param isControl see {@link Scenario#hasControl}
    */
   public record ScenarioSettings(
       Scenario kind,
@@ -34,5 +36,24 @@ public record BenchSettings(
       @Nullable Integer connections,
       DataSetSpec.NameOrder nameOrder,
       long multipartBytes,
-      boolean includesMainTraffic) {}
+      boolean includesMainTraffic,
+      boolean isControl) {
+    /** Returns the settings of each measured phase: the control, if there is one, and these. */
+    public List<ScenarioSettings> listPhases() {
+      return kind.hasControl()
+          ? List.of(
+              new ScenarioSettings(
+                  kind,
+                  writeRate,
+                  warmUpWriteRate,
+                  readRate,
+                  connections,
+                  nameOrder,
+                  multipartBytes,
+                  includesMainTraffic,
+                  true),
+              this)
+          : List.of(this);
+    }
+  }
 }

@@ -46,25 +46,41 @@ public final class ReportPrinter {
   private void printSummary(BenchReport report) {
     String separator = System.lineSeparator();
     for (PhaseReport phase : report.phases()) {
-      if (phase.name().equals(Session.LOAD_PHASE)) {
+      if (Session.isTimedPhase(phase.name())) {
         TrafficReport traffic = phase.traffic().getFirst();
         Double efficiency = phase.requestsPerServerCpuSecond();
         output.printf(
             Locale.ROOT,
-            "%s%s: %.0f requests/s, %sread p99 %.2f ms, write p99 %.2f ms%n",
+            "%s%s%s: %.0f requests/s, %sread p99 %.2f ms, write p99 %.2f ms%n",
             separator,
             traffic.offeredRate() == 0
                 ? "Closed loop"
                 : String.format(Locale.ROOT, "At %.0f/s", traffic.offeredRate()),
+            phase.name().equals(Session.CONTROL_PHASE) ? ", control" : "",
             phase.requestsPerSecond(),
             efficiency == null
                 ? ""
                 : String.format(Locale.ROOT, "%.1f us of server CPU, ", 1e6 / efficiency),
             traffic.reads().p99Millis(),
             traffic.writes().p99Millis());
+        if (phase.traffic().size() > 1) {
+          phase.traffic().forEach(this::printTrafficSummary);
+        }
         separator = "";
       }
     }
+  }
+
+  private void printTrafficSummary(TrafficReport traffic) {
+    output.printf(
+        Locale.ROOT,
+        "  %s: %.0f requests/s, %.2f%% accepted, %d 503s, read p99 %.2f ms, write p99 %.2f ms%n",
+        traffic.name(),
+        traffic.requestsPerSecond(),
+        traffic.acceptedShare() * 100,
+        traffic.responses503(),
+        traffic.reads().p99Millis(),
+        traffic.writes().p99Millis());
   }
 
   private void printMeasuredPhase(PhaseReport phase) {
@@ -122,6 +138,13 @@ public final class ReportPrinter {
           Locale.ROOT,
           "  p99 of the reads' wait in the generator: %.2f ms%n",
           traffic.readSendDelayP99Millis());
+    }
+    if (traffic.tlsHandshakes() > 0) {
+      output.printf(
+          Locale.ROOT,
+          "  %,d TLS handshakes, %.1f%% resumed%n",
+          traffic.tlsHandshakes(),
+          100.0 * traffic.resumedTlsHandshakes() / traffic.tlsHandshakes());
     }
     if (!traffic.failedAttempts().isEmpty()) {
       output.println("  failed attempts: " + traffic.failedAttempts());

@@ -1,5 +1,7 @@
 package dev.tessera.loadtest.bench;
 
+import java.util.EnumSet;
+
 /** What a run measures. */
 public enum Scenario {
   /** The main traffic alone. */
@@ -16,12 +18,31 @@ public enum Scenario {
   BULK_UPLOAD,
   /** Transfers of 3 MiB beside thousands of transfers of 64 MiB at 32 KiB/s. */
   SLOW_CLIENTS,
+  /** Small uploads into one prefix, whose bodies follow their heads after 100 ms. */
+  SLOW_UPLOADS,
+  /** Thousands of connections, each with a request every 30 s. */
+  IDLE_CONNECTIONS,
+  /** Reads that each open a connection. */
+  NEW_CONNECTIONS,
+  /** One user lists a large prefix without a pause. */
+  NOISY_LISTINGS,
+  /** One user downloads photos without a pause. */
+  NOISY_DOWNLOADS,
+  /** One user sends PUTs that its session does not allow, without a pause. */
+  NOISY_DENIED_PUTS,
+  /** One user reads one key without a pause. */
+  NOISY_HOT_KEY,
   /** One multipart upload, and its download in ranges. */
   MULTIPART,
   /** Paginated listings of the whole data set. */
   RECURSIVE_LIST,
   /** Deletion of the whole data set, 1,000 keys per request. */
   DELETE_OBJECTS;
+
+  /** Returns whether a phase without the scenario's shape is measured first, for comparison. */
+  public boolean hasControl() {
+    return EnumSet.range(SLOW_UPLOADS, NOISY_HOT_KEY).contains(this);
+  }
 
   /** Returns whether the scenario runs for a given time, and not until its work is done. */
   public boolean isContinuous() {

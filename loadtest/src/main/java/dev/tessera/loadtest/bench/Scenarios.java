@@ -2,6 +2,7 @@ package dev.tessera.loadtest.bench;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tessera.loadtest.client.Link;
 import dev.tessera.loadtest.data.Catalog;
 import dev.tessera.loadtest.data.Content;
 import dev.tessera.loadtest.data.SizeDistribution;
@@ -24,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Defines the data sets, traffic and phases of each {@link Scenario}. */
 public final class Scenarios {
-  private static final SizeDistribution VIRAL_SIZES = new SizeDistribution(1024, 2048, 4096, 0.4);
+  static final SizeDistribution VIRAL_SIZES = new SizeDistribution(1024, 2048, 4096, 0.4);
   private static final SizeDistribution HOT_OBJECT_SIZES = SizeDistribution.ofSize(4096);
-  private static final SizeDistribution PHOTO_SIZES =
+  static final SizeDistribution PHOTO_SIZES =
       new SizeDistribution(100_000, 4_412_000, 50_000_000, 0.5);
   private static final SizeDistribution MEDIA_SIZES =
       new SizeDistribution(100_000, 4_000_000, 256_000_000, 1.5);
@@ -53,7 +54,6 @@ public final class Scenarios {
   /** Runs the scenario of the settings. */
   public void runScenario() {
     switch (scenario.kind()) {
-      case MAIN, VIRAL, HOT_OBJECT, SHARED_KEY, PHOTOS, BULK_UPLOAD, SLOW_CLIENTS -> runLoad();
       case MULTIPART -> transferMultipartObject();
       case RECURSIVE_LIST -> {
         DataSet dataSet = openMainDataSet();
@@ -68,11 +68,13 @@ public final class Scenarios {
               "main",
               getConnections(8),
               FiniteSource.createFullDelete(openMainDataSet()));
+      default -> runLoad();
     }
   }
 
   /** Preloads the data sets if necessary, and returns the scenario's continuous traffic. */
   public List<TrafficSpec> createLoadTraffic() {
+    ClientShapes shapes = new ClientShapes(this, session, settings);
     List<TrafficSpec> traffic =
         new ArrayList<>(
             switch (scenario.kind()) {
@@ -82,6 +84,11 @@ public final class Scenarios {
               case PHOTOS -> createPhotoTraffic();
               case BULK_UPLOAD -> createBulkUploadTraffic();
               case SLOW_CLIENTS -> createSlowClientTraffic();
+              case SLOW_UPLOADS -> shapes.createSlowUploads();
+              case IDLE_CONNECTIONS -> shapes.createIdleConnections();
+              case NEW_CONNECTIONS -> shapes.createNewConnections();
+              case NOISY_LISTINGS, NOISY_DOWNLOADS, NOISY_DENIED_PUTS, NOISY_HOT_KEY ->
+                  shapes.createNoisyUser();
               case MAIN, MULTIPART, RECURSIVE_LIST, DELETE_OBJECTS -> List.of();
             });
     if (traffic.isEmpty()
@@ -94,15 +101,18 @@ public final class Scenarios {
 
   private DataSet openMainDataSet() {
     DataSet dataSet = session.openDataSet("main", settings.dataSet());
-    session.obtainSessions("main", dataSet);
+    session.obtainSessions("main", dataSet, session.getMinSessionCount());
     return dataSet;
   }
 
   private void runLoad() {
     List<TrafficSpec> traffic = createLoadTraffic();
     if (settings.duration().isPositive()) {
-      session.runLoad(
-          traffic, settings.warmUp(), () -> PhaseRunner.completeAfter(settings.duration()));
+      session.runTimedPhase(
+          scenario.isControl() ? Session.CONTROL_PHASE : Session.LOAD_PHASE,
+          traffic,
+          settings.warmUp(),
+          () -> PhaseRunner.completeAfter(settings.duration()));
     }
   }
 
@@ -208,7 +218,7 @@ public final class Scenarios {
             getConnections(5_000),
             0,
             0,
-            SLOW_BYTES_PER_SECOND);
+            Link.ofBandwidth(SLOW_BYTES_PER_SECOND));
     SizeDistribution slowSizes = SizeDistribution.ofSize(SLOW_OBJECT_BYTES);
     // A key has one writer at a time, so this data set cannot follow the limit on live bytes.
     DataSet uploads =
@@ -254,7 +264,7 @@ public final class Scenarios {
     session.sendRequest("DeleteObject", object.createDelete());
   }
 
-  private DataSet openDataSet(
+  DataSet openDataSet(
       String name,
       int initialCount,
       int maxCount,
@@ -279,12 +289,12 @@ public final class Scenarios {
     return mainRoot.substring(0, mainRoot.length() - 1) + "." + name + "/";
   }
 
-  private TrafficSpec createTraffic(String name, Pace pace, DataSet dataSet, Workload workload) {
+  TrafficSpec createTraffic(String name, Pace pace, DataSet dataSet, Workload workload) {
     return new TrafficSpec(
         name, pace, settings.retryPolicy(), random -> new MixSource(dataSet, workload, random));
   }
 
-  private static Workload createUniformWorkload(String mix) {
+  static Workload createUniformWorkload(String mix) {
     return new Workload(Mix.parse(mix), 0, 0, 0, 1);
   }
 
@@ -295,7 +305,7 @@ public final class Scenarios {
         requireNonNullElse(rate, defaultRate));
   }
 
-  private int getConnections(int defaultConnections) {
+  int getConnections(int defaultConnections) {
     return requireNonNullElse(scenario.connections(), defaultConnections);
   }
 }

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 /** The data sets and completed phases of one run against one bucket. */
 public final class Session {
   public static final String LOAD_PHASE = "load";
+  public static final String CONTROL_PHASE = "control";
   public static final String PRELOAD_PHASE = "preload";
   public static final String SESSIONS_PHASE = "assume-role";
   public static final String VERIFY_PHASE_PREFIX = "verify-";
@@ -116,7 +117,7 @@ public final class Session {
     return Duration.ZERO;
   }
 
-  /** Sets how many temporary credentials {@link #obtainSessions} requests at least; 0 for none. */
+  /** Sets how many temporary credentials the main traffic has at least; 0 for none. */
   public void setMinSessionCount(int count) {
     minSessionCount = count;
   }
@@ -169,10 +170,23 @@ public final class Session {
   /** Runs the measured phase. {@code endSignal} is called when the warm-up has ended. */
   public void runLoad(
       List<TrafficSpec> traffic, Duration warmUp, Supplier<CompletableFuture<?>> endSignal) {
+    runTimedPhase(LOAD_PHASE, traffic, warmUp, endSignal);
+  }
+
+  void runTimedPhase(
+      String name,
+      List<TrafficSpec> traffic,
+      Duration warmUp,
+      Supplier<CompletableFuture<?>> endSignal) {
     Duration lateness = warmUpTime == null ? Duration.ZERO : waitUntil(warmUpTime);
-    PhaseReport report = runner.runPhase(LOAD_PHASE, traffic, warmUp.minus(lateness), endSignal);
+    PhaseReport report = runner.runPhase(name, traffic, warmUp.minus(lateness), endSignal);
     phases.add(report);
-    checkOutcome(LOAD_PHASE, report, report.countSucceeded() > 0 || report.countFailed() == 0);
+    checkOutcome(name, report, report.countSucceeded() > 0 || report.countFailed() == 0);
+  }
+
+  /** Returns whether the phase with this name has a warm-up and a duration. */
+  public static boolean isTimedPhase(String name) {
+    return name.equals(LOAD_PHASE) || name.equals(CONTROL_PHASE);
   }
 
   /** Completes after a second of the load in which requests succeeded and none was slow. */
@@ -250,14 +264,18 @@ public final class Session {
     return dataSet;
   }
 
-  /** Gives the users of {@code dataSet} temporary credentials, if the run uses them. */
-  void obtainSessions(String name, DataSet dataSet) {
-    if (minSessionCount > 0 && !dataSet.hasSessions()) {
+  int getMinSessionCount() {
+    return minSessionCount;
+  }
+
+  /** Gives the users of {@code dataSet} temporary credentials, unless {@code minCount} is 0. */
+  void obtainSessions(String name, DataSet dataSet, int minCount) {
+    if (minCount > 0 && !dataSet.hasSessions()) {
       runToCompletion(
           SESSIONS_PHASE,
           name,
           threads * BULK_CONNECTIONS_PER_THREAD,
-          dataSet.enableSessions(minSessionCount, bucket));
+          dataSet.enableSessions(minCount, bucket));
     }
   }
 

@@ -9,6 +9,9 @@ public interface CallListener {
    */
   void onAttemptEnd(int endpointIndex, long startNanos, String result, boolean isSuccess);
 
+  /** Reports the handshake of a connection that this call has opened. */
+  default void onTlsHandshake(boolean isResumed) {}
+
   /** Reports bytes that a throttled call has sent or received. */
   default void onThrottledTransfer(int byteCount) {}
 

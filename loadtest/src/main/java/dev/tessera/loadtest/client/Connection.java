@@ -78,9 +78,9 @@ final class Connection extends ByteToMessageDecoder {
     HttpRequest request = current.call.createRequest();
     parser = new ResponseParser(current.call, request.method().equals("HEAD"));
     ByteBuf buffer = client.encodeRequest(request, current, output.alloc());
-    isSendingBody = request.payload().length() > client.getChunkBytes();
+    isSendingBody = request.payload().length() > client.getFirstChunkBytes();
     if (isSendingBody) {
-      writeChunk(output, buffer, request.payload(), client.getChunkBytes());
+      writeChunk(output, buffer, request.payload(), client.getFirstChunkBytes());
     } else {
       output.writeAndFlush(buffer, output.voidPromise());
     }
@@ -100,7 +100,10 @@ final class Connection extends ByteToMessageDecoder {
               // A scheduled task runs after the loop's next poll, so responses are read in between.
               output
                   .eventLoop()
-                  .schedule(() -> writeNextChunk(output, payload, end), 0, TimeUnit.NANOSECONDS);
+                  .schedule(
+                      () -> writeNextChunk(output, payload, end),
+                      end == 0 ? client.getLink().bodyDelay().toNanos() : 0,
+                      TimeUnit.NANOSECONDS);
             }
           }
         });
@@ -136,7 +139,10 @@ final class Connection extends ByteToMessageDecoder {
     }
     exchange = null;
     parser = null;
-    if (response.closesConnection || isSendingBody || input.isReadable()) {
+    if (response.closesConnection
+        || isSendingBody
+        || input.isReadable()
+        || !client.getLink().reusesConnections()) {
       abort("closed");
     } else {
       pool.addLast(this);

@@ -10,11 +10,16 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.traffic.ChannelTrafficShapingHandler;
+import io.netty.internal.tcnative.SSL;
 import io.netty.util.NetUtil;
+import java.net.Inet4Address;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -25,6 +30,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.random.RandomGeneratorFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each call to a random endpoint, and retries it on another one. Like a load balancer, it
@@ -38,6 +44,7 @@ public final class S3Client implements CallSender {
   /** Throttled calls start at random times within this, so that they are not synchronized. */
   private static final long MAX_THROTTLED_START_DELAY_MILLIS = 4_000;
 
+  private static final int LOOPBACK_ADDRESS_COUNT = 64;
   private static final int THROTTLED_CHUNK_BYTES = 16 << 10;
 
   /** Without a limit, the kernel would receive megabytes at full speed. */
@@ -73,23 +80,22 @@ public final class S3Client implements CallSender {
   private final ReusingReadAllocator readAllocator = new ReusingReadAllocator();
   private final ReusableBuffer writeBuffer = new ReusableBuffer();
   private final Set<Connection> connections = new HashSet<>();
-  private final int bytesPerSecond;
+  private final Link link;
   private final ChannelFactory<Channel> channelFactory;
   private boolean isCancelled;
 
   public S3Client(
       EventLoop eventLoop, Target target, RetryPolicy retryPolicy, RandomGenerator random) {
-    this(eventLoop, target, retryPolicy, random, 0);
+    this(eventLoop, target, retryPolicy, random, Link.FAST);
   }
 
-  /** Limits each connection to {@code bytesPerSecond} in each direction, unless that is 0. */
   public S3Client(
       EventLoop eventLoop,
       Target target,
       RetryPolicy retryPolicy,
       RandomGenerator random,
-      int bytesPerSecond) {
-    this(eventLoop, target, retryPolicy, random, bytesPerSecond, EpollSocketChannel::new);
+      Link link) {
+    this(eventLoop, target, retryPolicy, random, link, EpollSocketChannel::new);
   }
 
   S3Client(
@@ -97,10 +103,10 @@ public final class S3Client implements CallSender {
       Target target,
       RetryPolicy retryPolicy,
       RandomGenerator random,
-      int bytesPerSecond,
+      Link link,
       ChannelFactory<Channel> channelFactory) {
     this.channelFactory = channelFactory;
-    this.bytesPerSecond = bytesPerSecond;
+    this.link = link;
     this.eventLoop = eventLoop;
     this.target = target;
     this.retryPolicy = retryPolicy;
@@ -150,7 +156,16 @@ public final class S3Client implements CallSender {
   }
 
   boolean isThrottled() {
-    return bytesPerSecond > 0;
+    return link.bytesPerSecond() > 0;
+  }
+
+  Link getLink() {
+    return link;
+  }
+
+  /** Returns the most bytes of a request body that are sent with the head. */
+  int getFirstChunkBytes() {
+    return link.bodyDelay().isZero() ? getChunkBytes() : 0;
   }
 
   /** Returns the most bytes of a request body that one buffer holds. */
@@ -170,7 +185,7 @@ public final class S3Client implements CallSender {
     endpoint.inFlightCount++;
     ArrayDeque<Connection> pool =
         exchange.call.isRead() ? endpoint.idleReadConnections : endpoint.idleWriteConnections;
-    Connection idle = pool.pollLast();
+    Connection idle = takeIdleConnection(pool);
     if (idle != null) {
       idle.start(exchange);
       return;
@@ -179,15 +194,17 @@ public final class S3Client implements CallSender {
     connections.add(connection);
     connection.start(exchange);
     InetSocketAddress address = target.endpoints().get(exchange.endpointIndex);
-    ChannelFuture connected = createBootstrap().handler(connection).connect(address);
+    ChannelFuture connected =
+        createBootstrap().handler(connection).connect(address, drawLocalAddress(address));
     connected.addListener(result -> {
       if (result.isSuccess()) {
-        addTlsHandler(connected.channel(), address);
+        addTlsHandler(connected.channel(), address, exchange.listener);
         if (isThrottled()) {
           connected
               .channel()
               .pipeline()
-              .addFirst(new ChannelTrafficShapingHandler(bytesPerSecond, bytesPerSecond));
+              .addFirst(
+                  new ChannelTrafficShapingHandler(link.bytesPerSecond(), link.bytesPerSecond()));
         }
         connection.onConnected(connected.channel());
       } else {
@@ -201,8 +218,26 @@ public final class S3Client implements CallSender {
     });
   }
 
+  private @Nullable Connection takeIdleConnection(ArrayDeque<Connection> pool) {
+    if (link.minConnectionCount() == 0) {
+      return pool.pollLast();
+    }
+    return connections.size() < link.minConnectionCount() ? null : pool.pollFirst();
+  }
+
+  /** One local address has ports for about 28,000 connections to an endpoint. */
+  private @Nullable InetSocketAddress drawLocalAddress(InetSocketAddress remote) {
+    return link.minConnectionCount() > 0
+            && remote.getAddress() instanceof Inet4Address address
+            && address.isLoopbackAddress()
+        ? new InetSocketAddress(
+            InetAddress.ofLiteral("127.0.0." + random.nextInt(1, LOOPBACK_ADDRESS_COUNT + 1)), 0)
+        : null;
+  }
+
   private Bootstrap createBootstrap() {
     Bootstrap bootstrap = new Bootstrap().group(eventLoop).channelFactory(channelFactory);
+    bootstrap.option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
     return isThrottled()
         ? bootstrap
             .option(ChannelOption.SO_RCVBUF, THROTTLED_SOCKET_BUFFER_BYTES)
@@ -213,11 +248,23 @@ public final class S3Client implements CallSender {
         : bootstrap.option(ChannelOption.RECVBUF_ALLOCATOR, readAllocator);
   }
 
-  private void addTlsHandler(Channel channel, InetSocketAddress address) {
+  private void addTlsHandler(Channel channel, InetSocketAddress address, CallListener listener) {
     SslContext context = target.tlsContext();
     if (context != null) {
+      // Sessions are cached by host and port. With one port, a host's gateways get each other's
+      // tickets, as they do behind a load balancer.
       SslHandler handler =
-          context.newHandler(channel.alloc(), address.getHostString(), address.getPort());
+          context.newHandler(
+              channel.alloc(), address.getHostString(), target.endpoints().getFirst().getPort());
+      handler
+          .handshakeFuture()
+          .addListener(handshake -> {
+            if (handshake.isSuccess()) {
+              listener.onTlsHandshake(
+                  SSL.isSessionReused(
+                      ((ReferenceCountedOpenSslEngine) handler.engine()).sslPointer()));
+            }
+          });
       handler.setHandshakeTimeoutMillis(0); // The attempt timeout covers the handshake.
       channel.pipeline().addFirst(handler);
     }
@@ -261,7 +308,7 @@ public final class S3Client implements CallSender {
             exchange,
             endpoints.get(exchange.endpointIndex).host,
             System.currentTimeMillis() / 1000);
-    int bodyBytes = Math.min(request.payload().length(), getChunkBytes());
+    int bodyBytes = Math.min(request.payload().length(), getFirstChunkBytes());
     ByteBuf buffer = writeBuffer.acquireBuffer(allocator, head.getLength() + bodyBytes);
     buffer.writeBytes(head.getBytes(), 0, head.getLength());
     request

@@ -1,5 +1,7 @@
 package dev.tessera.loadtest.driver;
 
+import dev.tessera.loadtest.client.Link;
+
 /**
  * The intensity of one class of traffic.
  *
@@ -7,12 +9,10 @@ package dev.tessera.loadtest.driver;
  * @param rate Poisson arrivals per second (open loop), or 0 to keep all connections busy (closed
  *     loop)
  * @param warmUpRate the same for the warm-up
- * @param bytesPerSecond the bandwidth limit of each connection, or 0 for none
  */
-public record Pace(
-    int threads, int connections, double rate, double warmUpRate, int bytesPerSecond) {
+public record Pace(int threads, int connections, double rate, double warmUpRate, Link link) {
   public Pace(int threads, int connections, double rate, double warmUpRate) {
-    this(threads, connections, rate, warmUpRate, 0);
+    this(threads, connections, rate, warmUpRate, Link.FAST);
   }
 
   public Pace(int threads, int connections, double rate) {

@@ -35,6 +35,8 @@ final class Statistics {
   final Map<WriteOverlap, ReadOutage> readOutages = new EnumMap<>(WriteOverlap.class);
   long longestReadNanos;
   long longestWriteNanos;
+  long handshakeCount;
+  long resumedHandshakeCount;
 
   /** Open-loop arrivals that still waited for a connection when the traffic stopped. */
   long unsentCount;
@@ -76,6 +78,8 @@ final class Statistics {
     longestReadNanos = Math.max(longestReadNanos, other.longestReadNanos);
     longestWriteNanos = Math.max(longestWriteNanos, other.longestWriteNanos);
     readSendDelayMicros.add(other.readSendDelayMicros);
+    handshakeCount += other.handshakeCount;
+    resumedHandshakeCount += other.resumedHandshakeCount;
     unsentCount += other.unsentCount;
   }
 }

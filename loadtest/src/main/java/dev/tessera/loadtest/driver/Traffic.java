@@ -2,6 +2,7 @@ package dev.tessera.loadtest.driver;
 
 import dev.tessera.loadtest.client.CallSender;
 import dev.tessera.loadtest.client.GeneratorFailures;
+import dev.tessera.loadtest.client.Link;
 import dev.tessera.loadtest.client.S3Client;
 import dev.tessera.loadtest.client.Target;
 import dev.tessera.rpc.netty.EventLoops;
@@ -41,9 +42,8 @@ final class Traffic implements AutoCloseable {
       workers.add(
           new Worker(
               eventLoop,
-              pace.bytesPerSecond() > 0
-                  ? new S3Client(
-                      eventLoop, target, spec.retryPolicy(), random.split(), pace.bytesPerSecond())
+              !pace.link().equals(Link.FAST)
+                  ? new S3Client(eventLoop, target, spec.retryPolicy(), random.split(), pace.link())
                   : senderFactory.createSender(
                       eventLoop, target, spec.retryPolicy(), random.split()),
               spec.sourceFactory().apply(workloadRandom),

@@ -156,6 +156,12 @@ final class Worker {
           }
 
           @Override
+          public void onTlsHandshake(boolean isResumed) {
+            statistics.handshakeCount++;
+            statistics.resumedHandshakeCount += isResumed ? 1 : 0;
+          }
+
+          @Override
           public void onCancellation() {
             releaseConnection(request);
             sendDueRequests();

@@ -55,7 +55,12 @@ public final class UserSessions {
   }
 
   private static int countUsers(DataSetSpec spec) {
-    return Math.ceilDiv(DataSet.computeKeyCapacity(spec), spec.keysPerPrefix());
+    // Only interleaved names use keys beyond maxCount.
+    int keyCount =
+        spec.nameOrder() == DataSetSpec.NameOrder.INTERLEAVED
+            ? DataSet.computeKeyCapacity(spec)
+            : spec.maxCount();
+    return Math.ceilDiv(keyCount, spec.keysPerPrefix());
   }
 
   @Nullable Credentials drawSession(int key, RandomGenerator random) {

@@ -127,7 +127,7 @@ class ChaosReportTest {
     List<TrafficReport> traffic =
         List.of(
             new TrafficReport(
-                "main", 100, 1, 4000, 0, 0, 1, 100, 1, 0, 0, Map.of(), Map.of(), null, null,
+                "main", 100, 1, 4000, 0, 0, 1, 100, 1, 0, 0, 0, 0, Map.of(), Map.of(), null, null,
                 timeline));
     List<PhaseReport> phases =
         List.of(

@@ -50,7 +50,7 @@ class S3ClientTest {
                 "bucket"),
             new RetryPolicy(1, Duration.ofMinutes(5)),
             new SplittableRandom(1),
-            0,
+            Link.FAST,
             () -> {
               throw new ChannelException("Too many open files");
             });

@@ -1,0 +1,158 @@
+package dev.tessera.loadtest.bench;
+
+import static dev.tessera.loadtest.bench.Scenarios.createUniformWorkload;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tessera.loadtest.client.Link;
+import dev.tessera.loadtest.client.RetryPolicy;
+import dev.tessera.loadtest.data.Catalog;
+import dev.tessera.loadtest.data.SizeDistribution;
+import dev.tessera.loadtest.driver.Pace;
+import dev.tessera.loadtest.driver.TrafficSpec;
+import dev.tessera.loadtest.workload.DataSet;
+import dev.tessera.loadtest.workload.DataSetSpec;
+import dev.tessera.loadtest.workload.DeniedWriteRequest;
+import dev.tessera.loadtest.workload.Mix;
+import dev.tessera.loadtest.workload.MixSource;
+import dev.tessera.loadtest.workload.RequestSource;
+import dev.tessera.loadtest.workload.Workload;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * Defines the traffic of the scenarios that have a control. A control has the same requests on
+ * fast, reused connections, or lacks the noisy user.
+ */
+final class ClientShapes {
+  private static final Duration ROUND_TRIP = Duration.ofMillis(100);
+  private static final double SLOW_UPLOAD_RATE = 4_000;
+  private static final int MAX_IN_FLIGHT_COUNT = 4_096;
+  private static final int IDLE_CONNECTION_COUNT = 15_000;
+
+  /** Half of a gateway's idle timeout. */
+  private static final double IDLE_SECONDS = 30;
+
+  /** The idle connections open in this share of the warm-up. */
+  private static final double OPENING_SHARE = 0.8;
+
+  private static final double NEW_CONNECTION_RATE = 800;
+  private static final int NOISY_CONNECTION_COUNT = 256;
+  private static final int LISTED_KEY_COUNT = 20_000;
+  private static final int PAGE_SIZE = 1_000;
+  private static final int FEW_KEY_COUNT = 30;
+
+  private final Scenarios scenarios;
+  private final Session session;
+  private final BenchSettings settings;
+  private final BenchSettings.ScenarioSettings scenario;
+  private final int threadCount;
+
+  ClientShapes(Scenarios scenarios, Session session, BenchSettings settings) {
+    this.scenarios = scenarios;
+    this.session = session;
+    this.settings = settings;
+    scenario = settings.scenario();
+    threadCount = Math.ceilDiv(session.getThreadCount(), 4);
+  }
+
+  List<TrafficSpec> createSlowUploads() {
+    int maxCount =
+        Math.min(
+            DataSetSpec.computeMaxCount(1, settings.maxLiveBytes(), Scenarios.VIRAL_SIZES),
+            Catalog.MAX_KEYS_PER_PREFIX);
+    DataSet dataSet =
+        scenarios.openDataSet(
+            "uploads", 1, maxCount, maxCount, scenario.nameOrder(), Scenarios.VIRAL_SIZES);
+    double rate = requireNonNullElse(scenario.writeRate(), SLOW_UPLOAD_RATE);
+    Pace pace =
+        new Pace(
+            threadCount,
+            scenarios.getConnections(MAX_IN_FLIGHT_COUNT),
+            rate,
+            rate,
+            selectLink(Link.ofBodyDelay(ROUND_TRIP)));
+    return List.of(
+        scenarios.createTraffic("uploads", pace, dataSet, createUniformWorkload("put=1")));
+  }
+
+  List<TrafficSpec> createIdleConnections() {
+    int connectionCount = scenarios.getConnections(IDLE_CONNECTION_COUNT);
+    double rate = connectionCount / IDLE_SECONDS;
+    double openingSeconds =
+        Math.clamp(OPENING_SHARE * settings.warmUp().toMillis() / 1e3, 1, IDLE_SECONDS);
+    Link link = Link.ofMinConnectionCount(Math.ceilDiv(connectionCount, threadCount));
+    return createReads(
+        "idle",
+        new Pace(
+            threadCount,
+            MAX_IN_FLIGHT_COUNT,
+            rate,
+            connectionCount / openingSeconds,
+            selectLink(link)));
+  }
+
+  List<TrafficSpec> createNewConnections() {
+    double rate = requireNonNullElse(scenario.readRate(), NEW_CONNECTION_RATE);
+    return createReads(
+        "visitors",
+        new Pace(
+            threadCount,
+            scenarios.getConnections(MAX_IN_FLIGHT_COUNT),
+            rate,
+            rate,
+            selectLink(Link.WITHOUT_REUSE)));
+  }
+
+  private List<TrafficSpec> createReads(String name, Pace pace) {
+    DataSet dataSet = openUserDataSet(name, FEW_KEY_COUNT, Scenarios.VIRAL_SIZES);
+    return List.of(scenarios.createTraffic(name, pace, dataSet, createUniformWorkload("get=1")));
+  }
+
+  /** The user has a session of its own, and sends its next request at once after a rejection. */
+  List<TrafficSpec> createNoisyUser() {
+    // The control preloads too, so that both phases see the same stored data.
+    DataSet dataSet =
+        switch (scenario.kind()) {
+          case NOISY_LISTINGS ->
+              openUserDataSet(
+                  "noisy",
+                  Math.min(LISTED_KEY_COUNT, settings.dataSet().initialCount()),
+                  SizeDistribution.ofSize(100));
+          case NOISY_DOWNLOADS -> openUserDataSet("noisy", FEW_KEY_COUNT, Scenarios.PHOTO_SIZES);
+          default -> openUserDataSet("noisy", 1, Scenarios.VIRAL_SIZES);
+        };
+    session.obtainSessions("noisy", dataSet, 1);
+    Workload reads =
+        new Workload(
+            Mix.parse(scenario.kind() == Scenario.NOISY_LISTINGS ? "list=1" : "get=1"),
+            0,
+            0,
+            0,
+            PAGE_SIZE);
+    Function<RandomGenerator, RequestSource> sourceFactory =
+        scenario.kind() == Scenario.NOISY_DENIED_PUTS
+            ? random -> () -> new DeniedWriteRequest(dataSet, random.nextLong())
+            : random -> new MixSource(dataSet, reads, random);
+    Pace pace = new Pace(threadCount, scenarios.getConnections(NOISY_CONNECTION_COUNT), 0);
+    return scenario.isControl()
+        ? List.of()
+        : List.of(
+            new TrafficSpec(
+                "noisy",
+                pace,
+                new RetryPolicy(1, settings.retryPolicy().attemptTimeout()),
+                sourceFactory));
+  }
+
+  /** Returns a data set of one prefix that does not grow. */
+  private DataSet openUserDataSet(String name, int keyCount, SizeDistribution sizes) {
+    return scenarios.openDataSet(
+        name, keyCount, keyCount, keyCount, DataSetSpec.NameOrder.ASCENDING, sizes);
+  }
+
+  private Link selectLink(Link shape) {
+    return scenario.isControl() ? Link.FAST : shape;
+  }
+}
