@@ -45,6 +45,7 @@ import dev.tessera.rpc.netty.NettyScheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoop;
 import java.lang.foreign.Arena;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +77,8 @@ final class FakeMetadata {
   final AtomicInteger waitCount = new AtomicInteger();
   final AtomicInteger deadlineCount = new AtomicInteger();
   final List<WriteDeadline> writeDeadlines = new CopyOnWriteArrayList<>();
-  volatile boolean lastWriteNeededRecentProof;
+  final List<String> orderChecks = new CopyOnWriteArrayList<>();
+  volatile boolean overtakesOrderChecks;
   volatile boolean admitting = true;
   volatile ObjectKey lastAdmittedKey;
   volatile boolean clocksAgree = true;
@@ -86,7 +88,6 @@ final class FakeMetadata {
 
   volatile int wireVersion = WireVersions.VERSION_4;
   volatile boolean deadlinesExpired;
-  volatile boolean allowsFailedProbes;
   volatile long localClockMillis;
 
   volatile boolean hasGroupPerBucket;
@@ -94,7 +95,10 @@ final class FakeMetadata {
   volatile Runnable afterNextRead;
   volatile Runnable afterNextWrite;
 
-  /** Runs while a deletion is delayed, which then needs a probe, as after a stale stamp. */
+  /**
+   * Runs while a deletion is delayed, which then polls its connection again, as after a stale
+   * stamp.
+   */
   volatile Runnable duringNextDeletion;
 
   /** The amount by which the replicas' clocks are ahead of the gateway's. */
@@ -235,19 +239,24 @@ final class FakeMetadata {
         if (delay != null && mutation instanceof Mutation.DeleteObject) {
           duringNextDeletion = null;
           return CompletableFuture.runAsync(delay)
-              .thenComposeAsync(_ -> source.connection().probeClient(), loop)
-              .thenCompose(acknowledged -> {
-                if (!acknowledged && allowsFailedProbes) {
-                  throw new RpcException(RpcException.Code.UNAVAILABLE, "The probe failed");
-                }
-                assertThat(acknowledged).isTrue();
-                return writeMutation(mutation, source);
-              });
+              .thenComposeAsync(
+                  _ -> {
+                    if (source.connection().pollArrivalNanos() == ClientConnection.DISCONNECTED) {
+                      throw new RpcException(RpcException.Code.UNAVAILABLE, "The client has left");
+                    }
+                    return writeMutation(mutation, source);
+                  },
+                  loop);
         }
         writeDeadlines.add(source.deadline());
-        lastWriteNeededRecentProof =
-            source.connection() != null
-                && source.connection().pollProofNanos() == ClientConnection.NO_PROOF;
+        if (source.connection() != null && mutation instanceof Mutation.CheckAttempt) {
+          orderChecks.add(
+              new String(mutation.key().getName(), StandardCharsets.UTF_8)
+                  + (source.isCheckOnly() ? " checked" : " written"));
+          if (overtakesOrderChecks) {
+            return CompletableFuture.completedFuture(MutationResult.of(MutationStatus.OVERTAKEN));
+          }
+        }
         return deadlinesExpired
             ? CompletableFuture.failedFuture(
                 new RpcException(RpcException.Code.UNAVAILABLE, "The deadline has passed"))
@@ -398,5 +407,13 @@ final class FakeMetadata {
             };
       }
     };
+  }
+
+  /** Makes every call fail with {@code OVERLOADED} after {@code writeCount} further writes. */
+  void shedAfterWrites(int writeCount) {
+    afterNextWrite =
+        writeCount > 1
+            ? () -> shedAfterWrites(writeCount - 1)
+            : () -> failure = new RpcException(RpcException.Code.OVERLOADED, "Too many writes");
   }
 }

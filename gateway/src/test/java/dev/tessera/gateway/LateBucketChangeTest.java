@@ -1,7 +1,6 @@
 package dev.tessera.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,14 +52,26 @@ class LateBucketChangeTest extends GatewayFixture {
   }
 
   @Test
-  void onlyAWriteToARecreatedBucketNeedsARecentProof() throws IOException {
+  void rejectsAWriteThatTheRecreationOfItsBucketHasOvertaken() throws IOException {
+    metadata.orderChecks.clear();
     assertThat(getOutcome(sign("DELETE", "/photos/key", ""))).isEqualTo("204");
-    assertThat(metadata.lastWriteNeededRecentProof).isFalse();
+    assertThat(metadata.orderChecks).isEmpty();
     s3.deleteBucket(request -> request.bucket(BUCKET));
     s3.createBucket(request -> request.bucket(BUCKET));
+    metadata.orderChecks.clear();
+    metadata.overtakesOrderChecks = true;
 
-    assertThat(getOutcome(sign("PUT", "/photos/key", "content"))).isEqualTo("200");
-    assertThat(metadata.lastWriteNeededRecentProof).isTrue();
+    assertThat(getOutcome(sign("PUT", "/photos/key", "content"))).isEqualTo(REJECTED);
+    assertThat(metadata.orderChecks).containsExactly("photos checked");
+    assertThat(metadata.objects).isEmpty();
+  }
+
+  @Test
+  void ordersABucketChangeByItsNameBeforeAndAfterItsDeadline() throws IOException {
+    metadata.orderChecks.clear();
+
+    assertThat(getOutcome(sign("PUT", "/photos?cors", CORS))).isEqualTo("200");
+    assertThat(metadata.orderChecks).containsExactly("photos written", "photos written");
   }
 
   @Test
@@ -192,23 +203,6 @@ class LateBucketChangeTest extends GatewayFixture {
 
     assertThat(sendCopyAttempt(1)).isEqualTo(REJECTED);
     assertThat(getText("key")).isEqualTo("new");
-  }
-
-  @Test
-  void rejectsDelayedBatchDeletionAfterRetryWasRejectedBeforeItsKeys() throws IOException {
-    metadata.duringNextDeletion =
-        () -> {
-          assertThat(assertDoesNotThrow(() -> sendAttempt(2, "POST", "/photos?delete", "<Delete>")))
-              .isEqualTo("400 MalformedXML");
-          put("key", "new");
-        };
-    String body = "<Delete><Object><Key>key</Key></Object></Delete>";
-    assertThat(sendAttempt(1, "POST", "/photos?delete", body)).isEqualTo(REJECTED);
-    assertThat(getText("key")).isEqualTo("new");
-
-    metadata.duringNextDeletion = () -> {};
-    assertThat(sendAttempt(3, "POST", "/photos?delete", body)).isEqualTo("200");
-    assertThat(metadata.objects).isEmpty();
   }
 
   private String sendCopyAttempt(int attemptNumber) throws IOException {

@@ -2,7 +2,6 @@ package dev.tessera.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.rpc.RpcException;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.core.sync.RequestBody;
 
@@ -12,8 +11,7 @@ class LockedBucketCreationTest extends GatewayFixture {
 
   @Test
   void enforcesTheLockIfTheGroupsFailAfterTheRegistration() {
-    metadata.afterNextWrite =
-        () -> metadata.failure = new RpcException(RpcException.Code.OVERLOADED, "Too many writes");
+    metadata.shedAfterWrites(3); // The checks of its order and of its SDK call.
     createLockedBucket(LOCKED);
     assertThat(registry.current.get(LOCKED).lockPending()).isTrue();
     metadata.failure = null;

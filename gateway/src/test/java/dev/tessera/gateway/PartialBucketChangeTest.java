@@ -2,19 +2,13 @@ package dev.tessera.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.rpc.RpcException;
 import org.junit.jupiter.api.Test;
 
 /** SlowDown promises that nothing applied, so a change that is shed after its start is not that. */
 class PartialBucketChangeTest extends GatewayFixture {
-  private void shedAfterNextWrite() {
-    metadata.afterNextWrite =
-        () -> metadata.failure = new RpcException(RpcException.Code.OVERLOADED, "Too many writes");
-  }
-
   @Test
   void reportsAnUnknownOutcomeOfASettingsChange() throws Exception {
-    shedAfterNextWrite();
+    metadata.shedAfterWrites(1);
     String document = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
 
     assertThat(getOutcome(sign("PUT", "/photos?versioning", document)))
@@ -26,7 +20,7 @@ class PartialBucketChangeTest extends GatewayFixture {
 
   @Test
   void reportsAnUnknownOutcomeOfADeletion() throws Exception {
-    shedAfterNextWrite();
+    metadata.shedAfterWrites(2); // The checks of its order.
 
     assertThat(getOutcome(sign("DELETE", "/photos", ""))).isEqualTo("503 ServiceUnavailable");
     assertThat(registry.current.get(BUCKET).deleting()).isTrue();

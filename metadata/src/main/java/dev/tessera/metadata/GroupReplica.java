@@ -5,10 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.leader.GroupLeader;
 import dev.tessera.metadata.leader.epoch.HandoverBackoff;
+import dev.tessera.metadata.leader.fence.RecentWrites;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.leader.term.NodeContext;
 import dev.tessera.metadata.leader.term.ReplicaRpc;
 import dev.tessera.metadata.state.ApplyResult;
+import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.metadata.state.GroupStateMachine;
 import dev.tessera.metadata.state.MoveState;
@@ -45,6 +47,7 @@ public final class GroupReplica {
   private final int groupId;
   private final NodeContext node;
   private final GroupStateMachine stateMachine;
+  private final RecentWrites recentWrites;
   private final VersionWaiters versionWaiters = new VersionWaiters();
   private final AtomicInteger fencedEpoch = new AtomicInteger();
   private volatile @Nullable ReplicatedLog<ApplyResult> log;
@@ -61,6 +64,7 @@ public final class GroupReplica {
   GroupReplica(int groupId, NodeContext node) {
     this.groupId = groupId;
     this.node = node;
+    recentWrites = new RecentWrites(node.scheduler()::getNanos);
     stateMachine = new GroupStateMachine(new Events(), node.rowCache(), node.readExecutor());
   }
 
@@ -293,7 +297,10 @@ public final class GroupReplica {
     ReplicatedLog<ApplyResult> currentLog = log;
     if (term != 0 && currentLog != null && !stopped) {
       GroupLeader started =
-          new GroupLeader(new LeaderTerm(groupId, term, node, currentLog, stateMachine), handovers);
+          new GroupLeader(
+              new LeaderTerm(groupId, term, node, currentLog, stateMachine),
+              handovers,
+              recentWrites);
       leader = started;
       started.start();
     }
@@ -315,6 +322,16 @@ public final class GroupReplica {
         lastMove = new RangeMove(outgoing.range(), outgoing.destinationGroupId());
       }
       versionWaiters.advanceTo(state.version());
+    }
+
+    @Override
+    public void onCommandApplied(GroupCommand command, ApplyResult result) {
+      recentWrites.recordCommand(command, result);
+    }
+
+    @Override
+    public void onRestored(GroupState state) {
+      recentWrites.recordRestore(state.version());
     }
 
     @Override

@@ -70,7 +70,6 @@ public enum S3Error {
   SERVICE_UNAVAILABLE("ServiceUnavailable", 503),
   SIGNATURE_DOES_NOT_MATCH("SignatureDoesNotMatch", 403),
   SLOW_DOWN("SlowDown", 503),
-  TEMPORARY_REDIRECT("TemporaryRedirect", 307),
   TOO_MANY_BUCKETS("TooManyBuckets", 400),
   VALIDATION_ERROR("ValidationError", 400);
 

@@ -91,12 +91,12 @@ final class Clients {
   Runnable delayAbandonedWrite(GatewayNode gateway, Mutation mutation) {
     SimulatedProcess process = gateway.getProcess();
     SimulatedConnection connection = new SimulatedConnection(simulator, process.getServerThread());
-    connection.disconnect();
+    connection.disconnectBeforeDelivery();
     long disconnectTime = simulator.nextSequence();
     return () -> {
       if (process.isAlive() && availabilityInvariant == null) {
         writes.recordRequest(mutation);
-        writes.recordDisconnect(mutation, disconnectTime);
+        writes.recordDisconnect(mutation, disconnectTime, /* isHidden= */ false);
         sendWrite(gateway, mutation, connection, /* mayDisconnect= */ false);
       }
     };
@@ -110,16 +110,19 @@ final class Clients {
     long callHash = simulator.nextSequence();
     WriteRequest.Invocation invocation =
         simulator.drawBoolean(0.3) ? createAttempt(callHash, 1) : null;
+    connection.deliverRequest();
     CompletableFuture<MutationStatus> status =
         sendRequest(
             gateway,
             mutation.key(),
             mutation,
-            client ->
-                client
-                    .writeMutation(
-                        mutation, new WriteSource(client.createDeadline(), connection, invocation))
-                    .thenApply(MutationResult::status),
+            client -> {
+              connection.readRequest();
+              return client
+                  .writeMutation(
+                      mutation, new WriteSource(client.createDeadline(), connection, invocation))
+                  .thenApply(MutationResult::status);
+            },
             (startTime, result) -> writes.checkAcknowledgement(startTime, mutation, result));
     // The other clients wait as long as the gateway does, which exercises the deadlines.
     if (mayDisconnect && simulator.drawBoolean(0.3)) {
@@ -129,7 +132,8 @@ final class Clients {
           () -> {
             if (!status.isDone()) {
               connection.disconnect();
-              writes.recordDisconnect(mutation, simulator.nextSequence());
+              writes.recordDisconnect(
+                  mutation, simulator.nextSequence(), connection.hidesDisconnect());
             }
           });
     }
@@ -147,6 +151,7 @@ final class Clients {
 
   /** Repeats a write whose response was lost. The {@link WriteChecker} sees its result. */
   private void sendRetry(Mutation mutation, WriteRequest.Invocation invocation) {
+    writes.recordRetry(mutation);
     simulator
         .drawElement(cluster.getGateways())
         .sendRequest(client ->
@@ -181,11 +186,11 @@ final class Clients {
       SimulatedProcess gateway, Mutation mutation, boolean mayDisconnect) {
     if (mayDisconnect && simulator.drawBoolean(0.05)) {
       SimulatedConnection closed = new SimulatedConnection(simulator, gateway.getServerThread());
-      closed.disconnect();
+      closed.disconnectBeforeDelivery();
       DelayedRequest previous =
           delayedRequests.put(gateway, new DelayedRequest(closed, simulator.nextSequence()));
       if (previous != null) {
-        writes.recordDisconnect(mutation, previous.disconnectTime());
+        writes.recordDisconnect(mutation, previous.disconnectTime(), /* isHidden= */ false);
         return previous.connection();
       }
     }
@@ -330,6 +335,7 @@ final class Clients {
           }
           if (deletable
               && bucketClosedTime < startTime
+              && result != MutationStatus.OVERTAKEN
               && !(description instanceof Mutation.AbortUpload)) {
             simulator.reportViolation(
                 Invariant.BUCKET_STATE, "A closed bucket returned " + description);

@@ -8,6 +8,7 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.Scheduler;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Clients with five probes for each request keep deleting one key while its range moves. */
+/** Clients keep deleting one key while its range moves. */
 class ContendedWriteTest {
   private static final int SEED_COUNT = Integer.getInteger("simulation.seedsPerCase", 20);
   private static final int CLIENTS_PER_GATEWAY = 16;
@@ -59,12 +60,18 @@ class ContendedWriteTest {
   private void repeatDeletion(GatewayNode gateway) {
     SimulatedConnection connection =
         new SimulatedConnection(simulator, gateway.getProcess().getServerThread());
+    connection.deliverRequest();
     Futures.onComplete(
-        gateway.sendRequest(client ->
-            client.writeMutation(
-                new Mutation.DeleteObject(KEY, Condition.NONE),
-                new WriteSource(client.createDeadline(), connection, null))),
-        _ -> {
+        gateway.sendRequest(client -> {
+          connection.readRequest();
+          return client.writeMutation(
+              new Mutation.DeleteObject(KEY, Condition.NONE),
+              new WriteSource(client.createDeadline(), connection, null));
+        }),
+        result -> {
+          if (result.status() != MutationStatus.OK) {
+            failures.add(new AssertionError("A deletion got status=" + result.status()));
+          }
           successCount++;
           repeatDeletion(gateway);
         },

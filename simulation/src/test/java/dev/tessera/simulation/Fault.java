@@ -19,6 +19,7 @@ enum Fault {
   BUFFER_WRITE_IN_PAUSED_GATEWAY,
   /** A client abandons the end of an upload, which arrives after a later part has committed. */
   DELAY_UPLOAD_END,
+  DELAY_WRITES,
   PARTITION_NODES,
   JUMP_CLOCK,
   REDELIVER_REQUESTS,

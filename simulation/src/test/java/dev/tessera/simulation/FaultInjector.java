@@ -69,6 +69,7 @@ final class FaultInjector {
       }
       case RESTART_STORAGE_BEHIND_WITNESS -> restartStorageBehindWitness(group, witness);
       case BUFFER_WRITE_IN_PAUSED_GATEWAY -> bufferWrite();
+      case DELAY_WRITES -> delayWrites();
       case DELAY_UPLOAD_END -> workload.delayUploadEnd(gateway);
       case PARTITION_NODES -> nodes.partitionNode(node, drawPeers(), nodes.drawDurationMillis());
       case JUMP_CLOCK -> {
@@ -231,6 +232,15 @@ final class FaultInjector {
                 .thenRun(() ->
                     clients.write(
                         gateways.getLast(), new Mutation.DeleteObject(key, Condition.NONE))));
+  }
+
+  /** Pauses a gateway with some writes in its sockets, for less than their lifetime. */
+  private void delayWrites() {
+    GatewayNode gateway = simulator.drawElement(cluster.getGateways());
+    nodes.pauseNode(gateway, simulator.drawInt(200, 1_500), /* frozenMillis= */ 0);
+    for (int count = 0; count < 4; count++) {
+      clients.write(gateway, workload.createPut(workload.drawKey(), Condition.NONE));
+    }
   }
 
   private void stallReplicas(SimulatedGroup group, int durationMillis) {

@@ -18,6 +18,10 @@ public enum Invariant {
   NO_LATE_WRITE,
   /** A write does not commit after one of its key that began when its client had disconnected. */
   ABANDONED_WRITE_ORDER,
+  /** The same if the gateway never sees that disconnect, and the two arrive over 100 ms apart. */
+  DELAYED_WRITE_ORDER,
+  /** A write is refused as overtaken only beside a concurrent write of its key. */
+  NO_FALSE_CONFLICT,
   /** Each committed result equals that of the sequential reference model. */
   CORRECT_RESULT,
   /** Each replica of a group writes the same bytes for a log entry. */

@@ -47,9 +47,12 @@ final class NodeFaults {
 
   /** Pauses {@code node}, whose clock stands still in half of the cases. */
   void pauseNode(Node node, int durationMillis) {
+    pauseNode(node, durationMillis, simulator.drawBoolean(0.5) ? durationMillis : 0);
+  }
+
+  void pauseNode(Node node, int durationMillis, int frozenMillis) {
     SimulatedProcess process = node.getProcess();
     if (process.isRunning()) {
-      int frozenMillis = simulator.drawBoolean(0.5) ? durationMillis : 0;
       simulator.trace(() ->
           "pause " + node + " durationMillis=" + durationMillis + " frozenMillis=" + frozenMillis);
       process.pause();

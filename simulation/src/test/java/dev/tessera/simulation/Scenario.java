@@ -9,6 +9,7 @@ import static dev.tessera.simulation.Fault.CRASH_NODE;
 import static dev.tessera.simulation.Fault.CRASH_WITNESS;
 import static dev.tessera.simulation.Fault.DELAY_CONFIRMATIONS;
 import static dev.tessera.simulation.Fault.DELAY_UPLOAD_END;
+import static dev.tessera.simulation.Fault.DELAY_WRITES;
 import static dev.tessera.simulation.Fault.DELETE_BUCKET;
 import static dev.tessera.simulation.Fault.DEPOSE_LEADER;
 import static dev.tessera.simulation.Fault.FAIL_REPLICA;
@@ -100,7 +101,9 @@ public enum Scenario {
   /** See {@link LostRow}. */
   DIVERGED_LEADER(MOVE_RANGE),
   /** Calls are retried across new periods of their rows, moves and restarts. */
-  CALL_PERIODS(ROTATE_CALLS, ROTATE_CALLS, CRASH_LEADER);
+  CALL_PERIODS(ROTATE_CALLS, ROTATE_CALLS, CRASH_LEADER),
+  /** Writes wait in gateways whose clocks keep running, while leaders and owners change. */
+  DELAYED_WRITES(DELAY_WRITES, DELAY_WRITES, MOVE_RANGE, TRANSFER_LEADERSHIP);
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<Fault> faults;
@@ -121,7 +124,7 @@ public enum Scenario {
       return List.of(scenario, CALL_PERIODS);
     }
     if (scenario == PAUSES) {
-      return List.of(scenario, LEADER_FAILOVER);
+      return List.of(scenario, LEADER_FAILOVER, DELAYED_WRITES);
     }
     if (scenario == MOVES) {
       return List.of(scenario, BALANCING, DIVERGED_LEADER);

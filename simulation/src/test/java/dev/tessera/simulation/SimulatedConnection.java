@@ -1,56 +1,90 @@
 package dev.tessera.simulation;
 
 import dev.tessera.gateway.metadata.ClientConnection;
+import dev.tessera.protocol.metadata.WriteRequest.Arrival;
 import dev.tessera.rpc.Scheduler;
-import java.util.concurrent.CompletableFuture;
 
-/** A writer's connection, which is new, recently used or idle, and whose FIN may be lost. */
+/** A writer's connection, which is new, recently used or idle, and may hide its disconnect. */
 final class SimulatedConnection implements ClientConnection {
-  private static final int MAX_PROBE_COUNT = 5;
+  private static final long ROUND_TRIP_MICROS = 20_000;
 
   private final Simulator simulator;
   private final Scheduler gatewayClock;
-  private final boolean losesFin;
+  private final long earliestSendNanos;
+  private boolean hidesDisconnect;
   private boolean open = true;
-  private boolean hasProof;
-  private long proofNanos;
-  private int probeCount;
+
+  /** The simulator's time from which the gateway sees a disconnect that is not hidden. */
+  private long finMicros;
+
+  private long deliveryMicros;
+  private long arrivalNanos;
+  private long readNanos;
 
   SimulatedConnection(Simulator simulator, Scheduler gatewayClock) {
     this.simulator = simulator;
     this.gatewayClock = gatewayClock;
-    this.losesFin = simulator.drawBoolean(0.5);
-    this.hasProof = simulator.drawBoolean(0.9);
-    this.proofNanos =
+    this.hidesDisconnect = simulator.drawBoolean(0.5);
+    this.earliestSendNanos =
         gatewayClock.getNanos()
             - (simulator.drawBoolean(0.8) ? 0 : 1_000_000L * simulator.drawInt(0, 2_000));
+  }
+
+  boolean hidesDisconnect() {
+    return hidesDisconnect;
   }
 
   void disconnect() {
     open = false;
   }
 
-  @Override
-  public long pollProofNanos() {
-    if (!open && !losesFin) {
-      return DISCONNECTED;
+  /** Disconnects while the request is lost. It is retransmitted a round trip before the FIN. */
+  void disconnectBeforeDelivery() {
+    open = false;
+    hidesDisconnect = false;
+    finMicros = Long.MAX_VALUE;
+  }
+
+  /** Puts the request into the gateway's socket. */
+  void deliverRequest() {
+    deliveryMicros = simulator.getMicros();
+    arrivalNanos = gatewayClock.getNanos();
+  }
+
+  /** Called when an event loop takes the request from the socket. */
+  void readRequest() {
+    readNanos = gatewayClock.getNanos();
+    // The clock of a paused process shows the start of the pause.
+    arrivalNanos =
+        Math.clamp(
+            readNanos - 1_000 * (simulator.getMicros() - deliveryMicros),
+            Math.min(arrivalNanos, readNanos),
+            readNanos);
+    if (arrivalNanos - earliestSendNanos <= Arrival.TOLERANCE_NANOS) {
+      finMicros = 0; // No retransmission is that fast.
     }
-    return hasProof ? proofNanos : NO_PROOF;
   }
 
   @Override
-  public CompletableFuture<Boolean> probeClient() {
-    CompletableFuture<Boolean> result = new CompletableFuture<>();
-    long sendNanos = gatewayClock.getNanos();
-    boolean acknowledged = open && ++probeCount <= MAX_PROBE_COUNT;
-    simulator.scheduleWithin(
-        0,
-        30,
-        () -> {
-          hasProof = acknowledged;
-          proofNanos = sendNanos;
-          result.complete(acknowledged);
-        });
-    return result;
+  public long getReadNanos() {
+    return readNanos;
+  }
+
+  @Override
+  public long pollArrivalNanos() {
+    return !open && !hidesDisconnect && simulator.getMicros() >= finMicros
+        ? DISCONNECTED
+        : arrivalNanos;
+  }
+
+  @Override
+  public long getEarliestSendNanos() {
+    return earliestSendNanos;
+  }
+
+  @Override
+  public long solicitFin() {
+    finMicros = Math.min(finMicros, simulator.getMicros() + ROUND_TRIP_MICROS / 2);
+    return 1_000 * ROUND_TRIP_MICROS;
   }
 }

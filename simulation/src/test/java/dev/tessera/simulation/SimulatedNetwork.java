@@ -72,6 +72,8 @@ final class SimulatedNetwork {
 
   /** Drops what {@code sender} sends to {@code receiver}, until the returned action runs. */
   Runnable blockLink(Node sender, Node receiver) {
+    simulator.countPathIf(
+        sender instanceof StorageNode && receiver instanceof StorageNode, RarePath.REPLICA_DELAYED);
     partitionCounts[sender.getIndex()][receiver.getIndex()]++;
     return () -> partitionCounts[sender.getIndex()][receiver.getIndex()]--;
   }

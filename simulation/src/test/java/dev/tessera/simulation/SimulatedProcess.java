@@ -87,6 +87,7 @@ final class SimulatedProcess implements RpcServer {
   /** Resumes the threads in a random order. The clock has lost {@code frozenMillis}. */
   void resume(long frozenMillis) {
     paused = false;
+    simulator.countPathIf(frozenMillis > 0, RarePath.CLOCK_FAULT);
     clockOffsetMicros -= 1000 * frozenMillis;
     threads.forEach(thread -> thread.scheduleTasks(simulator.drawInt(0, 20_000)));
     suspendedTimers.forEach(SimulatedTimer::scheduleTask);
@@ -95,6 +96,7 @@ final class SimulatedProcess implements RpcServer {
 
   /** Moves the clock forward, which fires the timers and timeouts in between. */
   void advanceClock(long millis) {
+    simulator.countPath(RarePath.CLOCK_FAULT);
     clockOffsetMicros += 1000 * millis;
     for (Runnable task : simulator.getScheduledTasks()) {
       if (task instanceof SimulatedTimer timer && threads.contains(timer.thread)) {

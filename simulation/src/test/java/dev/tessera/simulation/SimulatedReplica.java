@@ -115,6 +115,7 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
 
   /** Stops applying entries for {@code durationMillis}, while the replica still votes. */
   void stallApplication(int durationMillis) {
+    simulator.countPath(RarePath.REPLICA_DELAYED);
     stallEndMillis = simulator.getMillis() + durationMillis;
   }
 

@@ -15,6 +15,7 @@ import dev.tessera.rpc.Codec;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -37,11 +38,9 @@ final class WriteChecker implements SimulatedGroup.Observer {
   /** The requests with one content, and their commits. Only deletions and aborts can be equal. */
   private static final class Requests {
     final List<Commit> commits = new ArrayList<>();
-    int sentCount;
+    final OrderChecker.Senders senders = new OrderChecker.Senders();
     boolean failed;
     long[] lastSentClocks;
-    long firstSentTime;
-    long disconnectTime = Long.MAX_VALUE;
   }
 
   private final Simulator simulator;
@@ -51,12 +50,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
   private final Map<ByteBuffer, Requests> requestsByContent = new HashMap<>();
   private final Map<ObjectKey, Integer> minGenerations = new HashMap<>();
 
-  /**
-   * For each key, part or upload's parts, the latest time at which a mutation that has committed
-   * was sent.
-   */
-  private final Map<Object, Long> lastSentTimes = new HashMap<>();
-
+  private final OrderChecker order;
   private final Set<BlobRef> committedBlobs = new LinkedHashSet<>();
   private final Set<BlobRef> deletedBlobs = new HashSet<>();
 
@@ -64,6 +58,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
     this.simulator = cluster.getSimulator();
     this.cluster = cluster;
     this.reads = reads;
+    this.order = new OrderChecker(simulator);
   }
 
   ReferenceModel getModel() {
@@ -72,28 +67,39 @@ final class WriteChecker implements SimulatedGroup.Observer {
 
   void recordRequest(Mutation mutation) {
     Requests requests = getRequests(mutation);
-    if (requests.sentCount++ == 0) {
-      requests.firstSentTime = simulator.nextSequence();
+    if (requests.senders.sentCount++ == 0) {
+      requests.senders.firstSentTime = simulator.nextSequence();
+      requests.senders.firstSentMillis = simulator.getMillis();
     }
+    order.recordActivity(mutation);
     requests.lastSentClocks =
         cluster.getGroups().stream().mapToLong(group -> group.getState().clockMillis()).toArray();
   }
 
-  void recordDisconnect(Mutation mutation, long time) {
-    Requests requests = getRequests(mutation);
-    requests.disconnectTime = Math.min(requests.disconnectTime, time);
+  void recordRetry(Mutation mutation) {
+    order.recordActivity(mutation);
+  }
+
+  void recordDisconnect(Mutation mutation, long time, boolean isHidden) {
+    OrderChecker.Senders senders = getRequests(mutation).senders;
+    senders.disconnectTime = Math.min(senders.disconnectTime, time);
+    senders.hidesDisconnect = isHidden;
     // A delayed request is recorded at its delivery, but was sent before the disconnect.
-    requests.firstSentTime = Math.min(requests.firstSentTime, time);
+    senders.firstSentTime = Math.min(senders.firstSentTime, time);
   }
 
   void recordFailure(Mutation mutation) {
     getRequests(mutation).failed = true;
     simulator.countPathIf(
-        getRequests(mutation).sentCount == 1 && !getRequests(mutation).commits.isEmpty(),
+        getRequests(mutation).senders.sentCount == 1 && !getRequests(mutation).commits.isEmpty(),
         RarePath.FAILED_WRITE_COMMITTED);
   }
 
   void checkAcknowledgement(long startTime, Mutation mutation, MutationStatus status) {
+    if (status == MutationStatus.OVERTAKEN) {
+      order.checkOvertaken(startTime, mutation);
+      return;
+    }
     simulator.countPath(RarePath.WRITE_ACKNOWLEDGED);
     getRequests(mutation).commits.stream()
         .filter(commit -> commit.time() > startTime && commit.status() == status)
@@ -133,15 +139,22 @@ final class WriteChecker implements SimulatedGroup.Observer {
           .filter(key -> before.record().ownsRange(KeyRange.ofKey(key)))
           .forEach(key -> minGenerations.merge(key, raise.minGeneration(), Math::max));
     } else if (command instanceof GroupCommand.Batch batch && result.accepted()) {
+      int firstIndex = 0;
       for (int index = 0; index < batch.requests().size(); index++) {
-        checkRequest(
-            group, batch.diskFull(), batch.requests().get(index), result.writeResults().get(index));
+        WriteRequest request = batch.requests().get(index);
+        checkRequest(group, batch, firstIndex, request, result.writeResults().get(index));
+        firstIndex += request.mutations().size();
       }
     }
   }
 
   private void checkRequest(
-      SimulatedGroup group, boolean diskFull, WriteRequest request, WriteResult result) {
+      SimulatedGroup group,
+      GroupCommand.Batch batch,
+      int firstIndex,
+      WriteRequest request,
+      WriteResult result) {
+    boolean diskFull = batch.diskFull();
     if (!(result instanceof WriteResult.Applied applied)) {
       simulator.countPath(RarePath.EXPIRED_REQUEST);
     } else if (applied.version() == 0) {
@@ -154,13 +167,25 @@ final class WriteChecker implements SimulatedGroup.Observer {
         simulator.countPathIf(status == MutationStatus.WRONG_RANGE, RarePath.WRITE_TO_MOVED_RANGE);
         simulator.countPathIf(status == MutationStatus.STALE_STAMP, RarePath.STALE_STAMP);
         simulator.countPathIf(status == MutationStatus.BATCH_FULL, RarePath.BATCH_FULL);
-        if (isRetry(request, index) && request.findOrigin(index).invocation().mayReuseId()) {
+        if (status != MutationStatus.STALE_STAMP
+            && status != MutationStatus.OVERTAKEN
+            && status != MutationStatus.WRONG_RANGE
+            && status != MutationStatus.BATCH_FULL) {
+          order.recordActivity(mutation);
+        }
+        if (status == MutationStatus.OK
+            && Arrays.binarySearch(batch.overwrittenIndexes(), firstIndex + index) >= 0) {
+          if (!isRetry(request, index)) {
+            checkOverwritten(mutation);
+          }
+        } else if (isRetry(request, index) && request.findOrigin(index).invocation().mayReuseId()) {
           checkReusedId(group, diskFull, mutation, applied.results().get(index));
         } else if (isRetry(request, index)) {
           checkRetry(group, mutation, status, applied.supersededIndexes().contains(index));
         } else if (status != MutationStatus.WRONG_RANGE
             && status != MutationStatus.BATCH_FULL
             && status != MutationStatus.STALE_STAMP
+            && status != MutationStatus.OVERTAKEN
             && status != MutationStatus.BUCKET_CLOSED
             // The settings have changed since the leader read the upload.
             && !(mutation instanceof Mutation.ExpireUpload
@@ -174,6 +199,16 @@ final class WriteChecker implements SimulatedGroup.Observer {
           recordCommit(mutation, status);
         }
       }
+    }
+  }
+
+  /** The mutation has succeeded without an effect. */
+  private void checkOverwritten(Mutation mutation) {
+    Requests requests = getRequests(mutation);
+    long time = order.checkOverwritten(mutation, requests.senders);
+    requests.commits.add(new Commit(time, MutationStatus.OK, List.of()));
+    if (mutation instanceof Mutation.PutObject put) {
+      committedBlobs.addAll(put.object().content().blobs());
     }
   }
 
@@ -216,29 +251,13 @@ final class WriteChecker implements SimulatedGroup.Observer {
       return;
     }
     Requests requests = getRequests(mutation);
-    if (requests.commits.size() >= requests.sentCount) {
+    if (requests.commits.size() >= requests.senders.sentCount) {
       simulator.reportViolation(
           Invariant.EXACTLY_ONCE,
-          mutation + " committed more often than sentCount=" + requests.sentCount);
+          mutation + " committed more often than sentCount=" + requests.senders.sentCount);
       return;
     }
-    Object target =
-        mutation instanceof Mutation.PutPart put
-            ? List.of(put.uploadId(), put.part().number())
-            : mutation.key();
-    long lastSentTime = lastSentTimes.merge(target, requests.firstSentTime, Math::max);
-    if (mutation instanceof Mutation.PutPart put) {
-      lastSentTimes.merge(put.uploadId(), requests.firstSentTime, Math::max);
-    } else if (mutation instanceof Mutation.AbortUpload
-        || mutation instanceof Mutation.CompleteUpload) {
-      lastSentTime =
-          Math.max(
-              lastSentTime, lastSentTimes.getOrDefault(ReferenceModel.findUploadId(mutation), 0L));
-    }
-    if (lastSentTime > requests.disconnectTime && requests.sentCount == 1) {
-      simulator.reportViolation(
-          Invariant.ABANDONED_WRITE_ORDER, mutation + " committed after a later write");
-    }
+    order.checkCommit(mutation, requests.senders);
     long ageMillis = group.getState().clockMillis() - requests.lastSentClocks[group.getId() - 1];
     if (ageMillis > CLIENT_TIMEOUT_MILLIS) {
       simulator.reportViolation(
@@ -283,6 +302,11 @@ final class WriteChecker implements SimulatedGroup.Observer {
       simulator.reportViolation(
           Invariant.CORRECT_RESULT, mutation + " got status=" + status + ", expected=" + expected);
     }
+    if (status == MutationStatus.OK
+        && mutation.isUnconditionalOverwrite()
+        && result.version() == null) {
+      order.recordOverwrite(mutation, getRequests(mutation).senders);
+    }
     if (mutation instanceof Mutation.CompleteUpload && status == MutationStatus.OK) {
       simulator.countPath(RarePath.UPLOAD_COMPLETED);
     }
@@ -299,7 +323,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
     List<VersionHistory.Version> versions = recordValues(mutation);
     Requests requests = getRequests(mutation);
     simulator.countPathIf(
-        requests.failed && requests.sentCount == 1, RarePath.FAILED_WRITE_COMMITTED);
+        requests.failed && requests.senders.sentCount == 1, RarePath.FAILED_WRITE_COMMITTED);
     requests.commits.add(new Commit(simulator.nextSequence(), status, versions));
   }
 

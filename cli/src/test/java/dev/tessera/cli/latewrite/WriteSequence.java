@@ -91,7 +91,10 @@ final class WriteSequence {
           case COMPLETE_MULTIPART -> prepareCompletion(content);
         };
     if (variant.client().sendsInvocationId()) {
-      request = request.withHeader("amz-sdk-invocation-id", UUID.randomUUID().toString());
+      request =
+          request
+              .withHeader("amz-sdk-invocation-id", UUID.randomUUID().toString())
+              .withHeader("User-Agent", "aws-sdk-java/2");
     }
     return new Write(
         variant.client() == ClientType.PRESIGNED_URL ? request.asPresigned() : request, content);

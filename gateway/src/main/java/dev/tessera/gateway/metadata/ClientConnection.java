@@ -1,38 +1,50 @@
 package dev.tessera.gateway.metadata;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.tessera.s3.server.Exchange;
-import java.util.concurrent.CompletableFuture;
 
 /**
- * The connection on which a write arrived. A <em>proof</em> is data that the client's socket has
- * acknowledged, so that socket was open after the data was sent. Called on the write's event loop.
+ * The connection on which a write has arrived. Called on the write's event loop, with times on its
+ * scheduler's clock.
  */
 public interface ClientConnection {
   long DISCONNECTED = Exchange.DISCONNECTED;
-  long NO_PROOF = Exchange.NO_PROOF;
 
-  /** For a write that does not depend on a client. */
+  /** For a write that arrives when it is first sent, and whose client never gives up. */
   ClientConnection ALWAYS_OPEN =
       new ClientConnection() {
         @Override
-        public long pollProofNanos() {
+        public long getReadNanos() {
           return Long.MAX_VALUE;
         }
 
         @Override
-        public CompletableFuture<Boolean> probeClient() {
-          return completedFuture(true);
+        public long pollArrivalNanos() {
+          return Long.MAX_VALUE;
+        }
+
+        @Override
+        public long getEarliestSendNanos() {
+          return Long.MAX_VALUE;
+        }
+
+        @Override
+        public long solicitFin() {
+          return 0;
         }
       };
 
-  /**
-   * Returns when the last proof was sent, on the scheduler's clock, or else {@link #NO_PROOF}.
-   * After any disconnect that has reached this machine, the result is {@link #DISCONNECTED}.
-   */
-  long pollProofNanos();
+  /** Returns when the gateway read the request's last byte. */
+  long getReadNanos();
 
-  /** Obtains a new proof by a round trip, and returns whether that succeeded. */
-  CompletableFuture<Boolean> probeClient();
+  /**
+   * Returns an upper bound on the time at which that byte reached this machine. After any
+   * disconnect that has reached this machine, the result is {@link #DISCONNECTED}.
+   */
+  long pollArrivalNanos();
+
+  /** See {@link Exchange#getEarliestSendNanos}. */
+  long getEarliestSendNanos();
+
+  /** See {@link Exchange#solicitFin}. */
+  long solicitFin();
 }

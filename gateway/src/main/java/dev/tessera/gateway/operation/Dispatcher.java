@@ -99,7 +99,7 @@ public final class Dispatcher implements RequestHandler {
             backends.metadata(),
             resolver,
             retries,
-            new BucketChanges(backends.buckets(), resolver, retries),
+            new BucketChanges(backends.buckets(), backends.metadata(), resolver, retries),
             transfers,
             admission,
             new ChangeAuditor(backends.appendAuditEvents()));

@@ -40,6 +40,9 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** One group that owns every key, in virtual time. Subclasses serve the reads and writes. */
 public abstract class MockGroup implements RpcClient {
+  /** The replica's monotonic clock minus the gateway's. */
+  public static final long LEADER_CLOCK_OFFSET_MILLIS = 1_000_000;
+
   private static final NodeRef REPLICA = new NodeRef(1, "replica");
   public static final EpochRecord RECORD =
       new EpochRecord(
@@ -103,11 +106,15 @@ public abstract class MockGroup implements RpcClient {
       versionToCommit = 0;
       scheduler.schedule(1, () -> response.complete(result));
     } else if (request instanceof Empty) {
+      long monotonicMillis = LEADER_CLOCK_OFFSET_MILLIS + scheduler.getMillis();
       GroupStatus status =
           new GroupStatus(
               1, getRecord(), 1, scheduler.getMillis(), true, true, List.of(), false, 0, 0, 0);
       scheduler.schedule(
-          1, () -> response.complete(new MetadataRpc.GroupStatuses(List.of(status), 0)));
+          1,
+          () ->
+              response.complete(
+                  new MetadataRpc.GroupStatuses(List.of(status), 0, monotonicMillis)));
     } else {
       lastTimeoutMillis = timeoutMillis;
       lastMethod = method;

@@ -12,6 +12,8 @@ import dev.tessera.metadata.leader.expiry.CallExpiry;
 import dev.tessera.metadata.leader.expiry.ExpiryRules;
 import dev.tessera.metadata.leader.expiry.UploadExpiry;
 import dev.tessera.metadata.leader.expiry.VersionExpiry;
+import dev.tessera.metadata.leader.fence.RecentWrites;
+import dev.tessera.metadata.leader.fence.WriteFence;
 import dev.tessera.metadata.leader.move.MoveRpc;
 import dev.tessera.metadata.leader.move.RangeBalancer;
 import dev.tessera.metadata.leader.move.RangeMover;
@@ -54,6 +56,7 @@ public final class GroupLeader {
 
   private final LeaderTerm term;
   private final WriteQueue queue = new WriteQueue();
+  private final WriteFence fence;
   private final EpochSupervisor epochs;
   private final RangeMover mover;
   private final List<CompletableFuture<?>> pendingMoves = new ArrayList<>();
@@ -62,10 +65,12 @@ public final class GroupLeader {
   private final RangeBalancer balancer;
   private @Nullable WritePipeline pipeline;
 
-  public GroupLeader(LeaderTerm term, HandoverBackoff handovers) {
+  public GroupLeader(LeaderTerm term, HandoverBackoff handovers, RecentWrites recentWrites) {
+    recentWrites.startTerm(term.getTerm());
+    this.fence = new WriteFence(recentWrites, term.getNode().self().id());
     this.term = term;
     this.epochs = new EpochSupervisor(term, new Events());
-    this.mover = new RangeMover(term, epochs);
+    this.mover = new RangeMover(term, epochs, recentWrites);
     this.replicas = new ReplicaReconciler(term, epochs, handovers);
     this.load = new LoadMeter(term.getNode().metrics(), term.getMillis());
     this.balancer = new RangeBalancer(term, mover, load);
@@ -203,7 +208,7 @@ public final class GroupLeader {
   }
 
   public CompletableFuture<Empty> adoptRange(RangeChange.Adopt adoption) {
-    return mover.adoptRange(adoption);
+    return mover.adoptRange(adoption.withReceivedNanos(term.getNode().scheduler().getNanos()));
   }
 
   public CompletableFuture<Empty> confirmRemoval(ReplicaRpc.RemovalRequest request) {
@@ -279,7 +284,7 @@ public final class GroupLeader {
     @Override
     public void onEpochOpened(EpochRecord record) {
       load.setRanges(record.ranges());
-      WritePipeline opened = new WritePipeline(term, record, queue, this);
+      WritePipeline opened = new WritePipeline(term, record, queue, fence, this);
       pipeline = opened;
       opened.start();
     }

@@ -49,6 +49,7 @@ final class BatchTransaction {
   private final Set<Long> changedFences = new TreeSet<>();
   private final GarbageBlobs garbage = new GarbageBlobs();
   private boolean isFull;
+  private boolean isOverwritten;
 
   BatchTransaction(
       KeyValueView store,
@@ -79,8 +80,13 @@ final class BatchTransaction {
         batch.maxReadBytes() == 0 ? Long.MAX_VALUE : view.getByteCount() + batch.maxReadBytes();
   }
 
-  /** Precedes the reads for each mutation, so that its own reads cannot keep it from applying. */
-  void beginMutation() {
+  /**
+   * Precedes the reads for each mutation, so that its own reads cannot keep it from applying.
+   *
+   * @param isOverwritten see {@link GroupCommand.Batch#overwrittenIndexes}
+   */
+  void beginMutation(boolean isOverwritten) {
+    this.isOverwritten = isOverwritten;
     // Every replica must stop at the same mutation, so the reads of a mutation are part of the log
     // format. BatchLimitTest pins them.
     isFull = view.getByteCount() >= readLimitBytes;
@@ -94,6 +100,13 @@ final class BatchTransaction {
     return dateConflicts == null || !record.ownsRange(KeyRange.ofKey(mutation.key()))
         ? evaluateMutation(mutation)
         : dateConflicts.trackWrite(mutation, () -> evaluateMutation(mutation));
+  }
+
+  /** Returns whether {@code mutation}, which got {@code result}, has replaced all of its key. */
+  boolean hasOverwritten(Mutation mutation, MutationResult result) {
+    return result.status() == MutationStatus.OK
+        && mutation.isUnconditionalOverwrite()
+        && !getFence(mutation.key().getBucketId()).isVersioned();
   }
 
   /** The group owns the key of {@code mutation}. A full batch applies nothing more. */
@@ -141,6 +154,13 @@ final class BatchTransaction {
           expireUpload(expire, settings);
       case Mutation _ when fence.closed() -> MutationResult.of(MutationStatus.BUCKET_CLOSED);
       case Mutation.CheckAttempt _ -> MutationResult.OK;
+      case Mutation _ when isOverwritten && fence.isVersioned() ->
+          MutationResult.of(MutationStatus.OVERTAKEN);
+      case Mutation.PutObject put when isOverwritten -> {
+        garbage.addAll(put.object().content().blobs());
+        yield MutationResult.OK;
+      }
+      case Mutation.DeleteObject _ when isOverwritten -> MutationResult.OK;
       case Mutation.PutObject put ->
           addReferences(
               put.object().content().blobs(), () -> putObject(put, put.object(), put.condition()));

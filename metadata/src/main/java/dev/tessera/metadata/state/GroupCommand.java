@@ -27,6 +27,11 @@ public sealed interface GroupCommand {
    * @param deletesWhenFull whether {@code diskFull} permits a delete marker that hides an object or
    *     replaces a version, and lets any other deletion succeed without a marker; needs wire
    *     version 3
+   * @param leaderNanos the leader's monotonic clock, for its followers' write fences; 0 before wire
+   *     version 4
+   * @param overtakenIndexes like {@code staleIndexes}, the mutations that get {@code OVERTAKEN}
+   * @param overwrittenIndexes those that succeed without an effect, because a concurrent write has
+   *     replaced their key's content
    */
   @Tag(1)
   record Batch(
@@ -39,8 +44,39 @@ public sealed interface GroupCommand {
       long minWallClockMillis,
       int maxReadBytes,
       boolean ordersTimes,
-      boolean deletesWhenFull)
+      boolean deletesWhenFull,
+      long leaderNanos,
+      int[] overtakenIndexes,
+      int[] overwrittenIndexes)
       implements GroupCommand {
+    /** Creates a batch whose writes have no arrival times. */
+    public Batch(
+        long version,
+        long clockMillis,
+        int[] hashes,
+        List<WriteRequest> requests,
+        boolean diskFull,
+        int[] staleIndexes,
+        long minWallClockMillis,
+        int maxReadBytes,
+        boolean ordersTimes,
+        boolean deletesWhenFull) {
+      this(
+          version,
+          clockMillis,
+          hashes,
+          requests,
+          diskFull,
+          staleIndexes,
+          minWallClockMillis,
+          maxReadBytes,
+          ordersTimes,
+          deletesWhenFull,
+          0,
+          new int[0],
+          new int[0]);
+    }
+
     /** Creates a batch without a read limit. */
     public Batch(
         long version,

@@ -22,6 +22,12 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     /** Snapshots that are opened from now on contain {@code state}. */
     void onApplied(GroupState state);
 
+    /** Precedes {@link #onApplied} for an entry of the log. */
+    default void onCommandApplied(GroupCommand command, ApplyResult result) {}
+
+    /** Precedes {@link #onApplied} for a state whose entries this process has not applied. */
+    default void onRestored(GroupState state) {}
+
     void onLeaderStart(long term);
 
     void onLeaderStop();
@@ -117,6 +123,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     outvotedVersion = outvotedRow == null ? 0 : ByteBuffer.wrap(outvotedRow).getLong();
     GroupState restored = GroupState.readFrom(newStore);
     cachedRows = rowCache.startGeneration(restored.version());
+    listener.onRestored(restored);
     publishState(restored);
   }
 
@@ -154,6 +161,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
       cachedRows = rowCache.startGeneration(result.state().version());
     }
     exporter.finishEntry(command, result, current);
+    listener.onCommandApplied(command, result);
     publishState(result.state());
     return result;
   }

@@ -4,6 +4,7 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.object.LostDates;
 import dev.tessera.rpc.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What an {@code Open} does to the ranges of the previous epoch. */
 public sealed interface RangeChange {
@@ -26,6 +27,7 @@ public sealed interface RangeChange {
    * @param dateLimitMillis the source's {@link GroupState#dateLimitMillis} after the handoff
    * @param deletedMillis the source's {@link DateHistory#deletedMillis}
    * @param lostDates the source's {@link DateHistory#lostDates}
+   * @param recentWrites null before wire version 4
    */
   @Tag(4)
   record Adopt(
@@ -35,8 +37,28 @@ public sealed interface RangeChange {
       long sequence,
       long dateLimitMillis,
       long deletedMillis,
-      List<LostDates> lostDates)
+      List<LostDates> lostDates,
+      @Nullable MovedWrites recentWrites)
       implements RangeChange {
+    public Adopt(
+        MoveState.MoveId id,
+        int minGeneration,
+        List<RequestHistory.RequestResult> retryResults,
+        long sequence,
+        long dateLimitMillis,
+        long deletedMillis,
+        List<LostDates> lostDates) {
+      this(
+          id,
+          minGeneration,
+          retryResults,
+          sequence,
+          dateLimitMillis,
+          deletedMillis,
+          lostDates,
+          null);
+    }
+
     public Adopt(
         MoveState.MoveId id,
         int minGeneration,
@@ -48,6 +70,19 @@ public sealed interface RangeChange {
     public Adopt(
         MoveState.MoveId id, int minGeneration, List<RequestHistory.RequestResult> retryResults) {
       this(id, minGeneration, retryResults, 0);
+    }
+
+    /** See {@link MovedWrites#receivedNanos}. */
+    public Adopt withReceivedNanos(long nanos) {
+      return new Adopt(
+          id,
+          minGeneration,
+          retryResults,
+          sequence,
+          dateLimitMillis,
+          deletedMillis,
+          lostDates,
+          recentWrites == null ? null : recentWrites.withReceivedNanos(nanos));
     }
   }
 

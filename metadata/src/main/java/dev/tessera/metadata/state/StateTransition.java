@@ -21,8 +21,8 @@ import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.protocol.object.LostDates;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +44,7 @@ final class StateTransition {
   private long dateLimitMillis;
   private DateHistory dates;
   private List<WriteResult> writeResults = List.of();
+  private final BitSet overwrites = new BitSet();
 
   StateTransition(
       GroupState state,
@@ -121,7 +122,7 @@ final class StateTransition {
             dateLimitMillis,
             dates.equals(DateHistory.NONE) ? null : dates);
     changes.put(RowKeys.STATE, GroupState.CODEC.encode(state));
-    return new ApplyResult(accepted, state, writeResults);
+    return new ApplyResult(accepted, state, writeResults, overwrites.stream().toArray());
   }
 
   private boolean applyBatch(GroupCommand.Batch batch, long term) {
@@ -145,10 +146,7 @@ final class StateTransition {
     writeResults = new ArrayList<>(batch.requests().size());
     int mutationCount = 0;
     for (WriteRequest request : batch.requests()) {
-      int firstIndex = mutationCount;
-      IntPredicate isStale =
-          index -> Arrays.binarySearch(batch.staleIndexes(), firstIndex + index) >= 0;
-      writeResults.add(applyRequest(request, isStale, transaction, calls, budget));
+      writeResults.add(applyRequest(request, batch, mutationCount, transaction, calls, budget));
       mutationCount += request.mutations().size();
     }
     for (int index = 0; index < writeResults.size(); index++) {
@@ -170,7 +168,8 @@ final class StateTransition {
    */
   private WriteResult applyRequest(
       WriteRequest request,
-      IntPredicate isStale,
+      GroupCommand.Batch batch,
+      int firstIndex,
       BatchTransaction transaction,
       CallHistory calls,
       @Nullable FullDiskCallBudget budget) {
@@ -187,13 +186,22 @@ final class StateTransition {
       WriteRequest.Origin origin = request.findOrigin(index);
       WriteRequest.Invocation invocation = origin == null ? null : origin.invocation();
       Mutation mutation = request.mutations().get(index);
-      transaction.beginMutation();
+      int batchIndex = firstIndex + index;
+      boolean isOverwritten = containsIndex(batch.overwrittenIndexes(), batchIndex);
+      transaction.beginMutation(isOverwritten);
       MutationResult result =
           invocation == null ? null : findCallResult(mutation, invocation, transaction, calls);
-      if (result != null) {
+      boolean hasEffect = result == null && !isOverwritten;
+      if (!hasEffect) {
         repeatedIndexes.add(index);
-      } else if (isStale.test(index)) {
+      }
+      if (result != null) {
+        results.add(result);
+        continue;
+      } else if (containsIndex(batch.staleIndexes(), batchIndex)) {
         result = MutationResult.of(MutationStatus.STALE_STAMP);
+      } else if (containsIndex(batch.overtakenIndexes(), batchIndex)) {
+        result = MutationResult.of(MutationStatus.OVERTAKEN);
       } else if (invocation != null && invocation.kind() != null) {
         result = applyCall(mutation, invocation, transaction, calls, budget);
       } else {
@@ -202,10 +210,17 @@ final class StateTransition {
           retries.addResult(invocation, mutation, result, clockMillis);
         }
       }
+      if (hasEffect && transaction.hasOverwritten(mutation, result)) {
+        overwrites.set(batchIndex);
+      }
       results.add(result);
     }
     history.addResult(request.id(), results, request.deadlineMillis());
     return new WriteResult.Applied(version, results, repeatedIndexes);
+  }
+
+  private static boolean containsIndex(int[] sortedIndexes, int index) {
+    return Arrays.binarySearch(sortedIndexes, index) >= 0;
   }
 
   /** Applies {@code mutation} and stores its row, or neither. {@code budget} is for a full disk. */

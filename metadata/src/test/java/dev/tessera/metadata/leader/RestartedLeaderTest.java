@@ -150,7 +150,7 @@ class RestartedLeaderTest {
     otherMoves = new MoveState(null, new MoveState.Incoming(id, OWN, 0), List.of(id));
     restartGroup();
 
-    new RangeMover(term, null).resumeMove().join();
+    new RangeMover(term, null, null).resumeMove().join();
 
     assertThat(sentCommands).containsExactly(new GroupCommand.AbortImport(id));
   }
@@ -173,7 +173,7 @@ class RestartedLeaderTest {
     restartGroup();
 
     assertThat(
-            new RangeMover(term, null)
+            new RangeMover(term, null, null)
                 .adoptRange(new RangeChange.Adopt(new MoveId(2, 50), 0, List.of())))
         .isCompleted();
   }
@@ -347,7 +347,7 @@ class RestartedLeaderTest {
     acceptDisk();
     changeEpoch();
 
-    new RangeMover(term, null).resumeMove().join();
+    new RangeMover(term, null, null).resumeMove().join();
 
     assertThat(sentCommands).containsExactly(new GroupCommand.AbortImport(id));
   }

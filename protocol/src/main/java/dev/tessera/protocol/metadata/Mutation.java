@@ -46,6 +46,18 @@ public sealed interface Mutation {
         };
   }
 
+  /**
+   * Returns whether, in a bucket without versioning, this replaces all that its key holds, and
+   * depends on none of it.
+   */
+  default boolean isUnconditionalOverwrite() {
+    return switch (this) {
+      case PutObject put -> put.condition().equals(Condition.NONE) && put.object().lock() == null;
+      case DeleteObject delete -> delete.condition().equals(Condition.NONE);
+      default -> false;
+    };
+  }
+
   /** Creates or replaces an object. */
   @Tag(1)
   record PutObject(ObjectKey key, ObjectRecord object, Condition condition) implements Mutation {}
@@ -213,5 +225,10 @@ public sealed interface Mutation {
   record CheckAttempt(ObjectKey key) implements Mutation {
     /** Precedes a bucket change. No bucket has ID 0. */
     public static final CheckAttempt ORDER_CHECK = new CheckAttempt(ObjectKey.of(0, ""));
+
+    /** Returns the write that orders the changes of one bucket name. */
+    public static CheckAttempt ofBucketName(String name) {
+      return new CheckAttempt(ObjectKey.of(0, name));
+    }
   }
 }

@@ -35,5 +35,7 @@ public enum MutationStatus {
   /** The batch had read its limit of stored rows. The mutation can be sent again as it is. */
   BATCH_FULL,
   /** An earlier attempt of the SDK call has applied, but its result does not fit this mutation. */
-  CALL_APPLIED
+  CALL_APPLIED,
+  /** A write that arrived later may have applied. The blobs remain usable. */
+  OVERTAKEN
 }

@@ -1,5 +1,6 @@
 package dev.tessera.protocol.metadata;
 
+import dev.tessera.rpc.WireVersions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,14 +27,58 @@ public record WriteRequest(
   /**
    * What is known of the client's request behind a mutation.
    *
-   * @param firstVersion the first batch that returned {@code STALE_STAMP} for it, or 0
+   * @param firstVersion the first batch that has rejected it, or 0
    * @param stamp a version of the group that had committed while the client was still connected
+   * @param arrival null before {@link Arrival#WIRE_VERSION}, or if the leader's clock is unknown
    */
-  public record Origin(long firstVersion, @Nullable Invocation invocation, long stamp) {
+  public record Origin(
+      long firstVersion, @Nullable Invocation invocation, long stamp, @Nullable Arrival arrival) {
     /**
      * For a mutation that changes no object, and need not be ordered with the writes of its key.
      */
     public static final long UNORDERED_STAMP = Long.MAX_VALUE;
+
+    public Origin(long firstVersion, @Nullable Invocation invocation, long stamp) {
+      this(firstVersion, invocation, stamp, null);
+    }
+
+    /** Returns the first batch that has contained the mutation, up to {@code batchVersion}. */
+    public long getFirstVersion(long batchVersion) {
+      return firstVersion == 0 ? batchVersion : firstVersion;
+    }
+
+    /** Returns whether earlier writes of its key must not follow the mutation. */
+    public boolean fencesOthers() {
+      return stamp != UNORDERED_STAMP && (arrival == null || !arrival.isCheckOnly());
+    }
+  }
+
+  /**
+   * When the last byte of a client's request reached the gateway's machine.
+   *
+   * @param nanos an upper bound, on the monotonic clock of the storage node {@code leaderId}
+   * @param unreadNanos how long the request then waited in its socket
+   * @param earlierVersion a version that had committed before the arrival, or 0
+   * @param laterVersion a batch that was formed after the gateway had read the request, or 0
+   * @param processingMillis how long the gateway then worked on it before its deadline started, as
+   *     for a copy. The group need not remember the writes of that time.
+   * @param isCheckOnly whether the mutation is compared with other writes, but fences none
+   */
+  public record Arrival(
+      int leaderId,
+      long nanos,
+      long unreadNanos,
+      long earlierVersion,
+      long laterVersion,
+      int processingMillis,
+      boolean isCheckOnly) {
+    public static final int WIRE_VERSION = WireVersions.VERSION_4;
+
+    /**
+     * Writes that arrive within this time may apply in either order while their clients seem to be
+     * connected. Without it, the usual differences in latency would fail concurrent writes.
+     */
+    public static final long TOLERANCE_NANOS = 100_000_000;
   }
 
   /**

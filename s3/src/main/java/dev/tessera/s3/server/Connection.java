@@ -50,7 +50,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
       S3Error.INCOMPLETE_BODY.withMessage("The connection closed before the end of the body.");
 
   private final Channel channel;
-  private final ClientProbe probe;
+  private final ClientSocket socket;
   private final UnaryOperator<LoopState> loopSelector;
   private final ListenerState listener;
   private final long idleTimeoutMillis;
@@ -89,7 +89,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
       long idleTimeoutMillis,
       @Nullable ConnectionSlot slot) {
     this.channel = channel;
-    this.probe = new ClientProbe(channel);
+    this.socket = new ClientSocket(channel);
     this.loop = loop;
     this.loopSelector = loopSelector;
     this.listener = listener;
@@ -218,8 +218,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     }
   }
 
-  ClientProbe getProbe() {
-    return probe;
+  ClientSocket getSocket() {
+    return socket;
   }
 
   @Nullable SocketAddress getRemoteAddress() {
@@ -233,7 +233,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   }
 
   void sendContinue() {
-    channel.writeAndFlush(probe.beginResponse(ResponseEncoder.encodeContinue()));
+    channel.writeAndFlush(ResponseEncoder.encodeContinue());
   }
 
   /** Suspends reading while input is queued. Small requests never reach that state. */
@@ -273,12 +273,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
             || wireLength == 0
             || (!body.isContinueExpected() && wireLength > 0 && wireLength <= MAX_DISCARDED_BYTES);
     current.responseStarted = true;
-    probe.cancelProbe();
+    socket.recordResponse();
     current.keepAlive =
         bodyCanBeDiscarded
             && !overLimit
             && !malformed
-            && !probe.hasSentInterimResponse()
             && !listener.draining
             && current.getRequest().isKeepAlive();
     body.abortReads(DISCONNECTED);
@@ -301,8 +300,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   }
 
   private ByteBuf encodeHead(Exchange current, S3Response response, int bodyLength) {
-    return probe.beginResponse(
-        loop.encoder.encodeHead(channel.alloc(), current, response, bodyLength));
+    return loop.encoder.encodeHead(channel.alloc(), current, response, bodyLength);
   }
 
   private ChannelFuture writeWholeResponse(Exchange current, S3Response response, ByteBuf content) {
@@ -357,9 +355,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     timeout.recordProgress();
     if (slot != null) {
       slot.finishResponse();
-    }
-    if (success) {
-      probe.finishResponse();
     }
     if (!success) {
       channel.close();
@@ -495,6 +490,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
       slot.addReceivedBytes(content.readableBytes());
       // A write may commit as soon as its body is complete.
       slot.setWaitingForClient(!isLast);
+    }
+    if (current.getRequest().mayWrite()) {
+      current.readNanos = System.nanoTime();
     }
     body.addContent(content, isLast);
     if (body.isReceived() && current.responseWritten) {

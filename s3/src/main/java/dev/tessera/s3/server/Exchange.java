@@ -2,15 +2,15 @@ package dev.tessera.s3.server;
 
 import dev.tessera.s3.RequestHead;
 import java.net.SocketAddress;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its response, confined to the connection's event loop. */
 public final class Exchange {
-  /** See {@link #pollProofNanos}. It is below {@link #NO_PROOF}, which is below any time. */
+  /** See {@link #pollArrivalNanos}. */
   public static final long DISCONNECTED = Long.MIN_VALUE;
 
-  public static final long NO_PROOF = DISCONNECTED + 1;
+  /** Precedes any time. */
+  public static final long UNKNOWN_TIME = Long.MIN_VALUE / 2;
 
   private final Connection connection;
   private final RequestHead request;
@@ -18,6 +18,7 @@ public final class Exchange {
   private final String requestId;
   private final boolean reusesConnection;
 
+  long readNanos;
   boolean responseStarted;
   boolean responseWritten;
   boolean keepAlive;
@@ -31,8 +32,9 @@ public final class Exchange {
     this.body = body;
     this.requestId = requestId;
     this.reusesConnection = connection.hasFinishedExchange();
-
-    connection.getProbe().recordRequest(request);
+    if (request.mayWrite()) {
+      readNanos = System.nanoTime();
+    }
   }
 
   public RequestHead getRequest() {
@@ -62,40 +64,39 @@ public final class Exchange {
   }
 
   /**
-   * Returns the {@link System#nanoTime} before the last bytes were sent that the client has
-   * acknowledged, or else {@link #NO_PROOF}. Returns {@link #DISCONNECTED} after this request's
-   * response or a disconnect, even one that the loop has not processed yet.
+   * Returns the {@link System#nanoTime} at which the last bytes so far were decoded. Only for a
+   * request that may write.
    */
-  public long pollProofNanos() {
-    return isAwaitingResponse() ? connection.getProbe().pollProofNanos() : DISCONNECTED;
+  public long getReadNanos() {
+    return readNanos;
   }
 
   /**
-   * Sends a probe, and returns whether the client has acknowledged it. Concurrent calls share a
-   * probe. The result is false unless {@link #canProbeClient}.
+   * Returns an upper bound on the time at which the request's last bytes reached this machine,
+   * however long they then waited in the socket. Returns {@link #DISCONNECTED} after this request's
+   * response or a disconnect, even one that the loop has not processed yet.
    */
-  public CompletableFuture<Boolean> probeClient() {
-    return isAwaitingResponse()
-        ? connection.getProbe().sendProbe(selectProbeMethod())
-        : CompletableFuture.completedFuture(false);
+  public long pollArrivalNanos() {
+    return !responseStarted && isConnected()
+        ? connection.getSocket().pollArrivalNanos()
+        : DISCONNECTED;
   }
 
-  /** Returns whether a further probe is safe for this client. A request has at most five. */
-  public boolean canProbeClient() {
-    return connection.getProbe().canSendProbe(selectProbeMethod());
+  /**
+   * Returns a time before which the client did not send the request, unless it pipelines: that of
+   * the previous response or the handshake, or {@link #UNKNOWN_TIME}. Call it after a poll.
+   */
+  public long getEarliestSendNanos() {
+    return connection.getSocket().getEarliestSendNanos();
   }
 
-  /** Returns whether no probe is safe for this client, a browser that follows redirects. */
-  public boolean needsRedirectForProof() {
-    return selectProbeMethod() == ProbeMethod.NONE;
-  }
-
-  private ProbeMethod selectProbeMethod() {
-    return connection.getProbe().selectMethod(request);
-  }
-
-  private boolean isAwaitingResponse() {
-    return !responseStarted && isConnected();
+  /**
+   * Acknowledges the request's segments now, and returns the nanoseconds after which a FIN behind
+   * them should have arrived. After packet loss, a closed socket retransmits its request first, and
+   * its FIN only after that acknowledgement. Call it after a poll.
+   */
+  public long solicitFin() {
+    return connection.getSocket().solicitFin();
   }
 
   /** Sends {@code response}. An exception closes the connection and does not reach the caller. */

@@ -18,8 +18,6 @@ final class ResponseEncoder {
   /** Up to this size, a copy costs less than a second buffer and a gathering write. */
   static final int MAX_COPIED_BODY_BYTES = 16_000;
 
-  static final String COMMON_PREFIX = "HTTP/1.1 ";
-
   private static final AsciiString CONTINUE = AsciiString.of("HTTP/1.1 100 Continue\r\n\r\n");
   private static final AsciiString CONTENT_LENGTH = AsciiString.of("\r\nContent-Length: ");
   private static final AsciiString CLOSE = AsciiString.of("\r\nConnection: close");
@@ -31,7 +29,7 @@ final class ResponseEncoder {
 
   static {
     for (int status = 100; status < STATUS_LIMIT; status++) {
-      STATUS_LINES[status] = AsciiString.of(COMMON_PREFIX + HttpResponseStatus.valueOf(status));
+      STATUS_LINES[status] = AsciiString.of("HTTP/1.1 " + HttpResponseStatus.valueOf(status));
     }
   }
 

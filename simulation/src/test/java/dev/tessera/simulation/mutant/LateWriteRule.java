@@ -1,8 +1,11 @@
 package dev.tessera.simulation.mutant;
 
 import static dev.tessera.simulation.Invariant.ABANDONED_WRITE_ORDER;
+import static dev.tessera.simulation.Invariant.DELAYED_WRITE_ORDER;
+import static dev.tessera.simulation.Invariant.NO_FALSE_CONFLICT;
 import static dev.tessera.simulation.Invariant.NO_LATE_WRITE;
-import static dev.tessera.simulation.Scenario.EPOCH_CHANGES;
+import static dev.tessera.simulation.Invariant.P1_DURABILITY;
+import static dev.tessera.simulation.Scenario.DELAYED_WRITES;
 import static dev.tessera.simulation.Scenario.PAUSES;
 import static dev.tessera.simulation.mutant.Patch.replaceValue;
 import static dev.tessera.simulation.mutant.Patch.skipStatement;
@@ -15,29 +18,44 @@ enum LateWriteRule implements Rule {
       replaceValue("StateTransition", "request.deadlineMillis() < clockMillis", "false")),
   CLOCK_GAP_CLOSES_CONNECTIONS(
       replaceValue("GroupClocks", "stepMillis <= MAX_STEP_MILLIS", "true")),
-  STAMP_CHECK(replaceValue("StateTransition", "isStale.test(index)", "false")),
-  STAMP_FROM_CURRENT_EPOCH(
-      skipStatement("FirstVersionTable", "Arrays.fill(evictedVersions, openVersion);")),
+  STAMP_CHECK(
+      replaceValue("StateTransition", "containsIndex(batch.staleIndexes(), batchIndex)", "false")),
   STAMP_ONLY_WHILE_CONNECTED(
       new Patch(
-          "GroupWriter",
-          "connection.pollProofNanos();",
-          "$0 if ($OFF && proofNanos == ClientConnection.DISCONNECTED) proofNanos = Long.MAX_VALUE;")),
-  STAMP_PRECEDES_PROOF(
-      replaceValue(
-          "GroupWriter",
-          "calls.getDirectory().getCommittedVersionBefore(groupId, proofNanos)",
-          "calls.getDirectory().getCommittedVersion(groupId)")),
-  NO_TRUST_AFTER_PROOF(
-      new Patch(
-          "CommittedVersions",
-          "history.findVersionBefore(nanos",
-          "$0 + ($OFF && nanos != Long.MAX_VALUE ? 200_000_000 : 0)")),
-  PART_FENCES_ITS_UPLOAD(replaceValue("WriteFence", "hashAnyPart(put.uploadId())", "0")),
+          "WriteOrder",
+          "connection.pollArrivalNanos();",
+          "$0 if ($OFF && polledNanos == ClientConnection.DISCONNECTED) polledNanos = Long.MAX_VALUE;")),
+  STAMP_PRECEDES_DELAYED_REQUEST(
+      new Patch("WriteOrder", "mayPrecedeFin &= allowsArrival", "$0 && !$OFF")),
+  RETRY_WAITS_FOR_FIN(
+      replaceValue("WriteOrder", "requireNonNull(source.connection()).solicitFin()", "0L")),
+  PART_FENCES_ITS_UPLOAD(
+      replaceValue("WriteHasher", "hashPart(put.uploadId(), ANY_PART)", "partHash")),
   PENDING_BATCH_FENCES(
-      replaceValue("WriteFence", "batch.firstVersionsByHash().getOrDefault(hash, 0L)", "0L")),
-  FINISHED_BATCH_FENCES(
-      skipStatement("WriteFence", "firstVersions.raiseVersion(hash, write.firstVersion());"));
+      skipStatement("WriteFence", "table.addWrite(hash, firstVersion, arrivalNanos);")),
+  FOLLOWERS_REMEMBER_WRITES(
+      new Patch(
+          "RecentWrites", "|| !origin.fencesOthers()", "$0 || ($OFF && record.term() != ledTerm)")),
+  STAMP_FOLLOWS_ADOPTION(
+      new Patch("RecentWrites", "new Gap(owned.range(), version", "$0 * ($OFF ? 0 : 1)")),
+  ADOPTION_BRINGS_ARRIVALS(skipStatement("RecentWrites", "table.addWrite(moved.hashes()[index]")),
+  MOVE_EXPORTS_ARRIVALS(
+      replaceValue("RangeMover", "recentWrites.exportWrites(move.range())", "null")),
+  OVERTAKEN_WRITE_REFUSED(replaceValue("WriteFence", "laterNanos > maxArrivalNanos", "false")),
+  ARRIVAL_FROM_KERNEL(replaceValue("WriteOrder", "Math.min(polledNanos, readNanos)", "readNanos")),
+  ARRIVAL_ON_LEADERS_CLOCK(replaceValue("WriteFence", "arrival.leaderId() != leaderId", "false")),
+  OVERWRITE_IS_CONCURRENT(
+      new Patch(
+          "WriteFence",
+          "arrival.laterVersion() != 0 && overwrite.minVersion() >= arrival.laterVersion()",
+          "($OFF || $0)")),
+  OVERWRITE_IS_UNCONDITIONAL(
+      replaceValue("WriteFence", "mutation.isUnconditionalOverwrite()", "true")),
+  OVERWRITE_HAS_COMMITTED(
+      replaceValue(
+          "RecentWrites",
+          "Arrays.binarySearch(result.overwriteIndexes(), batchIndex) >= 0",
+          "true"));
 
   static final Area AREA =
       new Area(
@@ -46,13 +64,21 @@ enum LateWriteRule implements Rule {
               new Mutant(WRITE_DEADLINE, PAUSES, NO_LATE_WRITE),
               new Mutant(CLOCK_GAP_CLOSES_CONNECTIONS, PAUSES, NO_LATE_WRITE),
               new Mutant(STAMP_CHECK, PAUSES, ABANDONED_WRITE_ORDER),
-              new Mutant(STAMP_FROM_CURRENT_EPOCH, EPOCH_CHANGES, ABANDONED_WRITE_ORDER),
               new Mutant(STAMP_ONLY_WHILE_CONNECTED, PAUSES, ABANDONED_WRITE_ORDER),
-              new Mutant(STAMP_PRECEDES_PROOF, PAUSES, ABANDONED_WRITE_ORDER),
-              new Mutant(NO_TRUST_AFTER_PROOF, PAUSES, ABANDONED_WRITE_ORDER),
+              new Mutant(STAMP_PRECEDES_DELAYED_REQUEST, PAUSES, ABANDONED_WRITE_ORDER),
+              new Mutant(RETRY_WAITS_FOR_FIN, PAUSES, ABANDONED_WRITE_ORDER),
               new Mutant(PART_FENCES_ITS_UPLOAD, PAUSES, ABANDONED_WRITE_ORDER),
               new Mutant(PENDING_BATCH_FENCES, PAUSES, ABANDONED_WRITE_ORDER),
-              new Mutant(FINISHED_BATCH_FENCES, PAUSES, ABANDONED_WRITE_ORDER)),
+              new Mutant(FOLLOWERS_REMEMBER_WRITES, DELAYED_WRITES, DELAYED_WRITE_ORDER),
+              new Mutant(STAMP_FOLLOWS_ADOPTION, DELAYED_WRITES, ABANDONED_WRITE_ORDER),
+              new Mutant(ADOPTION_BRINGS_ARRIVALS, DELAYED_WRITES, DELAYED_WRITE_ORDER),
+              new Mutant(MOVE_EXPORTS_ARRIVALS, DELAYED_WRITES, NO_FALSE_CONFLICT),
+              new Mutant(OVERTAKEN_WRITE_REFUSED, DELAYED_WRITES, DELAYED_WRITE_ORDER),
+              new Mutant(ARRIVAL_FROM_KERNEL, DELAYED_WRITES, DELAYED_WRITE_ORDER),
+              new Mutant(ARRIVAL_ON_LEADERS_CLOCK, DELAYED_WRITES, DELAYED_WRITE_ORDER),
+              new Mutant(OVERWRITE_IS_CONCURRENT, PAUSES, P1_DURABILITY),
+              new Mutant(OVERWRITE_IS_UNCONDITIONAL, DELAYED_WRITES, P1_DURABILITY),
+              new Mutant(OVERWRITE_HAS_COMMITTED, DELAYED_WRITES, P1_DURABILITY)),
           List.of());
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.

@@ -25,8 +25,7 @@ enum StateRule implements Rule {
           "KeyHashes.hashWrite(mutation.key(), batch::addHash);",
           "if ($OFF) { batch.addHash(KeyHashes.hashKey(mutation.key()));"
               + " batch.addHash(KeyHashes.hashParent(mutation.key())); } else $0")),
-  SUPERSEDED_WRITE_NOT_CACHED(
-      replaceValue("GroupWriter", "!result.supersededIndexes().contains(index)", "true")),
+  SUPERSEDED_WRITE_NOT_CACHED(replaceValue("RoutedWrites", "!isSuperseded", "true")),
   READ_OWNERSHIP_CHECK(replaceValue("QueryEvaluator", "!record.ownsRange(query.range())", "false")),
   CACHED_PAGES_PATCHED(
       replaceValue("CacheGeneration", "hasPages && RowKeys.isObjectRow(row)", "false")),
@@ -36,7 +35,10 @@ enum StateRule implements Rule {
   WRITE_OWNERSHIP_CHECK(
       skipStatement("BatchTransaction", "return MutationResult.of(MutationStatus.WRONG_RANGE);")),
   FULL_BATCH_IS_CONTINUED(
-      replaceValue("GroupWriter", "status == MutationStatus.BATCH_FULL", "false")),
+      new Patch(
+          "RoutedWrites",
+          "switch (result.status()",
+          "switch ($OFF && result.status() == MutationStatus.BATCH_FULL ? MutationStatus.OK : result.status()")),
   SETTINGS_IN_EVERY_RANGE(
       replaceValue("BucketSettingsClient", "writeCopies(bucketId, next)", "completedFuture(next)")),
   BUCKET_STATE_HASH(skipStatement("BatchHashes", "batch.addHash(KeyHashes.hashBucketState(")),

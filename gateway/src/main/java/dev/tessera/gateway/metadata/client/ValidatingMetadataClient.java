@@ -19,7 +19,6 @@ import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.object.LostDates;
 import dev.tessera.protocol.object.ObjectRecord;
-import dev.tessera.rpc.Futures;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.OptionalLong;
@@ -76,10 +75,7 @@ public final class ValidatingMetadataClient implements MetadataClient {
 
   @Override
   public void startWrite(Mutation mutation, WriteSource source, WriteListener listener) {
-    Futures.forwardOutcome(
-        writes.writeMutation(mutation, source),
-        listener::onWriteCompleted,
-        listener::onWriteFailed);
+    writes.startWrite(mutation, source, listener);
   }
 
   @Override

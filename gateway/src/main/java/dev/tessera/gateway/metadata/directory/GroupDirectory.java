@@ -51,6 +51,7 @@ public final class GroupDirectory {
   private final GroupClocks clocks;
   private final StorageClocks wallClocks;
   private final CommittedVersions committedVersions;
+  private final MonotonicClocks monotonicClocks = new MonotonicClocks();
   private final Set<String> polledAddresses = new HashSet<>();
   private final Set<Integer> groupsToRefresh = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean refreshScheduled = new AtomicBoolean();
@@ -148,14 +149,12 @@ public final class GroupDirectory {
     return wallClocks;
   }
 
-  /** Returns the highest version that any event loop has seen commit. Callable from any thread. */
-  public long getCommittedVersion(int groupId) {
-    return committedVersions.getLatestVersion(groupId);
+  public CommittedVersions getCommittedVersions() {
+    return committedVersions;
   }
 
-  /** Like {@link #getCommittedVersion}, at some time before {@code nanos}. */
-  public long getCommittedVersionBefore(int groupId, long nanos) {
-    return committedVersions.getVersionBefore(groupId, nanos);
+  public MonotonicClocks getMonotonicClocks() {
+    return monotonicClocks;
   }
 
   /** Callable from any thread. */
@@ -222,6 +221,7 @@ public final class GroupDirectory {
   private void pollNode(String address) {
     if (polledAddresses.add(address)) {
       long startMillis = scheduler.getMillis();
+      long startNanos = scheduler.getNanos();
       Futures.onComplete(
           rpc.call(
               address,
@@ -233,6 +233,8 @@ public final class GroupDirectory {
             lastResponseMillis = scheduler.getMillis();
             reachesStorage = true;
             clocks.observeClocks(statuses.groups());
+            monotonicClocks.addSample(
+                address, statuses.monotonicMillis(), startNanos, scheduler.getNanos());
             wallClocks.addSample(
                 address,
                 getZonesByAddress().getOrDefault(address, address),

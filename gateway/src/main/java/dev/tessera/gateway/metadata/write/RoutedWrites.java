@@ -1,84 +1,73 @@
 package dev.tessera.gateway.metadata.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.gateway.metadata.BucketClosedException;
+import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.gateway.metadata.WriteListener;
 import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.gateway.metadata.directory.GroupCalls;
 import dev.tessera.gateway.metadata.directory.GroupDirectory;
 import dev.tessera.gateway.metadata.directory.RoutingTable.Route;
+import dev.tessera.gateway.metadata.directory.WriteDeadline;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
-import dev.tessera.rpc.Futures;
+import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
 /**
- * The write path of one event loop. A write goes to the owner of its key. It goes to another group
- * only after the first has committed that it no longer owns the key, and a result for each request
- * with that write.
+ * The write path of one event loop. A write goes to the owner of its key. It is sent again, to the
+ * same group or another, only after a group has committed that its last attempt did not apply.
  */
 public final class RoutedWrites {
   private static final int MAX_PENDING_WRITE_COUNT = 32_768;
 
+  /** Receives the committed writes whose object no later mutation of the batch has replaced. */
+  public interface CommitListener {
+    void onCommitted(int groupId, long version, Mutation mutation, MutationResult result);
+  }
+
   private final GroupCalls calls;
   private final RandomGenerator random;
-  private final GroupWriter.CommitListener listener;
+  private final CommitListener commitListener;
   private final Map<Integer, GroupWriter> writers = new HashMap<>();
-  private final Counter probedWrites;
+  private final Counter repeatedWrites;
+  private final Counter overtakenWrites;
   private int pendingCount;
 
   public RoutedWrites(
       GroupCalls calls,
       RandomGenerator random,
-      GroupWriter.CommitListener listener,
+      CommitListener commitListener,
       MeterRegistry metrics) {
-    this.probedWrites = metrics.counter("tessera.probed.writes");
+    this.repeatedWrites = metrics.counter("tessera.repeated.writes");
+    this.overtakenWrites = metrics.counter("tessera.overtaken.writes");
     this.calls = calls;
     this.random = random;
-    this.listener = listener;
+    this.commitListener = commitListener;
   }
 
-  public CompletableFuture<MutationResult> writeMutation(Mutation mutation, WriteSource source) {
-    if (pendingCount == MAX_PENDING_WRITE_COUNT) {
-      return failedFuture(
+  /** See {@link MetadataClient#startWrite}. */
+  public void startWrite(Mutation mutation, WriteSource source, WriteListener listener) {
+    if (pendingCount >= MAX_PENDING_WRITE_COUNT) {
+      listener.onWriteFailed(
           new RpcException(
               RpcException.Code.OVERLOADED,
               "pendingCount=" + pendingCount + " writes are waiting"));
+    } else {
+      new RoutedWrite(mutation, source, listener).sendAttempt();
     }
-    pendingCount++;
-    CompletableFuture<MutationResult> result = new CompletableFuture<>();
-    routeWrite(
-        mutation.key(),
-        _ -> mutation,
-        source,
-        new GroupWriter.ProbeState(),
-        (_, committed) -> {
-          pendingCount--;
-          if (committed.status() == MutationStatus.BUCKET_CLOSED) {
-            result.completeExceptionally(new BucketClosedException(mutation.key().getBucketId()));
-          } else {
-            result.complete(committed);
-          }
-        },
-        failure -> {
-          pendingCount--;
-          result.completeExceptionally(failure);
-        });
-    return result;
   }
 
   /**
@@ -89,56 +78,160 @@ public final class RoutedWrites {
     if (range.isEmpty()) {
       return completedFuture(MutationStatus.OK);
     }
-    CompletableFuture<CompletableFuture<MutationStatus>> rest = new CompletableFuture<>();
-    routeWrite(
-        range.start(),
-        route -> createMutation.apply(range.intersect(route.owned().range())),
-        WriteSource.withoutClient(calls.getDirectory().getClocks()),
-        new GroupWriter.ProbeState(),
-        (route, result) ->
-            rest.complete(
-                result.status() == MutationStatus.OK
-                    ? writeToEachPart(new KeyRange(route.getEnd(), range.end()), createMutation)
-                    : completedFuture(result.status())),
-        rest::completeExceptionally);
-    return rest.thenCompose(status -> status);
+    PartWrite write = new PartWrite(range, createMutation, new CompletableFuture<>());
+    write.sendAttempt();
+    return write.status.thenCompose(status ->
+        status == MutationStatus.OK
+            ? writeToEachPart(new KeyRange(write.end, range.end()), createMutation)
+            : completedFuture(status));
   }
 
-  private void routeWrite(
-      ObjectKey key,
-      Function<Route, Mutation> createMutation,
-      WriteSource source,
-      GroupWriter.ProbeState probes,
-      BiConsumer<Route, MutationResult> onResult,
-      Consumer<Throwable> onFailure) {
-    IntConsumer retry =
-        groupId -> {
-          if (calls.getScheduler().getMillis() < source.deadline().getLocalDeadlineMillis()) {
-            calls.retryLater(
-                groupId,
-                () -> routeWrite(key, createMutation, source, probes, onResult, onFailure));
-          } else {
-            onFailure.accept(GroupCalls.createTimeoutException(key));
-          }
-        };
-    Route route = calls.getDirectory().getTable().findRoute(key);
-    if (route == null) {
-      retry.accept(GroupDirectory.ALL_GROUPS);
-      return;
+  /** A write from its first attempt to its outcome. */
+  private class RoutedWrite implements PendingWrite.Listener {
+    private final WriteDeadline deadline;
+    private final WriteOrder order;
+    private final WriteListener listener;
+    private Mutation mutation;
+    private int groupId;
+
+    RoutedWrite(Mutation mutation, WriteSource source, WriteListener listener) {
+      this.mutation = mutation;
+      this.deadline = source.deadline();
+      this.order = new WriteOrder(source);
+      this.listener = listener;
+      pendingCount++;
     }
-    GroupWriter writer =
-        writers.computeIfAbsent(
-            route.groupId(),
-            groupId -> new GroupWriter(groupId, calls, random.nextLong(), listener, probedWrites));
-    Futures.onComplete(
-        writer.writeMutation(createMutation.apply(route), source, probes),
-        result -> {
-          if (result.status() == MutationStatus.WRONG_RANGE) {
-            retry.accept(route.groupId());
-          } else {
-            onResult.accept(route, result);
+
+    Mutation selectMutation(Route route) {
+      return mutation;
+    }
+
+    final void sendAttempt() {
+      Route route = calls.getDirectory().getTable().findRoute(mutation.key());
+      if (route == null) {
+        rerouteLater(GroupDirectory.ALL_GROUPS);
+        return;
+      }
+      groupId = route.groupId();
+      mutation = selectMutation(route);
+      WriteRequest.Origin origin = order.createOrigin(calls, groupId);
+      if (origin == null) {
+        pendingCount--;
+        listener.onWriteFailed(
+            new RpcException(
+                RpcException.Code.UNAVAILABLE, "The client has closed its connection"));
+        return;
+      }
+      GroupWriter writer = writers.get(groupId);
+      if (writer == null) {
+        writer = new GroupWriter(groupId, calls, random.nextLong());
+        writers.put(groupId, writer);
+      }
+      writer.addWrite(
+          new PendingWrite(
+              mutation,
+              origin,
+              deadline.getGroupClock(groupId) + WriteRequest.LIFETIME_MILLIS,
+              deadline.getLocalDeadlineMillis(),
+              this));
+    }
+
+    @Override
+    public final void onResult(MutationResult result, long version, boolean isSuperseded) {
+      switch (result.status()) {
+        case WRONG_RANGE -> rerouteLater(groupId);
+        case STALE_STAMP, BATCH_FULL, OVERTAKEN -> repeatWrite(result.status(), version);
+        default -> {
+          if (result.status() == MutationStatus.OK && version != 0 && !isSuperseded) {
+            commitListener.onCommitted(groupId, version, mutation, result);
           }
-        },
-        onFailure);
+          pendingCount--;
+          if (result.status() == MutationStatus.BUCKET_CLOSED) {
+            listener.onWriteFailed(new BucketClosedException(mutation.key().getBucketId()));
+          } else {
+            listener.onWriteCompleted(result);
+          }
+        }
+      }
+    }
+
+    @Override
+    public final void onTimeout() {
+      pendingCount--;
+      listener.onWriteFailed(GroupCalls.createTimeoutException(mutation.key()));
+    }
+
+    private void repeatWrite(MutationStatus status, long version) {
+      if (status == MutationStatus.OVERTAKEN
+          || Versions.getEpoch(version) > calls.getRecord(groupId).epoch()) {
+        calls.getDirectory().requestRefresh(groupId); // For the leader and its clock.
+      }
+      long delayMillis = order.recordRejection(status, version);
+      if (delayMillis == WriteOrder.NO_RETRY) {
+        overtakenWrites.increment();
+        pendingCount--;
+        listener.onWriteCompleted(MutationResult.of(MutationStatus.OVERTAKEN));
+        return;
+      }
+      repeatedWrites.increment();
+      if (delayMillis == 0) {
+        sendAttempt();
+      } else {
+        calls.getScheduler().schedule(delayMillis, this::sendAttempt);
+      }
+    }
+
+    private void rerouteLater(int refreshedGroupId) {
+      if (calls.getScheduler().getMillis() < deadline.getLocalDeadlineMillis()) {
+        calls.retryLater(refreshedGroupId, this::sendAttempt);
+      } else {
+        onTimeout();
+      }
+    }
+  }
+
+  /** A write to the first part of a range that has one owner. */
+  private final class PartWrite extends RoutedWrite {
+    private final KeyRange range;
+    private final Function<KeyRange, Mutation> createMutation;
+    final CompletableFuture<MutationStatus> status;
+    ObjectKey end;
+
+    PartWrite(
+        KeyRange range,
+        Function<KeyRange, Mutation> createMutation,
+        CompletableFuture<MutationStatus> status) {
+      super(
+          createMutation.apply(range),
+          WriteSource.withoutClient(calls.getDirectory().getClocks()),
+          new StatusListener(status));
+      this.range = range;
+      this.createMutation = createMutation;
+      this.status = status;
+      this.end = range.end();
+    }
+
+    @Override
+    Mutation selectMutation(Route route) {
+      end = route.getEnd();
+      return createMutation.apply(range.intersect(route.owned().range()));
+    }
+  }
+
+  /** Reports a closed bucket as a status. */
+  private record StatusListener(CompletableFuture<MutationStatus> status) implements WriteListener {
+    @Override
+    public void onWriteCompleted(MutationResult result) {
+      status.complete(result.status());
+    }
+
+    @Override
+    public void onWriteFailed(RuntimeException failure) {
+      if (failure instanceof BucketClosedException) {
+        status.complete(MutationStatus.BUCKET_CLOSED);
+      } else {
+        status.completeExceptionally(failure);
+      }
+    }
   }
 }

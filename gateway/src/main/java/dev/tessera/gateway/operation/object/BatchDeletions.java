@@ -22,7 +22,6 @@ import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.server.S3Response;
 import dev.tessera.s3.xml.XmlElement;
 import dev.tessera.s3.xml.XmlWriter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +49,6 @@ public record BatchDeletions(Store store) {
                         .toList();
                 return CompletableFuture.allOf(deletions.toArray(CompletableFuture<?>[]::new))
                     .thenCompose(_ -> {
-                      checkRedirects(request, deletions);
                       S3Response response = createDeleteResult(objects, deletions, isQuiet);
                       return deletions.stream().allMatch(done -> done.resultNow().error() == null)
                           ? completedFuture(response)
@@ -133,25 +131,6 @@ public record BatchDeletions(Store store) {
                 ? new Deletion(result.version(), null)
                 : new Deletion(
                     null, Failures.toS3Exception(failure, request.exchange.getRequestId())));
-  }
-
-  /**
-   * Redirects the whole request if an entry needs that as its proof. The repetition must not apply
-   * an entry again, which only the rows of an SDK call can prevent.
-   */
-  private void checkRedirects(Request request, List<CompletableFuture<Deletion>> deletions) {
-    List<@Nullable S3Exception> errors = new ArrayList<>();
-    deletions.forEach(deletion -> errors.add(deletion.resultNow().error()));
-    for (S3Exception error : errors) {
-      if (error != null && error.getError() == S3Error.TEMPORARY_REDIRECT) {
-        boolean mayHaveApplied =
-            errors.stream().anyMatch(other -> other == null || other.getError().getStatus() >= 500);
-        throw mayHaveApplied
-                && (!request.getClient().mayBeRepeated() || request.getClient().mayReuseId())
-            ? Failures.createUnavailable("Some keys may not be deleted.")
-            : error;
-      }
-    }
   }
 
   private static S3Response createDeleteResult(

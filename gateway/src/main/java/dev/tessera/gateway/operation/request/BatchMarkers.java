@@ -93,7 +93,6 @@ final class BatchMarkers {
     return rows.writeCheck(
         request,
         ObjectKey.of(bucketId, ""),
-        null,
         new Invocation(
             ThreadLocalRandom.current().nextLong(),
             0,

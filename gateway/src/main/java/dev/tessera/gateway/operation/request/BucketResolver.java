@@ -12,9 +12,6 @@ import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.rpc.Futures;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -29,14 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class BucketResolver {
   private static final int MAX_ATTEMPTS = 5;
 
-  /** Less than the time for which the coordinators list a former ID. */
-  private static final long FORMER_ID_NANOS = Duration.ofSeconds(60).toNanos();
-
-  private static final int MAX_USED_ID_COUNT = 10_000;
-
   private final BucketRegistry registry;
   private final MetadataClient metadata;
-  private final Map<Long, Long> firstUseNanosById = new HashMap<>();
   private final PendingLocks pendingLocks;
 
   public BucketResolver(BucketRegistry registry, MetadataClient metadata) {
@@ -84,21 +75,6 @@ public final class BucketResolver {
 
   static boolean allowsRetry(Throwable failure, int attemptNumber) {
     return Futures.unwrap(failure) instanceof BucketClosedException && attemptNumber < MAX_ATTEMPTS;
-  }
-
-  /**
-   * Returns a time since which the bucket {@code name} has had no ID before {@code id}. A leader
-   * cannot compare a stamp with the writes under another ID.
-   */
-  long getMinProofNanos(String name, long id) {
-    long nowNanos = System.nanoTime();
-    if (firstUseNanosById.size() > MAX_USED_ID_COUNT) {
-      firstUseNanosById.clear();
-    }
-    long firstUseNanos = firstUseNanosById.computeIfAbsent(id, _ -> nowNanos);
-    return registry.getFormerIds(name).isEmpty()
-        ? Math.min(firstUseNanos, nowNanos - FORMER_ID_NANOS)
-        : firstUseNanos;
   }
 
   RecreationDates getRecreationDates() {

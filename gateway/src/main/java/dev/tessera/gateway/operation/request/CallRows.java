@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.gateway.metadata.BucketClosedException;
-import dev.tessera.gateway.metadata.ClientConnection;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.gateway.operation.retry.CallAttempt;
@@ -82,7 +81,7 @@ final class CallRows {
     Invocation invocation = findCheckedInvocation(request, target.qualifier(), kind);
     return invocation == null
         ? completedFuture(true)
-        : writeCheck(request, ObjectKey.of(bucketId, target.name()), null, invocation);
+        : writeCheck(request, ObjectKey.of(bucketId, target.name()), invocation);
   }
 
   /** Checks the row of a bucket change, which belongs to no bucket. */
@@ -138,17 +137,12 @@ final class CallRows {
                 new WriteSource(metadata.createDeadline(), null, renewal)));
   }
 
-  CompletableFuture<Boolean> writeCheck(
-      Request request,
-      ObjectKey key,
-      @Nullable ClientConnection connection,
-      @Nullable Invocation invocation) {
+  CompletableFuture<Boolean> writeCheck(Request request, ObjectKey key, Invocation invocation) {
     if (request.deadline == null) {
       request.deadline = metadata.createDeadline(); // It was rejected before its last byte.
     }
     return metadata
-        .writeMutation(
-            new Mutation.CheckAttempt(key), request.createWriteSource(connection, invocation))
+        .writeMutation(new Mutation.CheckAttempt(key), request.createWriteSource(null, invocation))
         .thenApply(result -> {
           Failures.checkStatus(result.status());
           return true;

@@ -83,6 +83,8 @@ public final class Failures {
       case INVALID_PART ->
           throw S3Error.INVALID_PART.withMessage("A part was replaced during the completion.");
       case SOURCE_CHANGED -> throw createUnavailable("The object was changed during the copy.");
+      case OVERTAKEN ->
+          throw createUnavailable("The write was delayed, and could have undone a later one.");
       case STORAGE_FULL ->
           throw S3Error.INSUFFICIENT_STORAGE.withMessage("The disk of a metadata replica is full.");
       case BUCKET_NOT_EMPTY ->

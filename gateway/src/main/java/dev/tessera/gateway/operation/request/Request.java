@@ -50,14 +50,8 @@ public final class Request implements Requester, ClientConnection, Caller {
   /** Set when the last byte of a request that may write has been read. */
   public @Nullable WriteDeadline deadline;
 
-  /** Limits the stamps of this request's mutations, which attempt checks do not have. */
-  ClientConnection mutationConnection = this;
-
   /** Set for a request that may write. */
   private @Nullable RetryState retryState;
-
-  /** An earlier proof does not count, because the leader cannot order this request by it. */
-  long minProofNanos = NO_PROOF;
 
   /** The lost dates of the object that the request has read last. */
   List<LostDates> lostDates = List.of();
@@ -111,22 +105,23 @@ public final class Request implements Requester, ClientConnection, Caller {
   }
 
   @Override
-  public long pollProofNanos() {
-    long proofNanos = exchange.pollProofNanos();
-    return proofNanos < minProofNanos ? Math.min(proofNanos, NO_PROOF) : proofNanos;
+  public long getReadNanos() {
+    return exchange.getReadNanos();
   }
 
   @Override
-  public CompletableFuture<Boolean> probeClient() {
-    // The redirect is the proof of the repeated request.
-    if (exchange.needsRedirectForProof()) {
-      return CompletableFuture.failedFuture(
-          S3Error.TEMPORARY_REDIRECT
-              .withMessage("Repeat the request.")
-              // The dot segment keeps a target that starts with two slashes from naming a host.
-              .addHeader("Location", "/." + exchange.getRequest().uri()));
-    }
-    return exchange.probeClient();
+  public long pollArrivalNanos() {
+    return exchange.pollArrivalNanos();
+  }
+
+  @Override
+  public long getEarliestSendNanos() {
+    return exchange.getEarliestSendNanos();
+  }
+
+  @Override
+  public long solicitFin() {
+    return exchange.solicitFin();
   }
 
   WriteSource createWriteSource(

@@ -159,9 +159,7 @@ public final class RetryDeduplicator {
 
   /** Checks a DeleteObjects, whose rejections are recorded at the empty key. */
   public CompletableFuture<?> checkBatch(Request request) {
-    BatchConnection connection = new BatchConnection(request, () -> checkEmptyKey(request));
-    request.mutationConnection = connection;
-    return connection.checkAttempt();
+    return checkEmptyKey(request);
   }
 
   /**

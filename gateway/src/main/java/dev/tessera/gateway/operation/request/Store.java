@@ -71,11 +71,15 @@ public record Store(
 
   /** Commits a change of a bucket's settings, and returns its result whatever the status. */
   public CompletableFuture<MutationResult> writeSettings(Request request, Mutation mutation) {
-    return writeAuditedMutation(
-        request,
-        mutation,
-        retries.findInvocation(request, mutation, "", null),
-        ChangeAuditor.listEvents(request, mutation));
+    CompletableFuture<?> check =
+        bucketChanges.checkRecreation(request, mutation.key().getBucketId());
+    return (check == null ? CompletableFuture.completedFuture(true) : check)
+        .thenCompose(_ ->
+            writeAuditedMutation(
+                request,
+                mutation,
+                retries.findInvocation(request, mutation, "", null),
+                ChangeAuditor.listEvents(request, mutation)));
   }
 
   /** Returns the permit of a write, or throws {@code SlowDown}. */
@@ -96,18 +100,15 @@ public record Store(
     return auditor.recordAndWrite(
         request,
         events,
-        () -> metadata.writeMutation(mutation, createWriteSource(request, mutation, invocation)));
+        () -> metadata.writeMutation(mutation, createWriteSource(request, invocation)));
   }
 
-  /** Call it just before {@code mutation} is sent. It throws if the client has already given up. */
-  WriteSource createWriteSource(
-      Request request, Mutation mutation, @Nullable Invocation invocation) {
+  /** Call it just before a mutation is sent. It throws if the client has already given up. */
+  WriteSource createWriteSource(Request request, @Nullable Invocation invocation) {
     if (!request.isWaiting()) {
       throw S3Error.REQUEST_TIMEOUT.withMessage("The connection closed before the commit.");
     }
-    request.minProofNanos =
-        buckets.getMinProofNanos(request.head.bucket(), mutation.key().getBucketId());
     request.trace.enterStage(Stage.COMMIT);
-    return request.createWriteSource(request.mutationConnection, invocation);
+    return request.createWriteSource(request, invocation);
   }
 }

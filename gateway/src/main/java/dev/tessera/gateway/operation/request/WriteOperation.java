@@ -116,6 +116,16 @@ public abstract class WriteOperation extends BucketOperation implements WriteLis
     CompletableFuture<?> check =
         store.retries().checkFormerIds(request, requireNonNull(bucket).id(), target);
     if (check == null) {
+      checkRecreation();
+    } else {
+      continueAfter(check, this::checkRecreation);
+    }
+  }
+
+  private void checkRecreation() {
+    CompletableFuture<?> check =
+        store.bucketChanges().checkRecreation(request, requireNonNull(bucket).id());
+    if (check == null) {
       authorize();
     } else {
       continueAfter(check, this::authorize);
@@ -144,7 +154,7 @@ public abstract class WriteOperation extends BucketOperation implements WriteLis
         store.retries().findInvocation(request, sent, target.qualifier(), getCopySourceVersionId());
     List<AuditEvent> events = ChangeAuditor.listEvents(request, sent);
     if (events.isEmpty()) {
-      store.metadata().startWrite(sent, store.createWriteSource(request, sent, invocation), this);
+      store.metadata().startWrite(sent, store.createWriteSource(request, invocation), this);
     } else {
       Futures.onComplete(
           store.writeAuditedMutation(request, sent, invocation, events),

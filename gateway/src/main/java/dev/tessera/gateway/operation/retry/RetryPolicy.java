@@ -93,7 +93,7 @@ public final class RetryPolicy {
     } else if (rejection.credentials == Credentials.UNPROVEN) {
       // This gateway may not know a key that has signed an earlier attempt.
       return isRetry && error == S3Error.INVALID_ACCESS_KEY_ID ? Step.WITHHOLD : Step.NONE;
-    } else if (rejection.operation == null || status == 307 || !rejection.isConnected) {
+    } else if (rejection.operation == null || !rejection.isConnected) {
       // A record would abort the repetition that follows a closed connection.
       return Step.NONE;
     } else if (rejection.credentials == Credentials.ENDED) {

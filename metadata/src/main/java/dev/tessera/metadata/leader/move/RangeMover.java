@@ -5,14 +5,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.metadata.leader.epoch.EpochSupervisor;
+import dev.tessera.metadata.leader.fence.RecentWrites;
 import dev.tessera.metadata.leader.term.GroupCaller;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.MoveState;
 import dev.tessera.metadata.state.MoveState.Outgoing;
+import dev.tessera.metadata.state.MovedWrites;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.metadata.state.RetryHistory;
 import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
@@ -41,13 +44,15 @@ public final class RangeMover {
 
   private final LeaderTerm term;
   private final EpochSupervisor epochs;
+  private final RecentWrites recentWrites;
   private final LostMoves lostMoves;
   private @Nullable RangeCopy copy;
   private CompletableFuture<Empty> adoptionChange = completedFuture(Empty.INSTANCE);
   private CompletableFuture<RangeChange> adoptionDecision = new CompletableFuture<>();
   private boolean busy;
 
-  public RangeMover(LeaderTerm term, EpochSupervisor epochs) {
+  public RangeMover(LeaderTerm term, EpochSupervisor epochs, RecentWrites recentWrites) {
+    this.recentWrites = recentWrites;
     this.term = term;
     this.epochs = epochs;
     this.lostMoves = new LostMoves(term);
@@ -233,6 +238,12 @@ public final class RangeMover {
     });
   }
 
+  private @Nullable MovedWrites exportWrites(Outgoing move) {
+    return term.getNode().clusterMap().get().allowsWireVersion(WriteRequest.Arrival.WIRE_VERSION)
+        ? recentWrites.exportWrites(move.range())
+        : null;
+  }
+
   private void deliverDecision(
       Outgoing move, GroupCaller destination, CompletableFuture<Empty> delivered) {
     MoveState.MoveId id = new MoveState.MoveId(term.getGroupId(), move.number());
@@ -252,7 +263,8 @@ public final class RangeMover {
                                 term.getState().moves().sequence() + 1,
                                 term.getState().dateLimitMillis(),
                                 term.getState().getDates().deletedMillis(),
-                                term.getState().getDates().lostDates()))))
+                                term.getState().getDates().lostDates(),
+                                exportWrites(move)))))
             : destination.callLeader(
                 MoveRpc.IMPORT,
                 new MoveRpc.ImportRequest(groupId, new GroupCommand.AbortImport(id))),

@@ -1,5 +1,6 @@
 package dev.tessera.metadata.leader.write;
 
+import dev.tessera.metadata.leader.fence.WriteFence;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.leader.write.WriteQueue.PendingWrite;
 import dev.tessera.metadata.state.ApplyResult;
@@ -72,14 +73,15 @@ public final class WritePipeline {
   private boolean advancing;
   private boolean stopped;
 
-  public WritePipeline(LeaderTerm term, EpochRecord record, WriteQueue queue, Listener listener) {
+  public WritePipeline(
+      LeaderTerm term, EpochRecord record, WriteQueue queue, WriteFence fence, Listener listener) {
     this.term = term;
     this.record = record;
     this.queue = queue;
     this.listener = listener;
 
     this.lastVersion = Versions.getOpenVersion(record.epoch());
-    this.fence = new WriteFence(lastVersion);
+    this.fence = fence;
     this.lastAdvanceMillis = term.getMillis() - HEARTBEAT_PERIOD_MILLIS;
   }
 
@@ -131,7 +133,10 @@ public final class WritePipeline {
     List<WriteRequest> requests = writes.stream().map(PendingWrite::request).toList();
     int[] hashes = BatchHashes.computeHashes(requests);
     long version = lastVersion + 1;
-    int[] staleIndexes = fence.findStaleMutations(requests, version, term.getMillis());
+    long nowNanos = term.getNode().scheduler().getNanos();
+    WriteFence.Decisions decisions = fence.decideBatch(requests, version, nowNanos);
+    boolean logsTime =
+        term.getNode().clusterMap().get().allowsWireVersion(WriteRequest.Arrival.WIRE_VERSION);
     lastBatchMillis = term.getMillis();
     boolean allowsVersion3 =
         term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);
@@ -147,11 +152,14 @@ public final class WritePipeline {
                     hashes,
                     requests,
                     term.getLog().isDiskFull(),
-                    staleIndexes,
+                    decisions.staleIndexes(),
                     term.getWallClock().getMinMillis(),
                     term.getNode().getReadLimits().batchBytes(),
                     /* ordersTimes= */ allowsVersion3,
-                    /* deletesWhenFull= */ allowsVersion3),
+                    /* deletesWhenFull= */ allowsVersion3,
+                    logsTime ? nowNanos : 0,
+                    decisions.overtakenIndexes(),
+                    decisions.overwrittenIndexes()),
                 writes),
         () ->
             WriteQueue.failWrites(

@@ -164,7 +164,7 @@ class RangeCopyTest implements RpcClient {
   void moveThatCannotFinishDoesNotBlockOtherMoves() {
     drawChunkMillis = () -> 4_000;
     writeObjects("a/", 1);
-    RangeMover mover = new RangeMover(term, null);
+    RangeMover mover = new RangeMover(term, null, null);
     runRounds(
         mover.moveRange(RANGE, DESTINATION_ID, /* isUrgent= */ true),
         _ -> {
@@ -184,7 +184,8 @@ class RangeCopyTest implements RpcClient {
   void startsNoMoveUntilAnUpgradeIsFinalized() {
     wireVersion--;
 
-    assertThat(new RangeMover(term, null).moveRange(RANGE, DESTINATION_ID, /* isUrgent= */ true))
+    assertThat(
+            new RangeMover(term, null, null).moveRange(RANGE, DESTINATION_ID, /* isUrgent= */ true))
         .isCompletedExceptionally();
     scheduler.advanceClock(10 * COMMIT_MILLIS);
     assertThat(source.getState().moves().isMoving()).isFalse();

@@ -1,4 +1,4 @@
-package dev.tessera.metadata.leader.write;
+package dev.tessera.metadata.leader.fence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,18 +17,26 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+/** The rule of stamps, for writes without an arrival time. */
 class WriteFenceTest {
   private static final long OPEN_VERSION = 100;
   private static final ObjectSummary SUMMARY = new ObjectSummary(1, 0, "etag");
   private static final Mutation DELETE =
       new Mutation.DeleteObject(ObjectKey.of(1, "key"), Condition.NONE);
 
-  private final WriteFence fence = new WriteFence(OPEN_VERSION);
+  private final RecentWrites recentWrites = new RecentWrites(() -> 0);
+  private final WriteFence fence = new WriteFence(recentWrites, 1);
+
+  @BeforeEach
+  void restoreReplica() {
+    recentWrites.recordRestore(OPEN_VERSION);
+  }
 
   @Test
-  void rejectsAStampOfAnEarlierEpoch() {
+  void rejectsAStampFromBeforeTheReplicaWasRestored() {
     assertThat(passes("key", OPEN_VERSION - 1, 0, 101)).isFalse();
     assertThat(passes("key", 101, 101, 102)).isTrue();
   }
@@ -76,7 +84,7 @@ class WriteFenceTest {
   }
 
   @Test
-  void reservationOutlastsTheProbeOfADistantClient() {
+  void reservationOutlastsTheRoundTripOfADistantGateway() {
     assertThat(passes("key", 102, 0, 103)).isTrue();
     assertThat(passes("key", 101, 101, 104)).isFalse();
 
@@ -128,34 +136,10 @@ class WriteFenceTest {
   }
 
   @Test
-  void keepsASharedReservationUntilEachOfItsWritesHasPassed() {
-    assertThat(passes("key", 104, 0, 105)).isTrue();
-    WriteRequest.Origin origin = new WriteRequest.Origin(101, null, 101);
-    WriteRequest request =
-        new WriteRequest(
-            1, new WriteRequest.Id(1, 106), 0, List.of(DELETE, DELETE), List.of(origin, origin));
-    // A repetition of the request has no further writes.
-    assertThat(fence.findStaleMutations(List.of(request, request), 106, 106)).hasSize(4);
-    finishBatch(106, MutationStatus.STALE_STAMP);
-    assertThat(passes("key", 106, 101, 107)).isTrue();
-
-    assertThat(passes("key", 107, 0, 108)).as("a newer write").isFalse();
-    assertThat(passes("key", 106, 101, 109)).isTrue();
-    assertThat(passes("key", 109, 0, 110)).isTrue();
-  }
-
-  @Test
   void doesNotOrderAnAttemptCheckWithTheWritesOfItsKey() {
     Mutation check = new Mutation.CheckAttempt(ObjectKey.of(1, "key"));
     assertThat(passes(check, WriteRequest.Origin.UNORDERED_STAMP, 0, 101)).isTrue();
     assertThat(passes("key", OPEN_VERSION, 0, 102)).isTrue();
-  }
-
-  @Test
-  void needsNoNewStampForAWriteThatDidNotFitItsBatch() {
-    assertThat(startBatch(DELETE, OPEN_VERSION, 0, 101)).isTrue();
-    finishBatch(101, MutationStatus.BATCH_FULL);
-    assertThat(passes("key", OPEN_VERSION, 101, 102)).isTrue();
   }
 
   @Test
@@ -164,9 +148,18 @@ class WriteFenceTest {
     assertThat(startBatch(DELETE, 101, 0, 102)).isTrue();
     finishBatch(101, MutationStatus.BATCH_FULL);
 
-    assertThat(passes("key", OPEN_VERSION, 101, 103)).as("during batch 102").isFalse();
+    assertThat(passes("key", 101, 101, 103)).as("during batch 102").isFalse();
     finishBatch(102, MutationStatus.OK);
-    assertThat(passes("key", OPEN_VERSION, 101, 104)).as("after batch 102").isFalse();
+    assertThat(passes("key", 101, 101, 104)).as("after batch 102").isFalse();
+  }
+
+  @Test
+  void releasesTheKeyOfAWriteWhoseCallHadAResult() {
+    assertThat(passes("key", 104, 0, 105)).isTrue();
+    assertThat(startBatch(DELETE, 101, 101, 106)).isFalse();
+    finishBatch(106, MutationStatus.OK);
+
+    assertThat(passes("key", 106, 0, 107)).isTrue();
   }
 
   private static Mutation createPart(ObjectKey key, String uploadId, int number) {
@@ -217,6 +210,7 @@ class WriteFenceTest {
             0,
             List.of(mutation),
             List.of(new WriteRequest.Origin(firstVersion, null, stamp)));
-    return fence.findStaleMutations(List.of(request), version, version).length == 0;
+    return fence.decideBatch(List.of(request), version, 1_000_000 * version).staleIndexes().length
+        == 0;
   }
 }

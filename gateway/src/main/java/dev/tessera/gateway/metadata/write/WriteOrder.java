@@ -1,0 +1,148 @@
+package dev.tessera.gateway.metadata.write;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.gateway.metadata.ClientConnection;
+import dev.tessera.gateway.metadata.WriteSource;
+import dev.tessera.gateway.metadata.directory.CommittedVersions;
+import dev.tessera.gateway.metadata.directory.GroupCalls;
+import dev.tessera.gateway.metadata.directory.GroupDirectory;
+import dev.tessera.gateway.metadata.directory.MonotonicClocks;
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.WriteRequest.Arrival;
+import dev.tessera.protocol.metadata.WriteRequest.Origin;
+import dev.tessera.rpc.NodeRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one write tells a leader's write fence on each attempt, and when it stops trying. A stamp is
+ * a version that had committed before the client was last seen connected. The arrival time never
+ * advances, so an open connection, which may be a proxy's, readmits no overtaken write.
+ */
+final class WriteOrder {
+  /** The result of {@link #recordRejection} for a write that must fail. */
+  static final long NO_RETRY = -1;
+
+  /**
+   * An overtaken write waits for an overwrite that is provably concurrent, or for the end of
+   * another write's reservation.
+   */
+  private static final long[] OVERTAKEN_DELAYS_MILLIS = {10, 50, 200, 400};
+
+  /** Below the time for which a leader reserves the key of a rejected write. */
+  private static final long MAX_FIN_DELAY_MILLIS = 300;
+
+  /** A leader identifies a reservation by its arrival time, which therefore rarely changes. */
+  private static final long MIN_CORRECTION_NANOS = 10_000_000;
+
+  private static final long NANOS_PER_MILLI = 1_000_000;
+
+  private final WriteSource source;
+  private boolean hasTimes;
+  private long readNanos;
+  private long arrivalNanos;
+  private int overtakenCount;
+
+  /** Whether the network may have delayed the request, and a FIN behind it may be on its way. */
+  private boolean mayPrecedeFin;
+
+  // The state in the group of the last attempt.
+  private int groupId;
+  private long firstVersion;
+  private @Nullable Arrival arrival;
+
+  /** Whether the last attempt had no arrival time, and the highest stamp that it can ever get. */
+  private boolean hasFinalStamp;
+
+  WriteOrder(WriteSource source) {
+    this.source = source;
+  }
+
+  /** Returns the origin for an attempt at group {@code ownerId}, or null if the client has left. */
+  @Nullable Origin createOrigin(GroupCalls calls, int ownerId) {
+    ClientConnection connection = source.connection();
+    if (connection == null) {
+      return new Origin(0, source.invocation(), Origin.UNORDERED_STAMP);
+    }
+    if (ownerId != groupId) {
+      groupId = ownerId;
+      firstVersion = 0;
+      arrival = null;
+    }
+    GroupDirectory directory = calls.getDirectory();
+    CommittedVersions versions = directory.getCommittedVersions();
+    long stamp = versions.getLatestVersion(groupId); // It must precede the poll.
+    long polledNanos = connection.pollArrivalNanos();
+    if (polledNanos == ClientConnection.DISCONNECTED) {
+      return null;
+    }
+    long nowNanos = calls.getScheduler().getNanos();
+    if (!hasTimes) {
+      hasTimes = true;
+      readNanos = Math.min(connection.getReadNanos(), nowNanos);
+      arrivalNanos = Math.min(polledNanos, readNanos);
+      mayPrecedeFin = connection.getEarliestSendNanos() < arrivalNanos - Arrival.TOLERANCE_NANOS;
+    }
+    boolean allowsArrival = directory.allowsWireVersion(Arrival.WIRE_VERSION);
+    arrival = allowsArrival ? createArrival(directory, calls.getRecord(groupId).leader()) : null;
+    // Without an arrival time, the stamp must exclude every write that arrived too much later.
+    long maxStampNanos = arrivalNanos + Arrival.TOLERANCE_NANOS;
+    hasFinalStamp = arrival == null && nowNanos > maxStampNanos;
+    if (hasFinalStamp) {
+      stamp = Math.min(stamp, versions.getVersionBefore(groupId, maxStampNanos));
+    }
+    mayPrecedeFin &= allowsArrival; // Otherwise the wait could outlast the tolerance.
+    if (mayPrecedeFin) {
+      // The write then waits for that FIN only if its key was written after it may have been sent.
+      stamp =
+          Math.min(stamp, versions.getVersionBefore(groupId, connection.getEarliestSendNanos()));
+    }
+    return new Origin(firstVersion, source.invocation(), stamp, arrival);
+  }
+
+  /**
+   * Returns the delay of the next attempt in milliseconds, or {@link #NO_RETRY}.
+   *
+   * @param status {@code STALE_STAMP}, {@code BATCH_FULL} or {@code OVERTAKEN}
+   * @param version the batch that has rejected the last attempt, or 0 if that is unknown
+   */
+  long recordRejection(MutationStatus status, long version) {
+    if (firstVersion == 0) {
+      firstVersion = version;
+    }
+    if (status == MutationStatus.STALE_STAMP && mayPrecedeFin) {
+      mayPrecedeFin = false;
+      long finNanos = requireNonNull(source.connection()).solicitFin();
+      return Math.min(Math.ceilDiv(finNanos, NANOS_PER_MILLI), MAX_FIN_DELAY_MILLIS);
+    } else if (status == MutationStatus.STALE_STAMP && hasFinalStamp) {
+      firstVersion = 0; // A write with a first version would reserve its key, probably in vain.
+    } else if (status != MutationStatus.OVERTAKEN) {
+      return 0;
+    }
+    return overtakenCount < OVERTAKEN_DELAYS_MILLIS.length
+        ? OVERTAKEN_DELAYS_MILLIS[overtakenCount++]
+        : NO_RETRY;
+  }
+
+  private @Nullable Arrival createArrival(GroupDirectory directory, NodeRef leader) {
+    long leaderNanos = directory.getMonotonicClocks().convertTime(leader.address(), arrivalNanos);
+    if (leaderNanos == MonotonicClocks.UNKNOWN) {
+      return null;
+    }
+    if (arrival != null && Math.abs(arrival.nanos() - leaderNanos) < MIN_CORRECTION_NANOS) {
+      leaderNanos = arrival.nanos();
+    }
+    long processingMillis = source.deadline().localClockMillis() - readNanos / NANOS_PER_MILLI;
+    CommittedVersions versions = directory.getCommittedVersions();
+    // Only a write that meets another one needs these.
+    boolean wasRejected = firstVersion != 0;
+    return new Arrival(
+        leader.id(),
+        leaderNanos,
+        readNanos - arrivalNanos,
+        wasRejected ? versions.getVersionBefore(groupId, arrivalNanos) : 0,
+        wasRejected ? versions.getVersionAfter(groupId, readNanos) : 0,
+        Math.clamp(processingMillis, 0, Integer.MAX_VALUE),
+        source.isCheckOnly());
+  }
+}

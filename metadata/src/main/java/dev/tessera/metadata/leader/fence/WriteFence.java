@@ -1,0 +1,188 @@
+package dev.tessera.metadata.leader.fence;
+
+import dev.tessera.metadata.leader.fence.WriteHasher.Hashes;
+import dev.tessera.metadata.leader.fence.WriteTable.Bounds;
+import dev.tessera.metadata.leader.fence.WriteTable.Overwrite;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.metadata.WriteRequest.Arrival;
+import dev.tessera.protocol.metadata.WriteRequest.Origin;
+import dev.tessera.protocol.metadata.WriteResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The leader's decision whether a write may follow the writes of its key that have passed. Two
+ * rules keep an abandoned write from undoing a later one.
+ *
+ * <p><b>Stamps,</b> for a disconnect that the gateway sees. The <em>first version</em> of a write
+ * is the first batch that contained it. A write that began after a client had disconnected has a
+ * first version above that client's stamp. So a write passes only if no write of its key with a
+ * higher first version has passed. Otherwise its gateway stamps it again, provided that its client
+ * is still connected. No clock is involved.
+ *
+ * <p><b>Arrival times,</b> for a disconnect that a proxy or the network hides. A write is
+ * <em>overtaken</em> once a write of its key has passed that arrived over {@link
+ * Arrival#TOLERANCE_NANOS} later, and no new stamp readmits it. An unconditional one can still
+ * succeed without an effect, as if it had applied just before a concurrent overwrite. Versions, not
+ * clocks, prove that the two were concurrent, so a wrong clock loses no write.
+ */
+public final class WriteFence {
+  /** The mutations that must not apply, by their index across the requests of a batch. */
+  public record Decisions(int[] staleIndexes, int[] overtakenIndexes, int[] overwrittenIndexes) {}
+
+  private enum Decision {
+    PASS,
+    /** The write needs a new stamp, or its arrival time on this node's clock. */
+    STALE,
+    OVERTAKEN,
+    OVERWRITTEN
+  }
+
+  /** A write that has reserved its keys, and the index of its result. */
+  private record ReservedWrite(int requestIndex, int mutationIndex, long[] hashes, long holder) {}
+
+  private final RecentWrites recentWrites;
+  private final int leaderId;
+  private final Reservations reservations = new Reservations();
+  private final Map<Long, List<ReservedWrite>> reservedWritesByVersion = new HashMap<>();
+
+  /** {@code leaderId} is the ID of this node. */
+  public WriteFence(RecentWrites recentWrites, int leaderId) {
+    this.recentWrites = recentWrites;
+    this.leaderId = leaderId;
+  }
+
+  /** The caller passes the results of the batch {@code version} to {@link #finishBatch}. */
+  public Decisions decideBatch(List<WriteRequest> requests, long version, long nowNanos) {
+    reservations.removeExpiredReservations(nowNanos);
+    IntStream.Builder stale = IntStream.builder();
+    IntStream.Builder overtaken = IntStream.builder();
+    IntStream.Builder overwritten = IntStream.builder();
+    int batchIndex = 0;
+    synchronized (recentWrites) {
+      for (int requestIndex = 0; requestIndex < requests.size(); requestIndex++) {
+        WriteRequest request = requests.get(requestIndex);
+        for (int index = 0; index < request.mutations().size(); index++, batchIndex++) {
+          switch (decideWrite(request, requestIndex, index, version, nowNanos)) {
+            case PASS -> {}
+            case STALE -> stale.add(batchIndex);
+            case OVERTAKEN -> overtaken.add(batchIndex);
+            case OVERWRITTEN -> overwritten.add(batchIndex);
+          }
+        }
+      }
+    }
+    return new Decisions(
+        stale.build().toArray(), overtaken.build().toArray(), overwritten.build().toArray());
+  }
+
+  /**
+   * Releases the keys of the writes that will not be sent again, because their request or SDK call
+   * already had a result. {@code results} has one element for each request of the batch.
+   */
+  public void finishBatch(long version, List<WriteResult> results) {
+    List<ReservedWrite> writes = reservedWritesByVersion.remove(version);
+    reservedWritesByVersion.keySet().removeIf(failedVersion -> failedVersion < version);
+    for (ReservedWrite write : writes == null ? List.<ReservedWrite>of() : writes) {
+      if (!(results.get(write.requestIndex()) instanceof WriteResult.Applied applied
+          && applied.version() != 0
+          && applied.results().get(write.mutationIndex()).status() == MutationStatus.STALE_STAMP)) {
+        reservations.releaseKeys(write.hashes(), write.holder());
+      }
+    }
+  }
+
+  private Decision decideWrite(
+      WriteRequest request, int requestIndex, int index, long version, long nowNanos) {
+    Origin origin = request.findOrigin(index);
+    if (origin == null || origin.stamp() == Origin.UNORDERED_STAMP) {
+      return Decision.PASS;
+    }
+    Arrival arrival = origin.arrival();
+    if (arrival != null && arrival.leaderId() != leaderId) {
+      return Decision.STALE;
+    }
+    Mutation mutation = request.mutations().get(index);
+    Hashes hashes = recentWrites.getHasher().computeHashes(mutation);
+    long firstVersion = origin.getFirstVersion(version);
+    // The gateway of a write without an arrival time limits its stamp instead.
+    long arrivalNanos = arrival == null ? nowNanos : Math.min(arrival.nanos(), nowNanos);
+    long holder = arrival == null ? request.id().clientId() + firstVersion : arrival.nanos();
+    WriteTable table = recentWrites.getTable();
+    Bounds later = new Bounds();
+    for (long hash : hashes.checked()) {
+      table.findLaterWrites(hash, origin.stamp(), arrivalNanos, later);
+    }
+    Bounds unknown = recentWrites.findUnknownWrites(mutation.key());
+    Decision decision =
+        arrival == null
+            ? Decision.PASS
+            : compareArrivals(mutation, hashes, arrival, arrivalNanos, later, unknown);
+    boolean isStale = Math.max(later.firstVersion, unknown.firstVersion) > origin.stamp();
+    if (decision == Decision.PASS
+        && (isStale
+            || (origin.fencesOthers()
+                && reservations.blocksWrite(hashes.raised(), firstVersion, arrivalNanos)))) {
+      // A write without an arrival time may be overtaken, which only its gateway can tell.
+      if (arrival == null && origin.firstVersion() == 0) {
+        return Decision.STALE;
+      }
+      reservations.reserveKeys(
+          hashes.checked(),
+          holder,
+          isStale ? version : Math.max(origin.stamp(), firstVersion),
+          arrival == null ? Long.MAX_VALUE : arrivalNanos + Arrival.TOLERANCE_NANOS,
+          nowNanos);
+      reservedWritesByVersion
+          .computeIfAbsent(version, _ -> new ArrayList<>())
+          .add(new ReservedWrite(requestIndex, index, hashes.checked(), holder));
+      return Decision.STALE;
+    }
+    reservations.releaseKeys(hashes.checked(), holder);
+    if (decision != Decision.OVERTAKEN && origin.fencesOthers()) {
+      for (long hash : hashes.raised()) {
+        table.addWrite(hash, firstVersion, arrivalNanos);
+      }
+    }
+    return decision;
+  }
+
+  private Decision compareArrivals(
+      Mutation mutation,
+      Hashes hashes,
+      Arrival arrival,
+      long arrivalNanos,
+      Bounds later,
+      Bounds unknown) {
+    // A replica that has applied a write late knows only a loose bound on its time.
+    long laterNanos = later.getArrivalNanosAfter(arrival.earlierVersion());
+    long unknownNanos = unknown.getArrivalNanosAfter(arrival.earlierVersion());
+    Overwrite overwrite =
+        laterNanos > arrivalNanos && mutation.isUnconditionalOverwrite()
+            ? recentWrites.getTable().findLaterOverwrite(hashes.checked()[0], arrivalNanos)
+            : null;
+    // The overwrite then reached the leader after this write had been read, and its client was
+    // still connected at that time.
+    if (overwrite != null
+        && arrival.laterVersion() != 0
+        && overwrite.minVersion() >= arrival.laterVersion()) {
+      return Decision.OVERWRITTEN;
+    }
+    long maxArrivalNanos = arrivalNanos + Arrival.TOLERANCE_NANOS;
+    boolean wasOverwrittenUnread =
+        overwrite != null && overwrite.commitNanos() < arrivalNanos + arrival.unreadNanos();
+    // A time in the future was converted before this machine was restarted or frozen.
+    boolean isInFuture = arrival.nanos() > maxArrivalNanos;
+    return laterNanos > maxArrivalNanos
+            || unknownNanos > maxArrivalNanos + 1_000_000L * arrival.processingMillis()
+            || isInFuture
+            || wasOverwrittenUnread
+        ? Decision.OVERTAKEN
+        : Decision.PASS;
+  }
+}

@@ -1,0 +1,352 @@
+package dev.tessera.metadata.leader.fence;
+
+import static dev.tessera.metadata.state.TestGroup.BUCKET_ID;
+import static dev.tessera.metadata.state.TestGroup.createKey;
+import static dev.tessera.metadata.state.TestGroup.createObject;
+import static dev.tessera.metadata.state.TestGroup.createPut;
+import static dev.tessera.protocol.metadata.MutationStatus.OK;
+import static dev.tessera.protocol.metadata.MutationStatus.OVERTAKEN;
+import static dev.tessera.protocol.metadata.MutationStatus.PRECONDITION_FAILED;
+import static dev.tessera.protocol.metadata.MutationStatus.STALE_STAMP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.metadata.state.ApplyResult;
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.MoveState;
+import dev.tessera.metadata.state.MovedWrites;
+import dev.tessera.metadata.state.RangeChange;
+import dev.tessera.metadata.state.TestGroup;
+import dev.tessera.metadata.state.row.RowKeys;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.metadata.BucketSettings;
+import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.metadata.WriteRequest.Arrival;
+import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.protocol.object.ObjectRecord;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rule of arrival times, with the real state machine. Every client seems to be connected. */
+class ArrivalOrderTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long FOLLOWER_OFFSET_NANOS = -77_000 * MILLISECOND;
+  private static final int LEADER_ID = 1;
+
+  private TestGroup group = new TestGroup();
+  private long nowNanos = 1_000_000 * MILLISECOND;
+  private long followerDelayNanos = MILLISECOND;
+  private RecentWrites leader = new RecentWrites(() -> nowNanos);
+  private final RecentWrites follower =
+      new RecentWrites(() -> nowNanos + FOLLOWER_OFFSET_NANOS + followerDelayNanos);
+  private WriteFence fence;
+  private long requestSequence;
+
+  /** A write that arrives when it is created. */
+  private final class Write {
+    final Mutation mutation;
+    long arrivalNanos = nowNanos;
+    long stamp = -1;
+    long firstVersion;
+    long unreadNanos;
+    long earlierVersion;
+    int leaderId = LEADER_ID;
+    int processingMillis;
+    boolean isCheckOnly;
+
+    Write(Mutation mutation) {
+      this.mutation = mutation;
+    }
+
+    Write(String etag) {
+      this(createPut("key", etag));
+    }
+
+    /** A batch takes 1 ms. */
+    MutationStatus send() {
+      long version = group.getState().version() + 1;
+      Arrival arrival =
+          new Arrival(
+              leaderId,
+              arrivalNanos,
+              unreadNanos,
+              earlierVersion,
+              firstVersion,
+              processingMillis,
+              isCheckOnly);
+      List<WriteRequest> requests =
+          List.of(
+              new WriteRequest(
+                  1,
+                  new WriteRequest.Id(1, ++requestSequence),
+                  Long.MAX_VALUE,
+                  List.of(mutation),
+                  List.of(
+                      new WriteRequest.Origin(
+                          firstVersion, null, stamp < 0 ? version - 1 : stamp, arrival))));
+      WriteFence.Decisions decisions = fence.decideBatch(requests, version, nowNanos);
+      GroupCommand batch =
+          new GroupCommand.Batch(
+              version,
+              0,
+              new int[0],
+              requests,
+              false,
+              decisions.staleIndexes(),
+              0,
+              0,
+              true,
+              true,
+              nowNanos,
+              decisions.overtakenIndexes(),
+              decisions.overwrittenIndexes());
+      advanceClock(1);
+      List<WriteResult> results = applyCommand(batch).writeResults();
+      fence.finishBatch(version, results);
+      firstVersion = firstVersion == 0 ? version : firstVersion;
+      stamp = -1;
+      return ((WriteResult.Applied) results.getFirst()).getStatuses().getFirst();
+    }
+  }
+
+  @BeforeEach
+  void startTerm() {
+    leader.startTerm(group.getState().record().term());
+    fence = new WriteFence(leader, LEADER_ID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 101})
+  void refusesAWriteAfterOneThatArrivedBeyondTheTolerance(int gapMillis) {
+    Write delayed = new Write("delayed");
+    advanceClock(gapMillis);
+    assertThat(new Write("later").send()).isEqualTo(OK);
+
+    assertThat(delayed.send()).isEqualTo(gapMillis > 100 ? OVERTAKEN : OK);
+    assertThat(readEtag()).isEqualTo(gapMillis > 100 ? "later" : "delayed");
+  }
+
+  @Test
+  void passesADelayedWriteWhoseKeyWasWrittenOnlyBeforeIt() {
+    new Write("earlier").send();
+    Write delayed = new Write("delayed");
+    advanceClock(5_000);
+    new Write(createPut("other", "later")).send();
+
+    assertThat(delayed.send()).isEqualTo(OK);
+    assertThat(readEtag()).isEqualTo("delayed");
+  }
+
+  @Test
+  void refusesAWriteThatWasOverwrittenWhileItWaitedInItsSocket() {
+    Write delayed = new Write("delayed");
+    advanceClock(10);
+    new Write("later").send();
+    delayed.unreadNanos = 15 * MILLISECOND;
+
+    assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+  }
+
+  @Test
+  void acknowledgesAnOvertakenWriteOnlyAfterAProvablyConcurrentOverwrite() {
+    Write delayed = new Write(createPut("key", "delayed", 7));
+    advanceClock(500);
+    new Write("later").send();
+    assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+    assertThat(delayed.send()).as("a wrong clock could have caused that").isEqualTo(OVERTAKEN);
+    new Write("concurrent").send();
+    assertThat(group.getState().garbage().endIndex()).isZero();
+
+    assertThat(delayed.send()).isEqualTo(OK);
+    assertThat(readEtag()).isEqualTo("concurrent");
+    assertThat(group.getState().garbage().endIndex()).as("the blob's deletion").isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*", "other"})
+  void takesNoConditionalWriteForAnOverwrite(String ifMatch) {
+    new Write("initial").send();
+    Write delayed = overtakeWrite(createPut("key", "delayed"));
+
+    assertThat(new Write(createConditionalPut(ifMatch)).send())
+        .isEqualTo(ifMatch.equals("*") ? OK : PRECONDITION_FAILED);
+    assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+  }
+
+  @Test
+  void acknowledgesNoConditionalWriteWithoutAnEffect() {
+    Write delayed = overtakeWrite(createConditionalPut("*"));
+    new Write("concurrent").send();
+
+    assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+  }
+
+  @Test
+  void acknowledgesNoWriteWithoutAVersionInAVersionedBucket() {
+    group.write(
+        new Mutation.ChangeSettings(
+            createKey(""),
+            BucketSettings.INITIAL.withVersioning(BucketSettings.Versioning.ENABLED)));
+    Write delayed = overtakeWrite(createPut("key", "delayed"));
+    new Write("concurrent").send();
+
+    assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+  }
+
+  @Test
+  void holdsBackTheWritesThatWouldOvertakeAStaleOne() {
+    Write stale = new Write("stale");
+    stale.stamp = group.getState().version();
+    new Write("concurrent").send();
+    assertThat(stale.send()).isEqualTo(STALE_STAMP);
+    advanceClock(300);
+    Write newer = new Write("newer");
+
+    assertThat(newer.send()).isEqualTo(STALE_STAMP);
+    assertThat(stale.send()).isEqualTo(OK);
+    assertThat(newer.send()).isEqualTo(OK);
+  }
+
+  @Test
+  void rejectsATimeOnTheClockOfAnotherNode() {
+    Write write = new Write("etag");
+    write.leaderId = LEADER_ID + 1;
+
+    assertThat(write.send()).isEqualTo(STALE_STAMP);
+  }
+
+  @Test
+  void fencesNothingByACheck() {
+    Write delayed = new Write("delayed");
+    advanceClock(500);
+    Write check = new Write(new Mutation.CheckAttempt(createKey("key")));
+    check.isCheckOnly = true;
+
+    assertThat(check.send()).isEqualTo(OK);
+    assertThat(delayed.send()).isEqualTo(OK);
+  }
+
+  /** The follower learns of the last commit only after the election. */
+  @Test
+  void comparesWithTheWritesOfThePreviousLeader() {
+    Write delayed = new Write("delayed");
+    advanceClock(500);
+    new Write(createPut("other", "first")).send();
+    followerDelayNanos = 600 * MILLISECOND;
+    new Write("later").send();
+    Write next = new Write("next");
+
+    followerDelayNanos = 0;
+    leader = follower;
+    fence = new WriteFence(follower, LEADER_ID);
+    delayed.arrivalNanos += FOLLOWER_OFFSET_NANOS;
+    next.arrivalNanos += FOLLOWER_OFFSET_NANOS;
+    nowNanos += FOLLOWER_OFFSET_NANOS + 600 * MILLISECOND;
+
+    assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+    assertThat(next.send()).isEqualTo(OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void comparesWithTheWritesOfThePreviousOwner(boolean hasMovedWrites) {
+    Write delayed = new Write("delayed");
+    Write unrelated = new Write(createPut("other", "etag"));
+    advanceClock(500);
+    new Write("later").send();
+    KeyRange range = KeyRange.ofBucket(BUCKET_ID);
+    MovedWrites moved = hasMovedWrites ? leader.exportWrites(range) : null;
+
+    group = new TestGroup(KeyRange.ofBucket(BUCKET_ID + 1));
+    leader = new RecentWrites(() -> nowNanos);
+    startTerm();
+    MoveState.MoveId id = new MoveState.MoveId(2, 1);
+    applyCommand(new GroupCommand.BeginImport(id, range));
+    EpochRecord sealed = applyCommand(new GroupCommand.Seal()).state().record();
+    applyCommand(
+        new GroupCommand.Open(
+            sealed.epoch() + 1,
+            sealed.leader(),
+            sealed.witness(),
+            sealed.fenceSet(),
+            new RangeChange.Adopt(id, 0, List.of(), 0, 0, 0, List.of(), moved)
+                .withReceivedNanos(nowNanos)));
+
+    assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+    assertThat(unrelated.send()).isEqualTo(hasMovedWrites ? OK : OVERTAKEN);
+  }
+
+  @Test
+  void passesAWriteAtARestartedLeaderIfNothingHasCommittedSinceItsArrival() {
+    new Write("earlier").send();
+    Write delayed = new Write("delayed");
+    long version = group.getState().version();
+    advanceClock(3_000);
+    leader = new RecentWrites(() -> nowNanos);
+    leader.recordRestore(version);
+    startTerm();
+    assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+
+    delayed.earlierVersion = version;
+    assertThat(delayed.send()).isEqualTo(OK);
+  }
+
+  @Test
+  void refusesATimeFromBeforeTheLeadersMachineWasRestarted() {
+    Write delayed = new Write("delayed");
+    delayed.arrivalNanos += 3_600_000 * MILLISECOND;
+
+    assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+  }
+
+  @Test
+  void refusesAWriteThatIsOlderThanTheTableUnlessItsGatewayWasWorkingOnIt() {
+    Write delayed = new Write("delayed");
+    Write copy = new Write("copy");
+    advanceClock(500);
+    for (int index = 0; index < 10_000; index++) {
+      new Write(createPut("other" + index, "etag")).send();
+    }
+    advanceClock(60_000);
+    applyCommand(new GroupCommand.Tick(0));
+    copy.processingMillis = 70_000;
+
+    assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+    assertThat(copy.send()).isEqualTo(OK);
+  }
+
+  private Write overtakeWrite(Mutation mutation) {
+    Write delayed = new Write(mutation);
+    advanceClock(500);
+    new Write("later").send();
+    assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+    return delayed;
+  }
+
+  private static Mutation createConditionalPut(String ifMatch) {
+    return new Mutation.PutObject(
+        createKey("key"), createObject("conditional"), new Condition(ifMatch, false));
+  }
+
+  private ApplyResult applyCommand(GroupCommand command) {
+    ApplyResult result = group.apply(command);
+    leader.recordCommand(command, result);
+    follower.recordCommand(command, result);
+    return result;
+  }
+
+  private String readEtag() {
+    byte[] row = group.store.get(RowKeys.getObjectRow(createKey("key")));
+    return ObjectRecord.CODEC.decode(row).summary().etag();
+  }
+
+  private void advanceClock(long millis) {
+    nowNanos += millis * MILLISECOND;
+  }
+}
