@@ -1,4 +1,4 @@
-# Group commit without timers
+# Group commit on storage nodes
 
 ## The problem
 
@@ -14,10 +14,11 @@ Each millisecond of delay costs the first some throughput, and saves the second 
 |---|---|
 | An interval in proportion to the total rate | Not built. It would delay the closed loop by over a millisecond at each of two stages, and leave a fleet's groups, at 1,600 writes/s each, unpaced. |
 | Two batches in flight, without a timer | Not built. The entry rate would be twice the inverse of the commit latency, at any load. |
-| **Leader: one batch in flight, and a second only with 64 writes or after 8 ms** | Chosen. The commit latency sets the batch size, so a slow network makes batches larger by itself. |
+| Leader: one batch in flight, and a second only with 64 writes or after 8 ms | Built first (b9496701). It needs no timer, but on a fast network a busy gateway's flushes would start about 450 entries a second. At [1.6 ms of CPU time each](raft-commit-cost.md), that is an estimated 12 µs per request at 60,000/s. |
+| **The same, but deferrable writes wait for those limits even if no batch is in flight** | Chosen. A batch is due after 8 ms up to 8,000 writes/s, and sooner above that. |
 | **Blob log: an interval in proportion to the rate of deferrable blobs** | Chosen. A blob commit takes only one fsync, which collects too little. The gateway knows whether its clients wait, so it keeps marking its blobs. |
 
-The blob log therefore still has one timer, of at most 4 ms, and none for a lone client or a small closed loop.
+So each stage keeps one timer, which counts from its previous commit and applies only to busy gateways. Busy clients pay for lower CPU time with a mean of up to 4 ms at the leader and 2 ms in the blob log.
 
 ## Tests
 

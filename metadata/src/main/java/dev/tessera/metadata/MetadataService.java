@@ -103,7 +103,8 @@ public final class MetadataService {
     server.register(
         MetadataRpc.WRITE,
         scheduler,
-        call -> getLeader(call.request().groupId()).enqueueWrite(call.request()));
+        call ->
+            getLeader(call.request().groupId()).enqueueWrite(call.request(), call.deferrable()));
     server.register(
         MetadataRpc.REPORT_CORRUPT_WITNESS,
         scheduler,

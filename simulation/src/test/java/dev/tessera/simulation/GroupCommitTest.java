@@ -29,6 +29,9 @@ class GroupCommitTest {
   /** The batches that reached the witness within 6 ms of an earlier one that had not committed. */
   private int overlapCount;
 
+  /** The same, whether the earlier one had committed or not. */
+  private int earlyCount;
+
   @BeforeEach
   void startCluster() {
     Cluster cluster =
@@ -48,13 +51,20 @@ class GroupCommitTest {
 
   @Test
   void collectsSingleWritesWhileABatchIsInFlight() {
-    sendWrites(1);
+    sendWrites(1, /* deferrable= */ false);
     assertThat(overlapCount).isZero();
+    assertThat(earlyCount).isPositive();
+  }
+
+  @Test
+  void collectsDeferrableWritesUntilABatchIsDue() {
+    sendWrites(1, /* deferrable= */ true);
+    assertThat(earlyCount).isZero();
   }
 
   @Test
   void overlapsBatchesOfManyWrites() {
-    sendWrites(64);
+    sendWrites(64, /* deferrable= */ true);
     assertThat(overlapCount).isPositive();
   }
 
@@ -64,21 +74,22 @@ class GroupCommitTest {
           && group.getState().version() < advance.previousVersion()) {
         overlapCount++;
       }
+      earlyCount += simulator.getMillis() - lastAdvanceMillis < 6 ? 1 : 0;
       lastAdvanceMillis = simulator.getMillis();
     }
     return _ -> {};
   }
 
-  private void sendWrites(int mutationCount) {
+  private void sendWrites(int mutationCount, boolean deferrable) {
     for (int index = 0; index < 500; index++) {
-      sendWrite(mutationCount);
+      sendWrite(mutationCount, deferrable);
       simulator.runFor(1);
     }
     simulator.runFor(2_000);
     assertThat(committedCount).isEqualTo(requestCount);
   }
 
-  private void sendWrite(int mutationCount) {
+  private void sendWrite(int mutationCount, boolean deferrable) {
     WriteRequest request =
         new WriteRequest(
             group.getId(),
@@ -88,7 +99,7 @@ class GroupCommitTest {
     client.call(
         group.getLeader().getNode().getAddress(),
         MetadataRpc.WRITE,
-        new MetadataRpc.WriteCall(request, /* deferrable= */ false),
+        new MetadataRpc.WriteCall(request, deferrable),
         1_000);
   }
 }

@@ -168,11 +168,12 @@ public final class BlobLog implements AutoCloseable {
     try {
       Request first;
       do {
+        // Sleeping first spares a busy log the wake-up by the next request.
+        TimeUnit.NANOSECONDS.sleep(nextCommitNanos - System.nanoTime());
         first = takeRequest();
         group.add(first);
         boolean stored = true;
         if (first.kind() == Kind.APPEND) {
-          TimeUnit.NANOSECONDS.sleep(nextCommitNanos - System.nanoTime());
           gatherAppends(group);
           long startNanos = System.nanoTime();
           files.getStalls().recordStart(startNanos);

@@ -139,11 +139,11 @@ public final class GroupLeader {
     load.recordReadKeys(keys, term.getMillis());
   }
 
-  public CompletableFuture<WriteResult> enqueueWrite(WriteRequest request) {
+  public CompletableFuture<WriteResult> enqueueWrite(WriteRequest request, boolean deferrable) {
     if (term.getLog().isDiskExhausted()) {
       return failedFuture(createExhaustedException());
     }
-    CompletableFuture<WriteResult> result = queue.addRequest(request);
+    CompletableFuture<WriteResult> result = queue.addRequest(request, deferrable);
     if (pipeline != null) {
       pipeline.requestBatch();
     }
@@ -222,7 +222,9 @@ public final class GroupLeader {
     }
     WriteRequest.Id id = new WriteRequest.Id(term.getNode().random().nextLong(), 0);
     long deadlineMillis = term.getState().clockMillis() + WriteRequest.LIFETIME_MILLIS;
-    return enqueueWrite(new WriteRequest(term.getGroupId(), id, deadlineMillis, mutations))
+    return enqueueWrite(
+            new WriteRequest(term.getGroupId(), id, deadlineMillis, mutations),
+            /* deferrable= */ false)
         .thenCompose(result ->
             result instanceof WriteResult.Applied applied
                 ? writeRemainder(mutations, applied.getStatuses())

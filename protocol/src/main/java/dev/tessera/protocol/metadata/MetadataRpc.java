@@ -57,7 +57,7 @@ public final class MetadataRpc {
 
   private MetadataRpc() {}
 
-  /** Only a leader of release 0.2.0 reads {@code deferrable}. */
+  /** A {@code deferrable} request may wait a few milliseconds for those of other gateways. */
   public record WriteCall(WriteRequest request, boolean deferrable) {}
 
   /**

@@ -11,7 +11,6 @@ import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.protocol.witness.WitnessRpc.AdvanceRequest;
 import dev.tessera.rpc.Futures;
-import dev.tessera.rpc.WireVersions;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * advance is in flight at a time, which rules out gaps. Any failure ends the epoch, because a
  * marker whose batch never commits would block its readers.
  *
- * <p>Writes collect while a batch is in flight, so batches grow with the load, and a lone write
- * never waits.
+ * <p>Writes collect until a batch is due. One that is not deferrable waits only while another batch
+ * is in flight, so a lone write never waits.
  */
 public final class WritePipeline {
   private static final int MAX_BATCHES_IN_FLIGHT = 2;
@@ -33,11 +32,11 @@ public final class WritePipeline {
    */
   private static final int MAX_FULL_BATCHES_IN_FLIGHT = 4;
 
-  /** A Raft entry costs as much CPU time as this many writes (journal/group-commit.md). */
-  private static final int OVERLAP_MUTATION_COUNT = 64;
+  /** A batch of this many writes outweighs the CPU time of its entry (journal/group-commit.md). */
+  private static final int DUE_MUTATION_COUNT = 64;
 
-  /** After this, a batch in flight is waiting for a disk or a network, and any other may follow. */
-  private static final long OVERLAP_MILLIS = 8;
+  /** This long after the start of a batch, the next is due whatever its size. */
+  private static final long DUE_MILLIS = 8;
 
   private static final long HEARTBEAT_PERIOD_MILLIS = 50;
 
@@ -70,6 +69,7 @@ public final class WritePipeline {
   private long lastBatchMillis;
   private int batchesInFlight;
   private boolean isStartScheduled;
+  private boolean isTimerScheduled;
   private boolean advancing;
   private boolean stopped;
 
@@ -82,6 +82,7 @@ public final class WritePipeline {
 
     this.lastVersion = Versions.getOpenVersion(record.epoch());
     this.fence = fence;
+    this.lastBatchMillis = term.getMillis() - DUE_MILLIS;
     this.lastAdvanceMillis = term.getMillis() - HEARTBEAT_PERIOD_MILLIS;
   }
 
@@ -99,6 +100,14 @@ public final class WritePipeline {
     if (!isStartScheduled && canStartBatch()) {
       isStartScheduled = true;
       term.getNode().scheduler().execute(this::startBatch);
+    } else if (!isTimerScheduled && !queue.isEmpty() && queue.isDeferrable() && !isBatchDue()) {
+      isTimerScheduled = true;
+      term.schedule(
+          lastBatchMillis + DUE_MILLIS - term.getMillis(),
+          () -> {
+            isTimerScheduled = false;
+            requestBatch();
+          });
     }
   }
 
@@ -114,10 +123,15 @@ public final class WritePipeline {
     if (queue.hasFullBatch()) {
       return MAX_FULL_BATCHES_IN_FLIGHT;
     }
-    return queue.getMutationCount() >= OVERLAP_MUTATION_COUNT
-            || term.getMillis() - lastBatchMillis >= OVERLAP_MILLIS
-        ? MAX_BATCHES_IN_FLIGHT
-        : 1;
+    if (isBatchDue()) {
+      return MAX_BATCHES_IN_FLIGHT;
+    }
+    return queue.isDeferrable() ? 0 : 1;
+  }
+
+  private boolean isBatchDue() {
+    return queue.getMutationCount() >= DUE_MUTATION_COUNT
+        || term.getMillis() - lastBatchMillis >= DUE_MILLIS;
   }
 
   private void startBatch() {
@@ -138,8 +152,6 @@ public final class WritePipeline {
     boolean logsTime =
         term.getNode().clusterMap().get().allowsWireVersion(WriteRequest.Arrival.WIRE_VERSION);
     lastBatchMillis = term.getMillis();
-    boolean allowsVersion3 =
-        term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);
     batchesInFlight++;
     advanceWitness(
         version,
@@ -155,8 +167,8 @@ public final class WritePipeline {
                     decisions.staleIndexes(),
                     term.getWallClock().getMinMillis(),
                     term.getNode().getReadLimits().batchBytes(),
-                    /* ordersTimes= */ allowsVersion3,
-                    /* deletesWhenFull= */ allowsVersion3,
+                    /* ordersTimes= */ true,
+                    /* deletesWhenFull= */ true,
                     logsTime ? nowNanos : 0,
                     decisions.overtakenIndexes(),
                     decisions.overwrittenIndexes()),

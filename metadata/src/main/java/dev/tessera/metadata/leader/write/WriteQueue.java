@@ -31,12 +31,13 @@ public final class WriteQueue {
       new HashMap<>();
   private int queuedBytes;
   private int mutationCount;
+  private boolean allDeferrable;
 
   /**
    * A repetition of a request that has no result yet shares that result. Gateways hedge slow
    * requests, which would otherwise double the work of a leader that is already behind.
    */
-  public CompletableFuture<WriteResult> addRequest(WriteRequest request) {
+  public CompletableFuture<WriteResult> addRequest(WriteRequest request, boolean deferrable) {
     CompletableFuture<WriteResult> pendingResult = pendingResults.get(request.id());
     if (pendingResult != null) {
       return pendingResult;
@@ -55,6 +56,7 @@ public final class WriteQueue {
               "groupId=" + request.groupId() + " has queuedBytes=" + queuedBytes));
     }
     PendingWrite write = new PendingWrite(request, requestBytes, new CompletableFuture<>());
+    allDeferrable = deferrable && (allDeferrable || writes.isEmpty());
     mutationCount += request.mutations().size();
     writes.add(write);
     pendingResults.put(request.id(), write.result());
@@ -65,6 +67,10 @@ public final class WriteQueue {
 
   public boolean isEmpty() {
     return writes.isEmpty();
+  }
+
+  boolean isDeferrable() {
+    return allDeferrable;
   }
 
   int getMutationCount() {

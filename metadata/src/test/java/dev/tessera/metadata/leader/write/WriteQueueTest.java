@@ -16,20 +16,20 @@ class WriteQueueTest {
 
   @Test
   void queuesARepeatedRequestOnlyAfterItsResult() {
-    var first = queue.addRequest(createRequest(1));
-    var whileQueued = queue.addRequest(createRequest(1));
-    var other = queue.addRequest(createRequest(2));
+    var first = queue.addRequest(createRequest(1), /* deferrable= */ false);
+    var whileQueued = queue.addRequest(createRequest(1), /* deferrable= */ false);
+    var other = queue.addRequest(createRequest(2), /* deferrable= */ false);
     List<PendingWrite> batch = queue.takeBatch();
     assertThat(batch).map(write -> write.request().id().sequence()).containsExactly(1L, 2L);
 
-    var whileProposed = queue.addRequest(createRequest(1));
+    var whileProposed = queue.addRequest(createRequest(1), /* deferrable= */ false);
     assertThat(queue.isEmpty()).isTrue();
 
     WriteQueue.failWrites(batch.subList(0, 1), "The proposal failed");
     assertThat(List.of(first, whileQueued, whileProposed))
         .allMatch(result -> result.isCompletedExceptionally());
     assertThat(other).isNotDone();
-    assertThat(queue.addRequest(createRequest(1))).isNotDone();
+    assertThat(queue.addRequest(createRequest(1), /* deferrable= */ false)).isNotDone();
     assertThat(queue.takeBatch()).hasSize(1);
   }
 
@@ -41,8 +41,8 @@ class WriteQueueTest {
     WriteRequest oversized =
         new WriteRequest(1, new WriteRequest.Id(7, 1), 5_000, Collections.nCopies(3, deletion));
 
-    assertThat(queue.addRequest(oversized)).isCompletedExceptionally();
-    assertThat(queue.addRequest(createRequest(2))).isNotDone();
+    assertThat(queue.addRequest(oversized, /* deferrable= */ false)).isCompletedExceptionally();
+    assertThat(queue.addRequest(createRequest(2), /* deferrable= */ false)).isNotDone();
     assertThat(queue.takeBatch()).map(write -> write.request().id().sequence()).containsExactly(2L);
   }
 
