@@ -38,7 +38,7 @@ enum MoveRule implements Rule {
       new Patch(
           "RangeMover",
           "adoptionDecision = decision;",
-          "$0 if ($OFF) decision.complete(new RangeChange.Adopt(id, 0, List.of()));")),
+          "$0 if ($OFF) decision.complete(new RangeChange.Adopt(id, 0, java.util.List.of()));")),
   MOVED_ROWS_VERIFIED(
       replaceValue("SegmentVerifier", "Arrays.equals(response.digest(), expectedDigest)", "true")),
   WRITTEN_ROWS_MOVE(skipStatement("SegmentEncoder", "values.put(put.key(), put.value());")),
