@@ -80,6 +80,7 @@ public final class MetadataService {
         request -> evaluateQueries(request, node.scheduler().getMillis(), _ -> {}));
     server.register(MetadataRpc.READ_LINEARIZABLE, this::readLinearizably);
     server.register(MetadataRpc.SCAN_RANGE, this::scanRange);
+    new ReferenceService(node, this::getReplica).start(server);
     server.register(
         MetadataRpc.READ_CHANGE_LOG,
         request ->

@@ -1,5 +1,8 @@
 package dev.tessera.simulation;
 
+import dev.tessera.metadata.state.ReferenceQueries;
+import dev.tessera.protocol.metadata.ReferenceRpc;
+
 import dev.tessera.disk.InMemoryKeyValueStore;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
@@ -122,6 +125,19 @@ final class GroupChecker implements SimulatedGroup.Observer {
             "key=%s has blobs=%s uploadIds=%s, expected %s and %s"
                 .formatted(key, page.blobs(), uploadIds, expectedBlobs, expectedUploadIds));
       }
+      checkBackReferences(expectedBlobs, store);
+    }
+  }
+
+  private void checkBackReferences(List<BlobRef> referencedBlobs, InMemoryKeyValueStore store) {
+    ReferenceRpc.ReferencePage page =
+        new ReferenceQueries(store, GroupState.readFrom(store))
+            .findReferences(referencedBlobs)
+            .page();
+    if (page.isComplete() && page.references().size() != referencedBlobs.size()) {
+      simulator.reportViolation(
+          Invariant.REFERENCED_BLOB_RETAINED,
+          "Of blobs=%s, only %s have back references".formatted(referencedBlobs, page.references()));
     }
   }
 }

@@ -42,7 +42,7 @@ final class MessageChecker implements SimulatedNetwork.Observer, SimulatedGroup.
   public Consumer<Object> observeRequest(Node server, RpcMethod<?, ?> method, Object request) {
     if (request instanceof BlobRpc.DeleteBlobs deletion) {
       simulator.countPath(RarePath.BLOB_DELETED, deletion.blobs().size());
-      writes.checkBlobDeletion(deletion.blobs());
+      writes.recordBlobDeletion(server.getAddress(), deletion.blobs());
     }
     if (request instanceof MetadataRpc.ConfirmRequest confirmation) {
       List<GroupEpoch> oldEpochs =

@@ -1,5 +1,7 @@
 package dev.tessera.simulation;
 
+import dev.tessera.rpc.NodeRef;
+
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
@@ -53,6 +55,10 @@ final class WriteChecker implements SimulatedGroup.Observer {
   private final OrderChecker order;
   private final Set<BlobRef> committedBlobs = new LinkedHashSet<>();
   private final Set<BlobRef> deletedBlobs = new HashSet<>();
+  private final Map<String, Set<BlobRef>> deletedBlobsByAddress = new HashMap<>();
+
+  /** The garbage from before a group kept backlogs, of whose deletion one replica may learn. */
+  private final Set<BlobRef> earlyGarbage = new HashSet<>();
 
   WriteChecker(Cluster cluster, ReadChecker reads) {
     this.simulator = cluster.getSimulator();
@@ -121,11 +127,27 @@ final class WriteChecker implements SimulatedGroup.Observer {
     checkReferencedBlobs();
   }
 
+  void recordBlobDeletion(String address, List<BlobRef> blobs) {
+    deletedBlobsByAddress.computeIfAbsent(address, _ -> new HashSet<>()).addAll(blobs);
+    checkBlobDeletion(blobs);
+  }
+
+  private boolean isDeletedOnEachReplica(BlobRef blob) {
+    List<NodeRef> replicas = cluster.getPlacement(cluster.getGroup(1)).initialVoters();
+    return deletedBlobs.contains(blob)
+        && (earlyGarbage.contains(blob)
+            || cluster.getStorageNodes().stream()
+                .map(StorageNode::getSelf)
+                .filter(replicas::contains)
+                .allMatch(node ->
+                    deletedBlobsByAddress.getOrDefault(node.address(), Set.of()).contains(blob)));
+  }
+
   /** Returns a description of a blob that has no reference and is not deleted, or null. */
   String findLeakedBlob() {
     Set<BlobRef> referenced = model.getReferencedBlobs();
     return committedBlobs.stream()
-        .filter(blob -> !referenced.contains(blob) && !deletedBlobs.contains(blob))
+        .filter(blob -> !referenced.contains(blob) && !isDeletedOnEachReplica(blob))
         .map(blob -> blob + " has no reference and is not deleted")
         .findFirst()
         .orElse(null);
@@ -144,6 +166,10 @@ final class WriteChecker implements SimulatedGroup.Observer {
         WriteRequest request = batch.requests().get(index);
         checkRequest(group, batch, firstIndex, request, result.writeResults().get(index));
         firstIndex += request.mutations().size();
+      }
+      if (before.references() == null) {
+        Set<BlobRef> referenced = model.getReferencedBlobs();
+        committedBlobs.stream().filter(blob -> !referenced.contains(blob)).forEach(earlyGarbage::add);
       }
     }
   }

@@ -1,5 +1,8 @@
 package dev.tessera.metadata.leader;
 
+import dev.tessera.metadata.leader.garbage.GarbageDrain;
+import dev.tessera.metadata.leader.garbage.ReferenceMaintenance;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -90,6 +93,7 @@ public final class GroupLeader {
     term.repeatTask(
         MAINTENANCE_PERIOD_MILLIS, "The cache invalidation", epochs::invalidateOutvotedEntries);
     new GarbageDrain(term).start();
+    new ReferenceMaintenance(term).start();
     term.repeatTask(
         Math.min(FIRST_EXPIRY_DELAY_MILLIS, UPLOAD_EXPIRY_PERIOD_MILLIS),
         UPLOAD_EXPIRY_PERIOD_MILLIS,

@@ -47,7 +47,7 @@ final class BatchTransaction {
 
   private final Map<Long, BucketFence> fences = new HashMap<>();
   private final Set<Long> changedFences = new TreeSet<>();
-  private final GarbageBlobs garbage = new GarbageBlobs();
+  private final BlobChanges blobChanges;
   private boolean isFull;
   private boolean isOverwritten;
 
@@ -59,7 +59,9 @@ final class BatchTransaction {
       GroupCommand.Batch batch,
       CallHistory calls,
       long dateLimitMillis,
-      DateHistory dates) {
+      DateHistory dates,
+      BlobChanges blobChanges) {
+    this.blobChanges = blobChanges;
     this.initialDates = dates;
     this.diskFull = batch.diskFull();
     this.view = new MeteredView(store);
@@ -207,21 +209,19 @@ final class BatchTransaction {
     return objects.getSlot(mutation.key()).isSuperseded(mutation);
   }
 
-  /**
-   * Adds the changed rows to {@code changes}, and returns the blobs that have no reference left.
-   */
-  List<BlobRef> saveTo(WriteSet changes) {
+  /** Adds the changed rows to {@code changes}. */
+  void saveTo(WriteSet changes) {
     objects.saveTo(changes);
     uploads.saveTo(changes);
     versionRows.saveTo(changes);
     changedFences.forEach(bucketId ->
         changes.put(BucketFence.getRow(bucketId), BucketFence.CODEC.encode(getFence(bucketId))));
-    return garbage.getBlobs();
   }
 
   /** The one hook for everything that is derived from versions, uploads and parts. */
   private void reportChange(RecordChange change) {
-    garbage.addAll(change.getReleasedBlobs());
+    blobChanges.addReferences(change.key(), change.getAddedBlobs());
+    blobChanges.addGarbage(change.getReleasedBlobs());
   }
 
   /** Runs a write that refers to new blobs. If it is rejected, nothing will ever refer to them. */
@@ -235,7 +235,7 @@ final class BatchTransaction {
             ? MutationResult.of(MutationStatus.GENERATION_FENCED)
             : diskFull ? MutationResult.of(MutationStatus.STORAGE_FULL) : write.get();
     if (result.status() != MutationStatus.OK) {
-      garbage.addAll(blobs);
+      blobChanges.addGarbage(blobs);
     }
     return result;
   }

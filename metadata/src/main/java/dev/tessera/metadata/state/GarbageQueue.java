@@ -1,5 +1,7 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.metadata.state.row.ValueBuffer;
+
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
 import dev.tessera.metadata.state.row.RowKeys;
@@ -16,7 +18,8 @@ public record GarbageQueue(long startIndex, long endIndex) {
   public static final int MAX_PAGE_BLOB_COUNT = 50_000;
   private static final Codec<Row> CODEC = Codec.of(Row.class);
 
-  record Row(long clockMillis, List<BlobRef> blobs) {}
+  /** Only a row that {@code hasBackReferences} is equal on all replicas, whatever their release. */
+  record Row(long clockMillis, List<BlobRef> blobs, boolean hasBackReferences) {}
 
   /** The blobs of the rows from the head of the queue to before {@code endIndex}. */
   public record Page(long endIndex, List<BlobRef> blobs) {}
@@ -25,21 +28,32 @@ public record GarbageQueue(long startIndex, long endIndex) {
     return startIndex == endIndex;
   }
 
-  GarbageQueue appendBlobs(List<BlobRef> blobs, long clockMillis, WriteSet changes) {
-    if (blobs.isEmpty()) {
-      return this;
-    }
-    changes.put(
-        RowKeys.getNumberedRow(RowKeys.GARBAGE, endIndex),
-        CODEC.encode(new Row(clockMillis, blobs)));
+  GarbageQueue appendRow(Row row, ValueBuffer buffer, WriteSet changes) {
+    buffer
+        .addValue(CODEC.encode(row))
+        .saveTo(changes, RowKeys.getNumberedRow(RowKeys.GARBAGE, endIndex));
     return new GarbageQueue(startIndex, endIndex + 1);
   }
 
-  GarbageQueue removeBefore(long index, WriteSet changes) {
-    for (long removed = startIndex; removed < index; removed++) {
+  /** Removes rows with their blobs' back references, and adds the missed deletions to backlogs. */
+  GarbageQueue trimRows(
+      GroupCommand.TrimGarbage trim, GroupState state, KeyValueView view, WriteSet changes) {
+    List<BlobRef> blobs = new ArrayList<>();
+    if (state.references() != null && startIndex < trim.endIndex()) {
+      RowKeys.getNumberedRows(RowKeys.GARBAGE, startIndex, trim.endIndex())
+          .forEachRow(
+              view,
+              (_, value) -> {
+                Row row = CODEC.decode(value);
+                blobs.addAll(row.hasBackReferences() ? row.blobs() : List.of());
+              });
+    }
+    BackReferences.removeRows(blobs, changes);
+    DeletionBacklog.addRows(trim, blobs, state.clockMillis(), changes);
+    for (long removed = startIndex; removed < trim.endIndex(); removed++) {
       changes.delete(RowKeys.getNumberedRow(RowKeys.GARBAGE, removed));
     }
-    return new GarbageQueue(Math.max(startIndex, index), endIndex);
+    return new GarbageQueue(Math.max(startIndex, trim.endIndex()), endIndex);
   }
 
   /** Returns the oldest blobs that were queued up to {@code maxClockMillis}. */

@@ -1,6 +1,8 @@
 package dev.tessera.metadata.state;
 
 import dev.tessera.metadata.state.period.CallPeriods;
+import dev.tessera.protocol.blob.BlobRef;
+
 import dev.tessera.metadata.state.row.SettingsRows;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.metadata.WitnessIdentity;
@@ -129,9 +131,35 @@ public sealed interface GroupCommand {
       RangeChange rangeChange)
       implements GroupCommand {}
 
-  /** Removes the garbage rows before {@code endIndex}, whose blobs have been deleted. */
+  /**
+   * Removes the garbage rows before {@code endIndex}, whose blobs have been deleted.
+   *
+   * @param missed the deletions that go to the {@link DeletionBacklog}; empty before wire version 4
+   * @param recoveryHash see {@link DeletionBacklog.Row}; 0 if {@code missed} is empty
+   */
   @Tag(5)
-  record TrimGarbage(long endIndex) implements GroupCommand {}
+  record TrimGarbage(long endIndex, List<DeletionBacklog.MissedVolumes> missed, int recoveryHash)
+      implements GroupCommand {
+    public TrimGarbage(long endIndex) {
+      this(endIndex, List.of(), 0);
+    }
+  }
+
+  /** Removes delivered or obsolete rows of the {@link DeletionBacklog}. Needs wire version 4. */
+  @Tag(24)
+  record TrimBacklog(List<DeletionBacklog.Prefix> prefixes) implements GroupCommand {}
+
+  /** Adds the {@link BackReferences} of one page of older rows. Needs wire version 4. */
+  @Tag(25)
+  record BuildReferences() implements GroupCommand {}
+
+  /**
+   * Removes those {@link BackReferences} of {@code blobs} that are stale. Needs wire version 4.
+   *
+   * @param releaseCount the least {@link ReferenceState#prunedReleaseCount} afterwards
+   */
+  @Tag(26)
+  record PruneReferences(List<BlobRef> blobs, long releaseCount) implements GroupCommand {}
 
   /** Rejects new references to blobs below {@code minGeneration}. */
   @Tag(6)

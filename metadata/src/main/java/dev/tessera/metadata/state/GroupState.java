@@ -1,5 +1,8 @@
 package dev.tessera.metadata.state;
 
+import java.util.List;
+import dev.tessera.protocol.KeyRange;
+
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.metadata.EpochRecord;
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param dateLimitMillis the highest wall clock time in the log, and in those of the groups from
  *     which ranges were adopted; see {@link DateConflicts}. It is 0 before wire version 3.
  * @param dates null before wire version 3
+ * @param references null until the group has started to keep {@link BackReferences}
  */
 public record GroupState(
     int formatVersion,
@@ -26,7 +30,8 @@ public record GroupState(
     GarbageQueue garbage,
     MoveState moves,
     long dateLimitMillis,
-    @Nullable DateHistory dates) {
+    @Nullable DateHistory dates,
+    @Nullable ReferenceState references) {
   static final int FORMAT_VERSION = 1;
   static final Codec<GroupState> CODEC = Codec.of(GroupState.class);
 
@@ -41,7 +46,12 @@ public record GroupState(
           new GarbageQueue(0, 0),
           MoveState.NONE,
           0,
+          null,
           null);
+
+  List<KeyRange> listStoredRanges() {
+    return moves.listStoredRanges(record);
+  }
 
   public DateHistory getDates() {
     return dates == null ? DateHistory.NONE : dates;

@@ -1,5 +1,8 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.protocol.metadata.OwnedRange;
+import dev.tessera.protocol.metadata.EpochRecord;
+
 import dev.tessera.protocol.KeyRange;
 import java.util.List;
 import java.util.stream.Stream;
@@ -65,6 +68,14 @@ public record MoveState(
   /** Returns whether the outgoing move is {@code number}, and is not decided. */
   boolean isCopying(long number) {
     return outgoing != null && outgoing.number() == number && outgoing.phase() == Phase.COPYING;
+  }
+
+  /** Returns the ranges whose rows the group stores: those of {@code record}, and an import. */
+  List<KeyRange> listStoredRanges(EpochRecord record) {
+    return Stream.concat(
+            record.ranges().stream().map(OwnedRange::range),
+            Stream.ofNullable(incoming).map(Incoming::range))
+        .toList();
   }
 
   public boolean isImporting(MoveId id) {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies one {@link GroupCommand} to a {@link GroupState}, and collects the changed rows. */
 final class StateTransition {
+  private final GroupState initialState;
   private final KeyValueView view;
   private final ValueBuffer buffer;
   private final RequestHistory history;
@@ -43,6 +44,7 @@ final class StateTransition {
   private MoveState moves;
   private long dateLimitMillis;
   private DateHistory dates;
+  private @Nullable ReferenceState references;
   private List<WriteResult> writeResults = List.of();
   private final BitSet overwrites = new BitSet();
 
@@ -69,6 +71,8 @@ final class StateTransition {
     this.moves = state.moves();
     this.dateLimitMillis = state.dateLimitMillis();
     this.dates = state.getDates();
+    this.references = state.references();
+    this.initialState = state;
   }
 
   ApplyResult applyCommand(GroupCommand command, long index, long term) {
@@ -82,7 +86,13 @@ final class StateTransition {
       case GroupCommand.Seal _ -> record = record.toSealed();
       case GroupCommand.Open open -> accepted = openEpoch(open, term);
       case GroupCommand.TrimGarbage trim ->
-          garbage = garbage.removeBefore(trim.endIndex(), changes);
+          garbage = garbage.trimRows(trim, initialState, view, changes);
+      case GroupCommand.TrimBacklog trim ->
+          DeletionBacklog.removeRows(trim.prefixes(), view, changes);
+      case GroupCommand.BuildReferences _ ->
+          references = BackReferences.buildPage(initialState, view, changes);
+      case GroupCommand.PruneReferences prune ->
+          references = BackReferences.pruneRows(prune, initialState, view, changes);
       case GroupCommand.RaiseGeneration raise ->
           minGeneration = Math.max(minGeneration, raise.minGeneration());
       case GroupCommand.StartMove start -> accepted = startMove(start, index);
@@ -109,6 +119,10 @@ final class StateTransition {
       case GroupCommand.MergeSettings merge ->
           SettingsRows.mergeEntries(merge.entries(), view, changes);
     }
+    if (references != null && !(command instanceof GroupCommand.Batch)) {
+      BackReferences.addImportedRows(changes);
+      references = references.countRelease(initialState.listStoredRanges(), moves.listStoredRanges(record));
+    }
     GroupState state =
         new GroupState(
             GroupState.FORMAT_VERSION,
@@ -120,7 +134,8 @@ final class StateTransition {
             garbage,
             moves,
             dateLimitMillis,
-            dates.equals(DateHistory.NONE) ? null : dates);
+            dates.equals(DateHistory.NONE) ? null : dates,
+ references);
     changes.put(RowKeys.STATE, GroupState.CODEC.encode(state));
     return new ApplyResult(accepted, state, writeResults, overwrites.stream().toArray());
   }
@@ -139,9 +154,10 @@ final class StateTransition {
       raiseDateLimit(batch.minWallClockMillis());
     }
     CallHistory calls = new CallHistory(view, clockMillis, callTable.hasRotated());
+    BlobChanges blobs = new BlobChanges(garbage, references != null, clockMillis, buffer, changes);
     BatchTransaction transaction =
         new BatchTransaction(
-            view, buffer, record, minGeneration, batch, calls, dateLimitMillis, dates);
+            view, buffer, record, minGeneration, batch, calls, dateLimitMillis, dates, blobs);
     FullDiskCallBudget budget = batch.diskFull() ? new FullDiskCallBudget(view, clockMillis) : null;
     writeResults = new ArrayList<>(batch.requests().size());
     int mutationCount = 0;
@@ -157,7 +173,8 @@ final class StateTransition {
     if (budget != null) {
       budget.saveTo(changes);
     }
-    garbage = garbage.appendBlobs(transaction.saveTo(changes), clockMillis, changes);
+    transaction.saveTo(changes);
+    garbage = blobs.saveGarbage();
     history.saveBatch(version, clockMillis, changes);
     retries.saveBatch(version, clockMillis, changes);
     return true;

@@ -87,7 +87,9 @@ final class RandomCommands {
 
   private GroupCommand createMaintenanceCommand() {
     long clockMillis = group.getState().clockMillis();
-    return switch (random.nextInt(4)) {
+    return switch (random.nextInt(6)) {
+      case 4 -> new GroupCommand.BuildReferences();
+      case 5 -> new GroupCommand.PruneReferences(TestGroup.createBlobs(1, 2, lastId - 1), 0);
       case 0 ->
           new GroupCommand.Tick(
               clockMillis + random.nextLong(WriteRequest.Invocation.RETENTION_MILLIS),

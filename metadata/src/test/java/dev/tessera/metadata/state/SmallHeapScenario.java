@@ -56,9 +56,25 @@ enum SmallHeapScenario {
       group.write(new Mutation.AbortUpload(createKey("key"), "u0"));
       assertThat(countRows(store, 'P')).isZero();
       assertThat(group.getState().garbage().readPage(store, Long.MAX_VALUE).blobs())
-          .hasSize(GarbageBlobs.MAX_BLOB_COUNT);
+          .hasSize(BlobChanges.MAX_UNINDEXED_BLOB_COUNT);
     }
   },
+  ABORT_OF_MANY_BLOBS_WITH_BACK_REFERENCES {
+    @Override
+    void run(TestGroup group, KeyValueStore store) {
+      storeUploads(group, "key", 1, 400);
+      group.apply(new GroupCommand.BuildReferences());
+      group.write(new Mutation.AbortUpload(createKey("key"), "u0"));
+      long blobCount = 0;
+      while (!group.getState().garbage().isEmpty()) {
+        GarbageQueue.Page page = group.getState().garbage().readPage(store, Long.MAX_VALUE);
+        blobCount += page.blobs().size();
+        group.apply(new GroupCommand.TrimGarbage(page.endIndex()));
+      }
+      assertThat(blobCount).isEqualTo(400L * PART_COUNT);
+    }
+  },
+
   DELETION_OF_LARGE_OBJECTS {
     @Override
     void run(TestGroup group, KeyValueStore store) {

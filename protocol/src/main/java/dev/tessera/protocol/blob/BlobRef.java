@@ -1,5 +1,7 @@
 package dev.tessera.protocol.blob;
 
+import java.util.Comparator;
+
 /**
  * An immutable, uniquely named run of object bytes.
  *
@@ -22,6 +24,15 @@ public record BlobRef(int volumeId, int generation, long id, int length) {
 
   public static final int SLOT_BITS = 6;
   public static final int SLOTS_PER_BATCH = 1 << SLOT_BITS;
+
+  /** Orders blobs by their names, which do not include the length. */
+  public static final Comparator<BlobRef> NAME_ORDER = BlobRef::compareNames;
+
+  private static int compareNames(BlobRef first, BlobRef second) {
+    int order = Integer.compare(first.volumeId, second.volumeId);
+    order = order != 0 ? order : Integer.compare(first.generation, second.generation);
+    return order != 0 ? order : Long.compareUnsigned(first.id, second.id);
+  }
 
   public static BlobRef of(int volumeId, int generation, long batchId, int slot, int length) {
     return new BlobRef(volumeId, generation, batchId << SLOT_BITS | slot, length);

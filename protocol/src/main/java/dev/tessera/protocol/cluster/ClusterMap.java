@@ -33,6 +33,22 @@ public record ClusterMap(
   }
 
   /**
+   * Returns 0 at first, and another value, never a negative one, after each event that can lose
+   * history: a group's restart, the acceptance of a disk, and a resume without a storage quorum.
+   */
+  public int computeRecoveryHash() {
+    int restartSum = 0;
+    long acceptanceSum = 0;
+    for (GroupPlacement group : groups) {
+      GroupRestart restart = group.restart();
+      restartSum += restart == null ? 0 : restart.firstEpoch();
+      acceptanceSum += group.acceptanceNumber();
+    }
+    return Integer.MAX_VALUE
+        & (restartSum + Long.hashCode(acceptanceSum) + ResumedVersions.countResumes(version));
+  }
+
+  /**
    * Whether {@code groupId} may be from a state that a resume has lost. The groups of this map can
    * then own the same ranges. A group that is newer than this map also qualifies.
    */

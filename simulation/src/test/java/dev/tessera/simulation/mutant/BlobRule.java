@@ -1,5 +1,8 @@
 package dev.tessera.simulation.mutant;
 
+import static dev.tessera.simulation.Scenario.ALL_FAULTS;
+
+
 import static dev.tessera.simulation.Invariant.CORRECT_RESULT;
 import static dev.tessera.simulation.Invariant.LIVENESS;
 import static dev.tessera.simulation.Invariant.REFERENCED_BLOB_RETAINED;
@@ -17,7 +20,13 @@ enum BlobRule implements Rule {
   COMPLETION_KEEPS_USED_PARTS(
       replaceValue("UploadChanges", "usedNumbers.contains(part.number())", "false")),
   REPLACED_BLOBS_QUEUED(
-      skipStatement("BatchTransaction", "garbage.addAll(change.getReleasedBlobs());"));
+      skipStatement("BatchTransaction", "blobChanges.addGarbage(change.getReleasedBlobs());")),
+  MISSED_DELETIONS_DELIVERED(
+      skipStatement("GarbageQueue", "DeletionBacklog.addRows(trim, blobs, state.clockMillis(), changes);")),
+  BATCH_ADDS_BACK_REFERENCES(
+      skipStatement("BlobChanges", "BackReferences.addRows(owner, blobs, changes);")),
+  IMPORT_ADDS_BACK_REFERENCES(
+      skipStatement("StateTransition", "BackReferences.addImportedRows(changes);"));
 
   static final Area AREA =
       new Area(
@@ -25,7 +34,10 @@ enum BlobRule implements Rule {
           List.of(
               new Mutant(COMPLETION_CHECKS_PART_BLOBS, MOVES, CORRECT_RESULT),
               new Mutant(COMPLETION_KEEPS_USED_PARTS, MOVES, REFERENCED_BLOB_RETAINED),
-              new Mutant(REPLACED_BLOBS_QUEUED, MOVES, LIVENESS)),
+              new Mutant(REPLACED_BLOBS_QUEUED, MOVES, LIVENESS),
+new Mutant(MISSED_DELETIONS_DELIVERED, ALL_FAULTS, LIVENESS),
+new Mutant(BATCH_ADDS_BACK_REFERENCES, MOVES, REFERENCED_BLOB_RETAINED),
+new Mutant(IMPORT_ADDS_BACK_REFERENCES, MOVES, REFERENCED_BLOB_RETAINED)),
           List.of());
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.

@@ -31,6 +31,8 @@ public final class RowKeys {
   public static final byte BUCKET_FENCES = 'B';
   public static final byte CHANGE_LOG = 'C';
   public static final byte GARBAGE = 'G';
+  public static final byte DELETION_BACKLOG = 'N';
+  public static final byte BACK_REFERENCES = 'R';
   public static final byte REQUEST_HISTORY = 'H';
   public static final byte RETRY_HISTORY = 'I';
 
@@ -125,6 +127,14 @@ public final class RowKeys {
     return row[0] == OBJECTS;
   }
 
+  public static boolean isVersionRow(byte[] row) {
+    return row[0] == VERSIONS;
+  }
+
+  public static boolean isPartRow(byte[] row) {
+    return row[0] == PARTS;
+  }
+
   public static ObjectKey getObjectKey(byte[] objectRow) {
     return new ObjectKey(Arrays.copyOfRange(objectRow, 1, objectRow.length));
   }
@@ -157,7 +167,7 @@ public final class RowKeys {
     return encodeVersion(key, NULL_VERSION_SUFFIX);
   }
 
-  static boolean isNullVersionRow(byte[] versionRow) {
+  public static boolean isNullVersionRow(byte[] versionRow) {
     return ByteBuffer.wrap(versionRow).getLong(versionRow.length - Long.BYTES)
         == NULL_VERSION_SUFFIX;
   }

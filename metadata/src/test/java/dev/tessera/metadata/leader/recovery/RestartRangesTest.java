@@ -320,6 +320,7 @@ class RestartRangesTest {
         initial.garbage(),
         moves,
         0,
+        null,
         null);
   }
 

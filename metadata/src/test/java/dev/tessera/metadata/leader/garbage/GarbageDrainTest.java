@@ -1,4 +1,4 @@
-package dev.tessera.metadata.leader;
+package dev.tessera.metadata.leader.garbage;
 
 import static dev.tessera.metadata.state.TestGroup.createKey;
 import static dev.tessera.metadata.state.TestGroup.createObject;

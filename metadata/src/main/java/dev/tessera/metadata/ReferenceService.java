@@ -1,0 +1,58 @@
+package dev.tessera.metadata;
+
+import dev.tessera.metadata.state.ReferenceQueries;
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.rpc.RpcServer;
+import java.util.function.IntFunction;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.metadata.ReferenceRpc;
+import java.util.concurrent.CompletableFuture;
+import dev.tessera.metadata.leader.term.NodeContext;
+import java.util.List;
+
+import dev.tessera.protocol.metadata.ReferenceRpc.FindRequest;
+import dev.tessera.protocol.metadata.ReferenceRpc.ListRequest;
+import dev.tessera.protocol.metadata.ReferenceRpc.ReferencePage;
+
+/** Answers the storage nodes' queries of back references, on the scan executor. */
+record ReferenceService(NodeContext node, IntFunction<GroupReplica> replicaLookup) {
+  void start(RpcServer server) {
+    server.register(ReferenceRpc.LIST_REFERENCES, this::listReferences);
+    server.register(ReferenceRpc.FIND_REFERENCES, this::findReferences);
+  }
+
+  private CompletableFuture<ReferencePage> listReferences(ListRequest request) {
+    int maxRowCount = Math.clamp(request.maxRowCount(), 1, ReferenceRpc.MAX_PAGE_BLOB_COUNT);
+    return replicaLookup
+        .apply(request.groupId())
+        .scanSnapshot((view, state) ->
+            new ReferenceQueries(view, state).listReferences(request.spans(), maxRowCount));
+  }
+
+  private CompletableFuture<ReferencePage> findReferences(FindRequest request) {
+    if (request.blobs().size() > ReferenceRpc.MAX_PAGE_BLOB_COUNT) {
+      throw new RpcException(
+          RpcException.Code.INVALID,
+          "blobCount=%d exceeds %d"
+              .formatted(request.blobs().size(), ReferenceRpc.MAX_PAGE_BLOB_COUNT));
+    }
+    GroupReplica replica = replicaLookup.apply(request.groupId());
+    return replica
+        .scanSnapshot(
+            (view, state) -> new ReferenceQueries(view, state).findReferences(request.blobs()))
+        .thenApply(lookup -> {
+          if (!lookup.staleBlobs().isEmpty()) {
+            node.scheduler().execute(() -> pruneRows(replica, lookup.staleBlobs()));
+          }
+          return lookup.page();
+        });
+  }
+
+  /** A failure leaves the rows to a later lookup. */
+  private static void pruneRows(GroupReplica replica, List<BlobRef> staleBlobs) {
+    if (replica.isLeading()) {
+      replica.getLeader().commitCommand(new GroupCommand.PruneReferences(staleBlobs, 0));
+    }
+  }
+}

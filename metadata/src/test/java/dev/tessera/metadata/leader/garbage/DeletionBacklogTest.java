@@ -1,0 +1,176 @@
+package dev.tessera.metadata.leader.garbage;
+
+import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcMethod;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.tessera.metadata.state.DeletionBacklog;
+import dev.tessera.protocol.cluster.ResumedVersions;
+import org.junit.jupiter.api.BeforeEach;
+import dev.tessera.rpc.Empty;
+import java.util.HashSet;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.raft.ReplicatedLog;
+import java.util.Set;
+import dev.tessera.rpc.VirtualScheduler;
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.List;
+import dev.tessera.protocol.metadata.Mutation;
+import java.time.Instant;
+import dev.tessera.metadata.state.cache.ObjectRowCache;
+import dev.tessera.protocol.cluster.ClusterMap;
+import java.lang.foreign.Arena;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import dev.tessera.protocol.metadata.Condition;
+import dev.tessera.protocol.cluster.Volume;
+import java.util.Map;
+import java.util.SplittableRandom;
+import dev.tessera.metadata.leader.term.NodeContext;
+import java.util.HashMap;
+import dev.tessera.metadata.state.ApplyResult;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.protocol.metadata.ReferenceRpc;
+import java.util.concurrent.CompletableFuture;
+import dev.tessera.metadata.state.TestGroup;
+import dev.tessera.metadata.state.query.ReadLimits;
+import dev.tessera.metadata.leader.term.LeaderTerm;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import static dev.tessera.metadata.state.TestGroup.createKey;
+import static dev.tessera.metadata.state.TestGroup.createPut;
+
+import dev.tessera.protocol.blob.BlobRpc.DeleteBlobs;
+import java.lang.reflect.Proxy;
+
+/** The deletions that a node has missed, in virtual time. */
+class DeletionBacklogTest implements RpcClient {
+  private static final List<NodeRef> NODES =
+      List.of(new NodeRef(1, "first"), new NodeRef(2, "second"), new NodeRef(3, "unrelated"));
+  private static final int TICK_MILLIS = 100;
+
+  private final VirtualScheduler scheduler = new VirtualScheduler();
+  private final TestGroup group = new TestGroup();
+  private final Set<String> downAddresses = new HashSet<>(Set.of("second"));
+  private final Map<String, List<Long>> blobIdsByAddress = new HashMap<>();
+  private long clockMillis;
+  private long mapVersion = 1;
+  private int callCount;
+  private LeaderTerm term;
+
+  @BeforeEach
+  void deleteObjectsWhileANodeIsDown() {
+    group.apply(new GroupCommand.BuildReferences());
+    startLeader();
+    for (long blobId = 1; blobId <= 3; blobId++) {
+      group.write(createPut("key", "etag", blobId));
+      group.write(new Mutation.DeleteObject(createKey("key"), Condition.NONE));
+      advanceClocks(2_000);
+    }
+    advanceClocks(10_000);
+    assertThat(group.getState().garbage().isEmpty()).isTrue();
+    assertThat(blobIdsByAddress).isEqualTo(Map.of("first", List.of(1L, 2L, 3L)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversTheBacklogAndThenSendsNothing(boolean changesLeader) {
+    if (changesLeader) {
+      term.endTerm();
+      startLeader();
+    }
+    downAddresses.clear();
+    advanceClocks(1_100);
+
+    assertThat(blobIdsByAddress)
+        .isEqualTo(Map.of("first", List.of(1L, 2L, 3L), "second", List.of(1L, 2L, 3L)));
+    assertThat(DeletionBacklog.listNodeIds(group.store)).isEmpty();
+    callCount = 0;
+    advanceClocks(10_000);
+    assertThat(callCount).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsTheBacklogAfterARecoveryOrADay(boolean isRecovery) {
+    if (isRecovery) {
+      mapVersion += ResumedVersions.RESUME_VERSION_GAP;
+      downAddresses.clear();
+    } else {
+      clockMillis += BacklogDelivery.MAX_ROW_AGE_MILLIS;
+    }
+    advanceClocks(2_000);
+
+    assertThat(DeletionBacklog.listNodeIds(group.store)).isEmpty();
+    assertThat(blobIdsByAddress).containsOnlyKeys("first");
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <Q, R> CompletableFuture<R> call(
+      String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+    callCount++;
+    if (downAddresses.contains(address)) {
+      return failedFuture(new RpcException(RpcException.Code.UNAVAILABLE, "Injected outage"));
+    }
+    ((DeleteBlobs) request)
+        .blobs()
+        .forEach(blob ->
+            blobIdsByAddress.computeIfAbsent(address, _ -> new ArrayList<>()).add(blob.id()));
+    return (CompletableFuture<R>) completedFuture(Empty.INSTANCE);
+  }
+
+  private void advanceClocks(int millis) {
+    for (int elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += TICK_MILLIS) {
+      clockMillis += TICK_MILLIS;
+      group.apply(new GroupCommand.Tick(clockMillis));
+      scheduler.advanceClock(TICK_MILLIS);
+    }
+  }
+
+  private ClusterMap createMap() {
+    return new ClusterMap(
+        mapVersion,
+        NODES.stream()
+            .map(node -> new NodeInfo(node, "storage", NodeInfo.Role.STORAGE, "", "", true, false))
+            .toList(),
+        List.of(new GroupPlacement(1, NODES, List.of(), NODES, 0)),
+        List.of(new Volume(1, 1, NODES.subList(0, 2), true), new Volume(2, 1, NODES, true)),
+        ReferenceRpc.BACK_REFERENCES_VERSION);
+  }
+
+  @SuppressWarnings("unchecked")
+  private void startLeader() {
+    NodeContext node =
+        new NodeContext(
+            NODES.getFirst(),
+            scheduler,
+            this,
+            Runnable::run,
+            new ObjectRowCache(64 << 10, Arena.ofAuto()),
+            ReadLimits.DEFAULT,
+            this::createMap,
+            () -> Instant.EPOCH,
+            new SplittableRandom(1),
+            new SimpleMeterRegistry());
+    ReplicatedLog<ApplyResult> log =
+        (ReplicatedLog<ApplyResult>)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ReplicatedLog.class},
+                (_, method, arguments) ->
+                    switch (method.getName()) {
+                      case "awaitReadIndex" -> completedFuture(Empty.INSTANCE);
+                      case "propose" ->
+                          completedFuture(
+                              group.apply(GroupCommand.CODEC.decode((byte[]) arguments[0])));
+                      default -> throw new UnsupportedOperationException(method.getName());
+                    });
+    term = new LeaderTerm(1, 1, node, log, group.getMachine());
+    new GarbageDrain(term).start();
+  }
+}
