@@ -19,6 +19,11 @@
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
+      <artifactId>tessera-blob</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
       <artifactId>tessera-coordinator</artifactId>
       <scope>test</scope>
     </dependency>

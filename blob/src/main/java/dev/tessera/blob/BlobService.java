@@ -5,17 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tessera.blob.node.BackgroundScheduler;
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
-import dev.tessera.blob.orphan.BlockedSnapshots;
-import dev.tessera.blob.orphan.BucketLister;
-import dev.tessera.blob.orphan.DanglingReferenceChecker;
-import dev.tessera.blob.orphan.DisputedBlobChecker;
 import dev.tessera.blob.orphan.FenceReader;
-import dev.tessera.blob.orphan.LocalSweeper;
-import dev.tessera.blob.orphan.OrphanCollector;
+import dev.tessera.blob.orphan.GenerationFencer;
 import dev.tessera.blob.orphan.OrphanRpc;
-import dev.tessera.blob.orphan.OrphanSweeper;
-import dev.tessera.blob.orphan.ReferenceChecker;
 import dev.tessera.blob.orphan.UploadGeneration;
+import dev.tessera.blob.reconcile.VolumeReconciler;
+import dev.tessera.blob.reference.BlockedSnapshots;
+import dev.tessera.blob.reference.BucketLister;
 import dev.tessera.blob.repair.MissedWrites;
 import dev.tessera.blob.repair.RepairService;
 import dev.tessera.blob.store.BlobIndex;
@@ -48,7 +44,6 @@ public final class BlobService implements AutoCloseable {
   private static final int SMALL_READ_THREAD_COUNT = 8;
   private static final int LARGE_READ_THREAD_COUNT = 4;
   private static final long MAINTENANCE_INTERVAL_MILLIS = 500;
-  private static final long REFERENCE_POLL_MILLIS = 1_000;
   private static final long GOSSIP_INTERVAL_MILLIS = 2_000;
 
   /** Delays the scrubber's disk reads while a restarted node catches up. */
@@ -63,6 +58,7 @@ public final class BlobService implements AutoCloseable {
   private final UploadGeneration generation;
   private final MissedWrites missedWrites;
   private final RepairService repair;
+  private final VolumeReconciler reconciler;
   private final BackgroundScheduler scheduler;
   private volatile BlockedSnapshots blockedSnapshots = BlockedSnapshots.NONE;
 
@@ -102,10 +98,10 @@ public final class BlobService implements AutoCloseable {
     BlobStore store =
         new BlobStore(
             indexDirectory, files, settings.segmentBytes(), settings.maxDiskBytes(), metrics);
-    BlobService service = new BlobService(peers, store, settings, metrics);
+    BlobService service = new BlobService(peers, store, bucketLister, settings, metrics);
     service.serveGateways(server);
-    service.repair.start(server, service.scheduler);
-    service.startCollection(server, bucketLister);
+    service.repair.start(server, service.scheduler, service.reconciler::deleteGarbage);
+    service.startCollection(server);
     service.startMaintenance();
     return service;
   }
@@ -120,7 +116,12 @@ public final class BlobService implements AutoCloseable {
     this.blockedSnapshots = blockedSnapshots;
   }
 
-  private BlobService(Peers peers, BlobStore store, BlobSettings settings, MeterRegistry metrics) {
+  private BlobService(
+      Peers peers,
+      BlobStore store,
+      BucketLister bucketLister,
+      BlobSettings settings,
+      MeterRegistry metrics) {
     this.peers = peers;
     this.store = store;
     this.settings = settings;
@@ -132,12 +133,15 @@ public final class BlobService implements AutoCloseable {
     missedWrites = new MissedWrites(peers);
     repair =
         new RepairService(
+            peers, store, leases, missedWrites, settings.repairBytesPerSecond(), metrics);
+    reconciler =
+        new VolumeReconciler(
             peers,
             store,
+            repair,
             leases,
-            missedWrites,
-            new LocalSweeper(peers, store.getIndex()),
-            settings.repairBytesPerSecond(),
+            bucketLister,
+            (groupId, term) -> blockedSnapshots.findSenderAddress(groupId, term),
             metrics);
     metrics.gauge("tessera.blob.disk.bytes", store.getIndex(), BlobIndex::getDiskBytes);
     metrics.gauge("tessera.blob.live.bytes", store.getIndex(), BlobIndex::computeLiveBytes);
@@ -167,7 +171,7 @@ public final class BlobService implements AutoCloseable {
         });
   }
 
-  private void startCollection(RpcServer server, BucketLister bucketLister) {
+  private void startCollection(RpcServer server) {
     BlobIndex index = store.getIndex();
     Executor indexPool = scheduler.createPool("delete", 2);
     DeletionHandler deletions = new DeletionHandler(peers, index, leases, metrics);
@@ -178,38 +182,13 @@ public final class BlobService implements AutoCloseable {
         OrphanRpc.ADVANCE_GENERATION,
         indexPool,
         request -> completedFuture(generation.persistGeneration(request.value())));
-    new OrphanSweeper(
-            peers,
-            index,
-            leases,
-            repair::checkReferences,
-            scheduler.createPool("sweep", 1),
-            metrics)
-        .start(server);
-    OrphanCollector collector =
-        new OrphanCollector(peers, bucketLister, settings.graceMillis(), metrics);
     long intervalMillis = settings.orphanIntervalMillis();
-    scheduler.scheduleTask("orphans", intervalMillis, intervalMillis, collector::collectOrphans);
     scheduler.scheduleTask(
-        "references",
-        0,
-        REFERENCE_POLL_MILLIS,
-        new ReferenceChecker(peers, repair, bucketLister)::checkVolumes);
-    scheduler.scheduleTask(
-        "dangling",
-        0,
-        REFERENCE_POLL_MILLIS,
-        new DanglingReferenceChecker(peers, repair, store.getCorruptRecords(), bucketLister)
-            ::checkReferences);
-    scheduler.scheduleTask(
-        "disputed",
-        0,
-        REFERENCE_POLL_MILLIS,
-        new DisputedBlobChecker(
-                peers,
-                repair.getDisputedBlobs(),
-                (groupId, term) -> blockedSnapshots.findSenderAddress(groupId, term))
-            ::checkBlobs);
+        "generation",
+        intervalMillis,
+        intervalMillis,
+        new GenerationFencer(peers, settings.graceMillis())::raiseFences);
+    reconciler.start(scheduler, intervalMillis);
     scheduler.scheduleTask(
         "fences", 0, GOSSIP_INTERVAL_MILLIS, new FenceReader(peers, generation)::readFences);
     scheduler.scheduleTask(
@@ -248,7 +227,7 @@ public final class BlobService implements AutoCloseable {
         store.getIndex().getDiskBytes(),
         repair.getRepairedBytes(),
         repair.countCorruptBlobs(),
-        repair.describeVolumes());
+        reconciler.describeVolumes());
   }
 
   /** Returns whether commits have been slow for seconds. Callable from any thread. */

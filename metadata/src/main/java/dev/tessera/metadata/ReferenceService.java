@@ -1,19 +1,18 @@
 package dev.tessera.metadata;
 
-import dev.tessera.metadata.state.ReferenceQueries;
+import dev.tessera.metadata.leader.term.NodeContext;
 import dev.tessera.metadata.state.GroupCommand;
-import dev.tessera.rpc.RpcServer;
-import java.util.function.IntFunction;
-import dev.tessera.rpc.RpcException;
+import dev.tessera.metadata.state.ReferenceQueries;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.ReferenceRpc;
-import java.util.concurrent.CompletableFuture;
-import dev.tessera.metadata.leader.term.NodeContext;
-import java.util.List;
-
 import dev.tessera.protocol.metadata.ReferenceRpc.FindRequest;
 import dev.tessera.protocol.metadata.ReferenceRpc.ListRequest;
 import dev.tessera.protocol.metadata.ReferenceRpc.ReferencePage;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcServer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /** Answers the storage nodes' queries of back references, on the scan executor. */
 record ReferenceService(NodeContext node, IntFunction<GroupReplica> replicaLookup) {

@@ -38,7 +38,7 @@ final class BlobOptions {
       paramLabel = "DURATION",
       converter = Converters.Period.class,
       showDefaultValue = Visibility.NEVER,
-      description = "Shortest pause between two searches for blobs of failed uploads. Default: 5m.")
+      description = "Pause between two searches for blobs of failed uploads. Default: 5m.")
   Duration orphanInterval = Duration.ofMillis(BlobSettings.DEFAULTS.orphanIntervalMillis());
 
   BlobSettings createSettings(long cacheBytes) {

@@ -367,6 +367,10 @@ class DirectedFaultTest {
     group = cluster.getGroup(cluster.findOwnerId(key));
     SimulatedGroup destination = cluster.getGroup(group.getId() == 1 ? 2 : 1);
     KeyRange range = new KeyRange(key, ObjectKey.of(key.getBucketId(), "hot0"));
+    // This load also causes planned moves, and a group that runs one refuses the requested move.
+    for (StorageNode node : cluster.getStorageNodes()) {
+      node.getProcess().register(MoveRpc.BALANCE, _ -> new CompletableFuture<>());
+    }
     group.delayCommits(Integer.MAX_VALUE);
     destination.delayCommits(Integer.MAX_VALUE);
     for (int clientId = 1; clientId <= 16; clientId++) {

@@ -1,14 +1,12 @@
 package dev.tessera.simulation;
 
-import dev.tessera.metadata.state.ReferenceQueries;
-import dev.tessera.protocol.metadata.ReferenceRpc;
-
 import dev.tessera.disk.InMemoryKeyValueStore;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.metadata.state.RangeRows;
+import dev.tessera.metadata.state.ReferenceQueries;
 import dev.tessera.metadata.state.query.QueryEvaluator;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
@@ -17,6 +15,7 @@ import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.OwnedRange;
+import dev.tessera.protocol.metadata.ReferenceRpc;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -137,7 +136,8 @@ final class GroupChecker implements SimulatedGroup.Observer {
     if (page.isComplete() && page.references().size() != referencedBlobs.size()) {
       simulator.reportViolation(
           Invariant.REFERENCED_BLOB_RETAINED,
-          "Of blobs=%s, only %s have back references".formatted(referencedBlobs, page.references()));
+          "Of blobs=%s, only %s have back references"
+              .formatted(referencedBlobs, page.references()));
     }
   }
 }

@@ -1,7 +1,5 @@
 package dev.tessera.simulation;
 
-import dev.tessera.rpc.NodeRef;
-
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
@@ -14,6 +12,7 @@ import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.rpc.Codec;
+import dev.tessera.rpc.NodeRef;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -169,7 +168,9 @@ final class WriteChecker implements SimulatedGroup.Observer {
       }
       if (before.references() == null) {
         Set<BlobRef> referenced = model.getReferencedBlobs();
-        committedBlobs.stream().filter(blob -> !referenced.contains(blob)).forEach(earlyGarbage::add);
+        committedBlobs.stream()
+            .filter(blob -> !referenced.contains(blob))
+            .forEach(earlyGarbage::add);
       }
     }
   }

@@ -8,6 +8,7 @@ import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.Scheduler;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -98,6 +99,16 @@ public record Peers(
       }
     }
     return responses;
+  }
+
+  /** Waits for all {@code calls}, or throws the {@link RpcException} of the first that fails. */
+  public static <R> List<R> awaitResults(List<CompletableFuture<R>> calls)
+      throws InterruptedException {
+    List<R> results = new ArrayList<>();
+    for (CompletableFuture<R> call : calls) {
+      results.add(awaitResult(call));
+    }
+    return results;
   }
 
   private static <R> R awaitResult(CompletableFuture<R> future) throws InterruptedException {

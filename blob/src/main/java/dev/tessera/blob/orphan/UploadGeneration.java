@@ -15,9 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The highest upload generation that this node has heard of. It is a counter that only the orphan
- * collector increments; gateways learn it from the results of writes, so they need neither a clock
- * nor a coordinator. Thread-safe.
+ * The highest upload generation that this node has heard of. It is a counter that only {@link
+ * GenerationFencer} increments; gateways learn it from the results of writes, so they need neither
+ * a clock nor a coordinator. Thread-safe.
  */
 public final class UploadGeneration {
   private static final Logger LOG = LoggerFactory.getLogger(UploadGeneration.class);

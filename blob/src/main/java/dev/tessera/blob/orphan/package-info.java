@@ -1,4 +1,4 @@
-/** Collects the blobs that no object references and no garbage queue names, by fencing. */
+/** Upload generations, and the fence below which an unreferenced blob is an orphan. */
 @NullMarked
 package dev.tessera.blob.orphan;
 

@@ -34,7 +34,7 @@ final class CorruptionRepairer {
   private final Peers peers;
   private final BlobStore store;
   private final CorruptRecords records;
-  private final DisputedBlobs disputedBlobs;
+  private final TombstoneConflicts conflicts;
   private final SyncSchedule schedule;
   private final BlobCopier copier;
   private final DanglingReferences danglingReferences;
@@ -43,13 +43,13 @@ final class CorruptionRepairer {
   CorruptionRepairer(
       Peers peers,
       BlobStore store,
-      DisputedBlobs disputedBlobs,
+      TombstoneConflicts conflicts,
       SyncSchedule schedule,
       BlobCopier copier,
       DanglingReferences danglingReferences) {
     this.peers = peers;
     this.store = store;
-    this.disputedBlobs = disputedBlobs;
+    this.conflicts = conflicts;
     this.schedule = schedule;
     this.copier = copier;
     this.danglingReferences = danglingReferences;
@@ -124,10 +124,10 @@ final class CorruptionRepairer {
       }
     }
     deletedBlobs.retainAll(locations.keySet());
-    disputedBlobs.addBlobs(deletedBlobs);
+    conflicts.addBlobs(deletedBlobs);
     if (sources.stream().filter(liveNodes::contains).noneMatch(unavailableNodes::contains)) {
       // A blob with a peer's tombstone is lost only once a scan has found it referenced.
-      deletedBlobs.removeIf(disputedBlobs::isReferenced);
+      deletedBlobs.removeIf(conflicts::isReferenced);
       locations.keySet().removeAll(deletedBlobs);
       records.markLost(
           locations.entrySet().stream()

@@ -20,7 +20,7 @@ public final class RepairRpc {
   public static final RpcMethod<SyncRequest, Empty> REQUEST_SYNC =
       RpcMethod.of(81, "requestSync", SyncRequest.class, Empty.class);
 
-  /** Has a replica copy the blobs of a former replica that it lacks. Needs wire version 3. */
+  /** Has a replica copy the blobs of a former replica that it lacks. */
   public static final RpcMethod<BlobOffer, OfferResult> OFFER_BLOBS =
       RpcMethod.of(82, "offerBlobs", BlobOffer.class, OfferResult.class).onBulkLane();
 
@@ -53,7 +53,7 @@ public final class RepairRpc {
   /**
    * Batches in key order. Empty at the end of the volume.
    *
-   * @param retainedBlobs their deleted blobs that downloads still need; empty before wire version 3
+   * @param retainedBlobs their deleted blobs that downloads still need
    */
   public record BatchPage(List<BatchSummary> batches, List<BlobRef> retainedBlobs) {}
 

@@ -7,7 +7,6 @@ import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.store.BlobStore;
 import dev.tessera.blob.store.SegmentChecker;
-import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.ClusterMap;
@@ -21,6 +20,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Starts the threads and handlers that keep this node's replicas complete. */
 public final class RepairService {
@@ -37,8 +38,8 @@ public final class RepairService {
   private final BlobCopier copier;
   private final VolumeSynchronizer synchronizer;
   private final DanglingReferences danglingReferences;
-  private final DisputedBlobs disputedBlobs;
-  private final BlobRestorer restorer;
+  private final TombstoneConflicts conflicts;
+  private final CopyFinder copyFinder;
   private final CorruptionRepairer repairer;
   private final SegmentChecker checker;
   private final VolumeHandover handover;
@@ -50,7 +51,6 @@ public final class RepairService {
       BlobStore store,
       Leases leases,
       MissedWrites missedWrites,
-      VolumeSweeper sweeper,
       long bytesPerSecond,
       MeterRegistry metrics) {
     this.peers = peers;
@@ -58,20 +58,20 @@ public final class RepairService {
     this.missedWrites = missedWrites;
     schedule = new SyncSchedule(peers);
     copier = new BlobCopier(peers, store, bytesPerSecond, metrics);
-    danglingReferences = new DanglingReferences(peers, store.getIndex());
-    disputedBlobs = new DisputedBlobs(store.getIndex(), leases);
-    restorer = new BlobRestorer(peers, store, schedule);
-    synchronizer = new VolumeSynchronizer(peers, store.getIndex(), leases, copier, disputedBlobs);
+    danglingReferences = new DanglingReferences();
+    conflicts = new TombstoneConflicts(store.getIndex());
+    copyFinder = new CopyFinder(peers, store, schedule);
+    synchronizer = new VolumeSynchronizer(peers, store.getIndex(), leases, copier, conflicts);
     repairer =
-        new CorruptionRepairer(peers, store, disputedBlobs, schedule, copier, danglingReferences);
+        new CorruptionRepairer(peers, store, conflicts, schedule, copier, danglingReferences);
     checker = new SegmentChecker(store);
-    handover = new VolumeHandover(peers, store, checker, copier, sweeper, disputedBlobs);
+    handover = new VolumeHandover(peers, store, checker, copier, conflicts);
     follower = new MembershipFollower(peers, store.getIndex(), leases, schedule, missedWrites);
     metrics.gauge("tessera.blob.pending.syncs", schedule, SyncSchedule::getPassCount);
     metrics.gauge("tessera.blob.corrupt.blobs", this, RepairService::countCorruptBlobs);
   }
 
-  public void start(RpcServer server, BackgroundScheduler scheduler) {
+  public void start(RpcServer server, BackgroundScheduler scheduler, VolumeSweeper sweeper) {
     Executor listPool = scheduler.createPool("list", 2);
     server.register(
         RepairRpc.LIST_BATCHES,
@@ -98,7 +98,7 @@ public final class RepairService {
         });
 
     scheduler.scheduleTask("membership", 0, POLL_MILLIS, follower::followMap);
-    scheduler.scheduleTask("handover", 0, POLL_MILLIS, handover::handOverVolumes);
+    scheduler.scheduleTask("handover", 0, POLL_MILLIS, () -> handover.handOverVolumes(sweeper));
     scheduler.scheduleTask(
         "notify",
         POLL_MILLIS,
@@ -118,17 +118,34 @@ public final class RepairService {
     }
   }
 
-  /** Includes each volume with blobs, because a draining node that reports none is drained. */
-  public List<VolumeReport> describeVolumes() {
+  /**
+   * Includes each volume with blobs, because a draining node that reports none is drained. A volume
+   * reports one more corrupt record unless it {@code isChecked}.
+   */
+  public List<VolumeReport> describeVolumes(Predicate<VolumeReport> isChecked) {
     if (!follower.hasAppliedVolumes()) {
       return store.getIndex().listVolumes().stream()
           .filter(state -> state.blobCount() > 0)
           .map(state -> new VolumeReport(state.id(), -1, state.liveBytes(), List.of(), 0, 0))
           .toList();
     }
+    // In this order, a check that ends meanwhile has either its volume or its findings counted.
+    Set<Integer> uncheckedIds =
+        schedule.describeVolumes(store.getIndex(), 0).stream()
+            .filter(isChecked.negate())
+            .map(VolumeReport::volumeId)
+            .collect(Collectors.toSet());
     List<VolumeReport> reports =
         new ArrayList<>(schedule.describeVolumes(store.getIndex(), checker.getUnverifiedCount()));
-    reports.replaceAll(danglingReferences::extendReport);
+    reports.replaceAll(report ->
+        new VolumeReport(
+            report.volumeId(),
+            report.membershipVersion(),
+            report.liveBytes(),
+            report.unsyncedPeers(),
+            report.corruptCount()
+                + (uncheckedIds.contains(report.volumeId()) || !isChecked.test(report) ? 1 : 0),
+            report.lostCount() + danglingReferences.countLost(report.volumeId())));
     reports.addAll(handover.describeVolumes());
     reports.addAll(describeLostVolumes(reports));
     return reports;
@@ -163,35 +180,21 @@ public final class RepairService {
     return Math.clamp(count + danglingReferences.countLost(), 0, Integer.MAX_VALUE);
   }
 
-  /**
-   * Queues those of {@code referencedBlobs} for repair that this node lacks although it has merged
-   * the indexes of its peers. Returns the IDs of the volumes for which it has. A blob with a
-   * tombstone is left to {@link DanglingReferences}.
-   */
-  public Set<Integer> checkReferences(List<BlobRef> referencedBlobs) {
-    maxReferencedVolumeId.accumulateAndGet(
-        referencedBlobs.stream().mapToInt(BlobRef::volumeId).max().orElse(0), Math::max);
-    Set<Integer> volumeIds = schedule.collectSyncedVolumeIds();
-    store
-        .getCorruptRecords()
-        .markAbsent(
-            referencedBlobs.stream().filter(blob -> volumeIds.contains(blob.volumeId())).toList());
-    if (!store.getCorruptRecords().findDeleted(referencedBlobs).isEmpty()) {
-      danglingReferences.requestScan();
-    }
-    return volumeIds;
+  /** Records that the metadata references a blob of {@code volumeId}. */
+  public void recordReferencedVolume(int volumeId) {
+    maxReferencedVolumeId.accumulateAndGet(volumeId, Math::max);
   }
 
   public DanglingReferences getDanglingReferences() {
     return danglingReferences;
   }
 
-  public DisputedBlobs getDisputedBlobs() {
-    return disputedBlobs;
+  public TombstoneConflicts getConflicts() {
+    return conflicts;
   }
 
-  public BlobRestorer getRestorer() {
-    return restorer;
+  public CopyFinder getCopyFinder() {
+    return copyFinder;
   }
 
   /** Returns a new set with the volumes that have merged the indexes of their peers. */
@@ -204,7 +207,7 @@ public final class RepairService {
     return schedule.collectUncheckedVolumeIds();
   }
 
-  /** Records that all references to {@code volumeIds} have passed {@link #checkReferences}. */
+  /** Records that all references to {@code volumeIds} have been looked up in the index. */
   public void markChecked(Set<Integer> volumeIds) {
     schedule.markChecked(volumeIds);
   }

@@ -11,14 +11,10 @@ import dev.tessera.blob.store.SegmentChecker;
 import dev.tessera.blob.store.VolumeState;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
-import dev.tessera.protocol.blob.BlobRpc;
-import dev.tessera.protocol.blob.BlobRpc.ListLostBlobs;
-import dev.tessera.protocol.blob.BlobRpc.LostBlobPage;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * Discards the volumes from which the map has removed this node, but no blob before each current
  * replica has confirmed a copy of it, or the metadata has shown that it is garbage. A replica
  * copies the others, so a wrong removal loses nothing. Its tombstone is left to {@link
- * DisputedBlobs}.
+ * TombstoneConflicts}.
  */
 final class VolumeHandover {
   private static final int BATCHES_PER_PAGE = 256;
@@ -50,8 +46,7 @@ final class VolumeHandover {
   private final BlobStore store;
   private final SegmentChecker checker;
   private final BlobCopier copier;
-  private final VolumeSweeper sweeper;
-  private final DisputedBlobs disputedBlobs;
+  private final TombstoneConflicts conflicts;
   private final Map<Integer, Long> retryMillisByVolumeId = new HashMap<>();
 
   /** The volumes with blobs that a replica lacks, which may be deleted ones without a tombstone. */
@@ -67,10 +62,8 @@ final class VolumeHandover {
       BlobStore store,
       SegmentChecker checker,
       BlobCopier copier,
-      VolumeSweeper sweeper,
-      DisputedBlobs disputedBlobs) {
-    this.disputedBlobs = disputedBlobs;
-    this.sweeper = sweeper;
+      TombstoneConflicts conflicts) {
+    this.conflicts = conflicts;
     this.peers = peers;
     this.store = store;
     this.checker = checker;
@@ -86,7 +79,7 @@ final class VolumeHandover {
   }
 
   /** Makes one attempt for each removed volume that is due. Call it from one thread. */
-  void handOverVolumes() throws InterruptedException {
+  void handOverVolumes(VolumeSweeper sweeper) throws InterruptedException {
     ClusterMap map = peers.getMap();
     sweptVolumeIds.removeIf(id -> !store.getIndex().getVolume(id).removed());
     unfinishedVolumeIds.removeIf(id -> !store.getIndex().getVolume(id).removed());
@@ -140,7 +133,7 @@ final class VolumeHandover {
           confirmed = false;
         }
       }
-      disputedBlobs.addBlobs(deletedBlobs);
+      conflicts.addBlobs(deletedBlobs);
       if (confirmed) {
         List<BatchKey> keys = batches.stream().map(BatchSummary::key).toList();
         store.getIndex().discardBatches(state, keys, deletedBlobs);
@@ -166,9 +159,7 @@ final class VolumeHandover {
         unsweptVolumeIds.add(volume.id());
         return false;
       }
-      return peers.getMap().allowsWireVersion(WireVersions.VERSION_3)
-          ? offerBlobs(receiver, volume, blobs, deletedBlobs)
-          : indexed && !hasLostBlob(receiver, volume);
+      return offerBlobs(receiver, volume, blobs, deletedBlobs);
     } catch (RpcException failure) {
       LOG.debug(
           "Cannot confirm volumeId={} at node={}: {}", volume.id(), receiver, failure.getMessage());
@@ -195,19 +186,6 @@ final class VolumeHandover {
     return indexed;
   }
 
-  private boolean hasLostBlob(NodeRef receiver, Volume volume) throws InterruptedException {
-    BlobRef last = null;
-    do {
-      LostBlobPage page =
-          peers.callNode(receiver, BlobRpc.LIST_LOST_BLOBS, new ListLostBlobs(last));
-      if (page.blobs().stream().anyMatch(blob -> blob.volumeId() == volume.id())) {
-        return true;
-      }
-      last = page.last();
-    } while (last != null);
-    return false;
-  }
-
   /**
    * Repeats an offer while {@code receiver} makes progress, and returns whether it lacks nothing
    * but blobs with a tombstone. Adds those to {@code deletedBlobs}.
@@ -222,7 +200,7 @@ final class VolumeHandover {
             volume.id(),
             volume.membershipVersion(),
             blobs,
-            deletedBlobs.stream().filter(disputedBlobs::isReferenced).toList());
+            deletedBlobs.stream().filter(conflicts::isReferenced).toList());
     int missingCount = Integer.MAX_VALUE;
     int previousCount;
     do {

@@ -12,7 +12,6 @@ import dev.tessera.blob.store.BlobIndex;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -26,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * Merges a peer's index of a volume into this node's: copies the blobs that are absent here, and
  * adopts the peer's tombstones, so that a replica which missed a deletion does not spread garbage.
  * A deleted blob is copied only while both nodes retain it for a download. The tombstone of a blob
- * that this node stores is left to {@link DisputedBlobs}.
+ * that this node stores is left to {@link TombstoneConflicts}.
  */
 final class VolumeSynchronizer {
   private static final int BATCHES_PER_PAGE = 1024;
@@ -36,18 +35,22 @@ final class VolumeSynchronizer {
   private final BlobIndex index;
   private final Leases leases;
   private final BlobCopier copier;
-  private final DisputedBlobs disputedBlobs;
+  private final TombstoneConflicts conflicts;
 
   /** The membership versions whose fence is durable, so that only a pass's first page syncs. */
   private final Map<Integer, Integer> durableVersionsByVolumeId = new ConcurrentHashMap<>();
 
   VolumeSynchronizer(
-      Peers peers, BlobIndex index, Leases leases, BlobCopier copier, DisputedBlobs disputedBlobs) {
+      Peers peers,
+      BlobIndex index,
+      Leases leases,
+      BlobCopier copier,
+      TombstoneConflicts conflicts) {
     this.peers = peers;
     this.index = index;
     this.leases = leases;
     this.copier = copier;
-    this.disputedBlobs = disputedBlobs;
+    this.conflicts = conflicts;
   }
 
   /** Serves a peer's pass. After this, no write under an older membership is acknowledged here. */
@@ -69,11 +72,9 @@ final class VolumeSynchronizer {
               .formatted(volumeId, knownVersion, request.membershipVersion()));
     }
     List<BlobRef> retainedBlobs = new ArrayList<>();
-    if (peers.getMap().allowsWireVersion(WireVersions.VERSION_3)) {
-      batches.stream()
-          .filter(batch -> batch.deletedSlots() != 0 && leases.isRetained(batch.key()))
-          .forEach(batch -> retainedBlobs.addAll(index.listDeferredBlobs(batch.key())));
-    }
+    batches.stream()
+        .filter(batch -> batch.deletedSlots() != 0 && leases.isRetained(batch.key()))
+        .forEach(batch -> retainedBlobs.addAll(index.listDeferredBlobs(batch.key())));
     return new BatchPage(batches, retainedBlobs);
   }
 
@@ -125,7 +126,7 @@ final class VolumeSynchronizer {
           .filter(blob -> local.isAbsent(blob.getSlot()))
           .forEach(absentBlobs::add);
     }
-    index.deleteAbsentSlots(newTombstones).forEach(disputedBlobs::addSlots);
+    index.deleteAbsentSlots(newTombstones).forEach(conflicts::addSlots);
     return copier.copyBlobs(peer, absentBlobs, Map.of()).isComplete();
   }
 }

@@ -95,6 +95,18 @@ final class BatchRow {
     return (deletedSlots >>> slot & 1) != 0;
   }
 
+  BlobState getState(int slot) {
+    BlobLocation location = locations[slot];
+    if (isDeleted(slot)) {
+      return BlobState.TOMBSTONE;
+    } else if (location == null) {
+      return BlobState.ABSENT;
+    }
+    return location.segmentId() == BlobLocation.NO_SEGMENT && (lostSlots >>> slot & 1) != 0
+        ? BlobState.LOST_PLACEHOLDER
+        : BlobState.STORED;
+  }
+
   BatchSummary toSummary(BatchKey key) {
     int[] lengths = new int[Long.SIZE - Long.numberOfLeadingZeros(storedSlots & ~deletedSlots)];
     for (int slot = 0; slot < lengths.length; slot++) {

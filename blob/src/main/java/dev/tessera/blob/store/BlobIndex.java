@@ -45,7 +45,9 @@ public final class BlobIndex implements AutoCloseable {
     /** The ID of the segment that the scrubber verified last in its current pass. */
     SCRUBBED_SEGMENT_ID(2),
     /** Identifies the group restarts after which no reference to a deleted blob was found. */
-    CHECKED_RESTART_HASH(3);
+    CHECKED_RESTART_HASH(3),
+    /** Identifies the recoveries after which the volumes' swept generations were reset. */
+    SWEPT_RECOVERY_HASH(4);
 
     private final int number;
 
@@ -99,6 +101,9 @@ public final class BlobIndex implements AutoCloseable {
   /** Fair, so that a bulk update yields to a lookup between its parts. */
   private final ReentrantLock lock = new ReentrantLock(true);
 
+  /** For each volume, the lowest generation that has been lowered to since its sweep started. */
+  private final Map<Integer, Integer> sweepLimits = new ConcurrentHashMap<>();
+
   BlobIndex(Path directory) {
     database =
         new IndexDatabase(
@@ -142,7 +147,7 @@ public final class BlobIndex implements AutoCloseable {
 
   public VolumeState getVolume(int id) {
     VolumeState volume = volumes.get(id);
-    return volume == null ? new VolumeState(id, 0, false, 0, 0, 0, 0) : volume;
+    return volume == null ? VolumeState.createEmpty(id, 0, false) : volume;
   }
 
   public Collection<VolumeState> listVolumes() {
@@ -184,6 +189,22 @@ public final class BlobIndex implements AutoCloseable {
 
   public BatchSummary readSummary(BatchKey key) {
     return readRow(key).toSummary(key);
+  }
+
+  /** Returns the state of each of {@code blobs}. Sort them, so that each row is read once. */
+  public List<BlobState> readStates(List<BlobRef> blobs) {
+    indexQueuedCommits();
+    List<BlobState> states = new ArrayList<>(blobs.size());
+    BatchKey key = null;
+    BatchRow row = null;
+    for (BlobRef blob : blobs) {
+      if (row == null || !BatchKey.of(blob).equals(key)) {
+        key = BatchKey.of(blob);
+        row = readStoredRow(key);
+      }
+      states.add(row.getState(blob.getSlot()));
+    }
+    return states;
   }
 
   /**
@@ -375,16 +396,61 @@ public final class BlobIndex implements AutoCloseable {
         });
   }
 
-  /** Removes the rows among {@code keys} that have only tombstones. */
-  public void purgeTombstones(Collection<BatchKey> keys) {
-    updateRows(
-        keys,
-        (update, key) -> {
-          BatchRow row = update.editRow(key);
-          if (row.getStoredSlots() == 0) {
-            row.setDeletedSlots(0);
-          }
-        });
+  /** Removes the rows that have only tombstones and are {@code isPurgeable}. It reads no others. */
+  public void purgeTombstones(Predicate<BatchKey> isPurgeable) {
+    List<BatchKey> keys = listKeys(IndexKeys.TOMBSTONES, BatchKey.MIN, MAX_ROWS_PER_UPDATE);
+    while (!keys.isEmpty()) {
+      updateRows(
+          keys.stream().filter(isPurgeable).toList(),
+          (update, key) -> {
+            BatchRow row = update.editRow(key);
+            if (row.getStoredSlots() == 0) {
+              row.setDeletedSlots(0);
+            }
+            update.otherChanges.add(
+                new Change(IndexKeys.encodeBatch(IndexKeys.TOMBSTONES, key), null));
+          });
+      keys = listKeys(IndexKeys.TOMBSTONES, keys.getLast().getSuccessor(), MAX_ROWS_PER_UPDATE);
+    }
+  }
+
+  /** Returns the volume's swept generation. Call it before reading the rows above that. */
+  public int startSweep(int volumeId) {
+    indexQueuedCommits();
+    lock.lock();
+    try {
+      sweepLimits.remove(volumeId);
+      return getVolume(volumeId).sweptGeneration();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Raises the swept generation, but not above one that has changed since {@link #startSweep}. */
+  public void raiseSweptGeneration(int volumeId, int generation) {
+    applyUpdate(update -> {
+      VolumeState volume = getVolume(volumeId);
+      int limited = Math.min(generation, sweepLimits.getOrDefault(volumeId, generation));
+      if (limited > volume.sweptGeneration()) {
+        update.volumes.put(volumeId, volume.withSweptGeneration(limited));
+      }
+    });
+  }
+
+  /** Makes the next sweep of the volume include {@code generation}. */
+  public void lowerSweptGeneration(int volumeId, int generation) {
+    applyUpdate(update -> update.lowerSweptGeneration(volumeId, generation));
+  }
+
+  public BatchKey readAuditCursor() {
+    byte[] value = database.get(new byte[] {IndexKeys.AUDIT_CURSOR});
+    return value == null ? BatchKey.MIN : IndexKeys.decodeBatch(value);
+  }
+
+  public void setAuditCursor(BatchKey key) {
+    Change change =
+        new Change(new byte[] {IndexKeys.AUDIT_CURSOR}, IndexKeys.encodeBatchList(List.of(key)));
+    applyUpdate(update -> update.otherChanges.add(change));
   }
 
   /**
@@ -419,8 +485,7 @@ public final class BlobIndex implements AutoCloseable {
         applyUpdate(update ->
             update.volumes.put(
                 state.id(),
-                new VolumeState(
-                    state.id(), state.membershipVersion(), state.removed(), 0, 0, 0, 0)));
+                VolumeState.createEmpty(state.id(), state.membershipVersion(), state.removed())));
       }
       return empty;
     } finally {
@@ -487,8 +552,21 @@ public final class BlobIndex implements AutoCloseable {
       IndexUpdate update = new IndexUpdate(this);
       action.accept(update);
       List<Change> changes = update.otherChanges;
-      update.rows.forEach((key, row) ->
-          changes.add(new Change(IndexKeys.encodeBatch(IndexKeys.BATCH, key), row.encode())));
+      update.rows.forEach((key, row) -> {
+        changes.add(new Change(IndexKeys.encodeBatch(IndexKeys.BATCH, key), row.encode()));
+        if (row.getStoredSlots() == 0 && row.getDeletedSlots() != 0) {
+          changes.add(
+              new Change(
+                  IndexKeys.encodeBatch(IndexKeys.TOMBSTONES, key), IndexUpdate.EMPTY_VALUE));
+        }
+      });
+      update.unsweptGenerations.forEach((volumeId, generation) -> {
+        sweepLimits.merge(volumeId, generation, Math::min);
+        VolumeState volume = update.volumes.getOrDefault(volumeId, getVolume(volumeId));
+        if (generation < volume.sweptGeneration()) {
+          update.volumes.put(volumeId, volume.withSweptGeneration(generation));
+        }
+      });
       update.segments.forEach((id, segment) ->
           changes.add(
               new Change(

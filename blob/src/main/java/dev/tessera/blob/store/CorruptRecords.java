@@ -23,7 +23,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class CorruptRecords {
   /** A corrupt record, and whether no live replica had an intact copy at the last attempt. */
-  public record Entry(BlobRef blob, BlobLocation location, boolean lost) {}
+  public record Entry(BlobRef blob, BlobLocation location, boolean lost) {
+    public boolean isLostPlaceholder() {
+      return lost && location.segmentId() == BlobLocation.NO_SEGMENT;
+    }
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(CorruptRecords.class);
 
@@ -158,6 +162,7 @@ public final class CorruptRecords {
           for (BlobRef blob : blobsByBatch.getOrDefault(key, List.of())) {
             if (row.isDeleted(blob.getSlot())) {
               row.setDeletedSlots(row.getDeletedSlots() & ~(1L << blob.getSlot()));
+              update.lowerSweptGeneration(key.volumeId(), key.generation());
               if (isAbsent(row, blob)) {
                 marked.add(addMissingRecord(update, row, blob));
               }
@@ -216,10 +221,7 @@ public final class CorruptRecords {
   }
 
   private static boolean isLostPlaceholder(BatchRow row, BlobRef blob) {
-    BlobLocation location = row.getLocation(blob.getSlot());
-    return location != null
-        && location.segmentId() == BlobLocation.NO_SEGMENT
-        && (row.getLostSlots() >>> blob.getSlot() & 1) != 0;
+    return row.getState(blob.getSlot()) == BlobState.LOST_PLACEHOLDER;
   }
 
   private static boolean isAbsent(BatchRow row, BlobRef blob) {

@@ -7,6 +7,9 @@ import java.util.stream.Stream;
 
 /** The keys of the index: a byte that names the table, then big-endian numbers. */
 final class IndexKeys {
+  /** The only row of its table: the batch key at which the audit of references continues. */
+  static final byte AUDIT_CURSOR = 'A';
+
   /** Batch key to {@link BatchRow}. */
   static final byte BATCH = 'B';
 
@@ -24,6 +27,9 @@ final class IndexKeys {
 
   /** Segment ID to {@link SegmentState}. */
   static final byte SEGMENT = 'S';
+
+  /** Batch key, for each row that has been left with only tombstones. */
+  static final byte TOMBSTONES = 'T';
 
   /** Volume ID to {@link VolumeState}. */
   static final byte VOLUME = 'V';

@@ -22,6 +22,10 @@ final class IndexUpdate {
   final Map<Integer, SegmentState> segments = new HashMap<>();
   final Map<Integer, VolumeState> volumes = new HashMap<>();
   final List<Change> otherChanges = new ArrayList<>();
+
+  /** For each volume, the lowest generation that a sweep must compare again. */
+  final Map<Integer, Integer> unsweptGenerations = new HashMap<>();
+
   private final BlobIndex index;
 
   IndexUpdate(BlobIndex index) {
@@ -86,10 +90,18 @@ final class IndexUpdate {
     }
     if (location != null) {
       adjustCounters(key, location, 1);
+      if (previous == null) {
+        lowerSweptGeneration(key.volumeId(), key.generation());
+      }
     }
     row.setLocation(slot, location);
     long otherSlots = ~(1L << slot);
     setCorruptSlots(key, row, row.getCorruptSlots() & otherSlots, row.getLostSlots() & otherSlots);
+  }
+
+  /** A blob that arrives late, or from a peer, may be an orphan of a generation that was swept. */
+  void lowerSweptGeneration(int volumeId, int generation) {
+    unsweptGenerations.merge(volumeId, generation, Math::min);
   }
 
   /** Replaces the bit masks of {@code row}; {@code lostSlots} is a subset of the other. */

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tessera.blob.BlobSettings;
-import dev.tessera.blob.orphan.BucketLister;
+import dev.tessera.blob.reference.BucketLister;
 import dev.tessera.cache.BlobCache;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;

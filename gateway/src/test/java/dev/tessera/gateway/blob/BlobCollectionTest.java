@@ -4,23 +4,19 @@ import static dev.tessera.gateway.blob.BlobCluster.sumLengths;
 import static dev.tessera.gateway.blob.BlobCluster.waitUntil;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessera.blob.BlobSettings;
-import dev.tessera.blob.orphan.OrphanRpc;
-import dev.tessera.blob.orphan.OrphanRpc.MarkRequest;
-import dev.tessera.blob.orphan.OrphanRpc.SweepRequest;
-import dev.tessera.blob.orphan.OrphanRpc.SweptVolume;
 import dev.tessera.disk.DurableFiles;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.metadata.ReferenceRpc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -264,30 +260,64 @@ class BlobCollectionTest extends BlobClusterFixture {
     assertThat(cluster.getNode(1).getCount("tessera.blob.orphans")).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sweepsNothingUntilEveryGroupHasItsBackReferences(boolean isFinalized) throws IOException {
+    FakeGroup group = startClusterWithCollector(200);
+    group.hasCompleteBackReferences = !isFinalized;
+    cluster.setWireVersion(ReferenceRpc.BACK_REFERENCES_VERSION - (isFinalized ? 0 : 1));
+    var contents = group.uploadMix(20);
+    var orphans = client.writeMix(20);
+    int generation = orphans.keySet().stream().mapToInt(BlobRef::generation).max().orElseThrow();
+
+    waitUntil(() -> group.minGeneration.get() > generation + 3);
+    cluster.nodes.forEach(node -> cluster.assertStoredOn(node, orphans));
+
+    group.hasCompleteBackReferences = true;
+    cluster.setWireVersion(ReferenceRpc.BACK_REFERENCES_VERSION);
+    for (FaultyNode node : cluster.nodes) {
+      waitUntil(() -> node.getLiveBytes() <= sumLengths(contents.keySet()));
+      cluster.assertStoredOn(node, contents);
+    }
+  }
+
   @Test
-  void ignoresRoundOfPreviousNodeAtSameAddress() throws IOException {
-    startCluster(3);
-    var contents = client.writeMix(20);
-    client.writeBlobs(100);
-    FaultyNode node = cluster.getNode(1);
-    int previousId = 99;
-    long roundId = 7;
-    long[] hashes =
-        contents.keySet().stream().mapToLong(blob -> blob.computeHash(roundId)).toArray();
-    IntFunction<SweepRequest> createSweep =
-        nodeId -> new SweepRequest(nodeId, roundId, 1, 1, List.of(new SweptVolume(1, false)));
+  void aRoundReadsOnlyNewGenerationsAndOneChunkOfTheAuditUntilARecovery() throws IOException {
+    FakeGroup group = startClusterWithCollector(200);
+    int chunkSize = ReferenceRpc.MAX_PAGE_BLOB_COUNT + BlobRef.SLOTS_PER_BATCH;
+    while (group.references.size() < 3 * chunkSize) {
+      group.commitBlobs(
+          client.writeBlobs(IntStream.generate(() -> 1).limit(2_000).toArray()).keySet());
+    }
+    int generation = group.references.stream().mapToInt(BlobRef::generation).max().orElseThrow();
+    waitUntil(() -> group.minGeneration.get() > generation);
+    FaultyNode node = cluster.getNode(2);
+    waitForRounds(node, 2);
 
-    client.callNode(node, OrphanRpc.MARK_BLOBS, new MarkRequest(1, roundId, 0, hashes, List.of()));
-    MarkRequest noMarks = new MarkRequest(previousId, roundId, 0, new long[0], List.of());
-    assertThatThrownBy(() -> client.callNode(node, OrphanRpc.MARK_BLOBS, noMarks))
-        .hasMessageContaining("reached nodeId=1");
-    assertThatThrownBy(
-            () -> client.callNode(node, OrphanRpc.SWEEP_BLOBS, createSweep.apply(previousId)))
-        .hasMessageContaining("reached nodeId=1");
-    client.callNode(node, OrphanRpc.SWEEP_BLOBS, createSweep.apply(1));
+    // The watermarks survive a restart.
+    node.stop();
+    node.start();
+    waitForRounds(node, 1);
+    double listedCount = node.getCount("tessera.blob.listed.references");
+    assertThat(listedCount)
+        .isLessThanOrEqualTo((node.getCount("tessera.blob.orphan.rounds") + 0.5) * chunkSize);
 
-    waitUntil(() -> node.getLiveBytes() <= sumLengths(contents.keySet()));
-    cluster.assertStoredOn(node, contents);
+    // This history has lost all references, and has never queued their blobs.
+    group.failing = true;
+    waitUntil(() -> node.getFailureCount("sweep") > 0);
+    group.references.clear();
+    cluster.publishResume();
+    double orphanCount = node.getCount("tessera.blob.orphans");
+    double roundCount = node.getCount("tessera.blob.orphan.rounds");
+    group.failing = false;
+    waitUntil(() -> node.getCount("tessera.blob.orphan.rounds") > roundCount);
+    assertThat(node.getCount("tessera.blob.orphans") - orphanCount)
+        .isGreaterThanOrEqualTo(3 * chunkSize);
+  }
+
+  private static void waitForRounds(FaultyNode node, int count) {
+    double expected = node.getCount("tessera.blob.orphan.rounds") + count;
+    waitUntil(() -> node.getCount("tessera.blob.orphan.rounds") >= expected);
   }
 
   @Test

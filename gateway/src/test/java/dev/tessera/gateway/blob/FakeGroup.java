@@ -15,6 +15,9 @@ import dev.tessera.protocol.metadata.MetadataRpc.BlobOwner;
 import dev.tessera.protocol.metadata.MetadataRpc.GroupStatuses;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import dev.tessera.protocol.metadata.OwnedRange;
+import dev.tessera.protocol.metadata.ReferenceRpc;
+import dev.tessera.protocol.metadata.ReferenceRpc.Reference;
+import dev.tessera.protocol.metadata.ReferenceRpc.ReferencePage;
 import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
@@ -28,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -67,6 +71,11 @@ final class FakeGroup {
 
   /** Called for each page with references, to add some that have been removed since. */
   volatile Supplier<Set<BlobRef>> staleReferenceSupplier = Set::of;
+
+  /** Called for each lookup of blobs, after its references have been read. */
+  volatile Runnable lookupListener = () -> {};
+
+  volatile boolean hasCompleteBackReferences = true;
 
   /** The references that the leader has lost, and the followers have. */
   final Set<BlobRef> followerReferences = ConcurrentHashMap.newKeySet();
@@ -157,6 +166,44 @@ final class FakeGroup {
           }
           return completedFuture(scanPage(request.range(), isLeader));
         });
+    server.register(
+        ReferenceRpc.LIST_REFERENCES,
+        request ->
+            completedFuture(
+                readReferences(
+                    isLeader,
+                    request.spans().isEmpty(),
+                    blob -> request.spans().stream().anyMatch(span -> span.contains(blob)))));
+    server.register(
+        ReferenceRpc.FIND_REFERENCES,
+        request -> {
+          ReferencePage page =
+              readReferences(isLeader, false, Set.copyOf(request.blobs())::contains);
+          lookupListener.run();
+          return completedFuture(page);
+        });
+  }
+
+  private ReferencePage readReferences(
+      boolean isLeader, boolean isEmpty, Predicate<BlobRef> isRequested) {
+    checkAvailable();
+    int fence = minGeneration.get();
+    List<Reference> found = new ArrayList<>();
+    if (!isEmpty && hasCompleteBackReferences) {
+      scanPage(new KeyRange(BOUNDARY, ObjectKey.MAX), isLeader).blobs().stream()
+          .filter(isRequested)
+          .forEach(
+              blob -> found.add(new Reference(blob, bucketIdsByReference.getOrDefault(blob, 0L))));
+    }
+    return new ReferencePage(
+        hasCompleteBackReferences, epoch, fence, List.of(ownedRange), found, null);
+  }
+
+  private void checkAvailable() {
+    if (failing) {
+      failedScanCount.incrementAndGet();
+      throw new RpcException(RpcException.Code.UNAVAILABLE, "Injected scan failure");
+    }
   }
 
   /** A read of the fence raises describeCount until its scan arrives, so one sample is no proof. */
@@ -186,10 +233,7 @@ final class FakeGroup {
     if (range.start().isBefore(BOUNDARY)) {
       return new ScanPage(BOUNDARY, minGeneration.get(), 0, 0, List.of(), List.of(), 0);
     }
-    if (failing) {
-      failedScanCount.incrementAndGet();
-      throw new RpcException(RpcException.Code.UNAVAILABLE, "Injected scan failure");
-    }
+    checkAvailable();
     List<BlobRef> blobs = new ArrayList<>();
     List<BlobOwner> owners = new ArrayList<>();
     bucketIdsByReference.forEach((blob, bucketId) -> {

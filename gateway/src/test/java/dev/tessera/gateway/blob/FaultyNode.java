@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.blob.BlobService;
 import dev.tessera.blob.node.Peers;
-import dev.tessera.blob.orphan.BlockedSnapshots;
+import dev.tessera.blob.reference.BlockedSnapshots;
 import dev.tessera.blob.store.SegmentFiles;
 import dev.tessera.disk.DurableFiles;
 import dev.tessera.protocol.blob.BlobReport;
@@ -115,6 +115,10 @@ final class FaultyNode {
 
   double getCount(String name, String... tags) {
     return metrics.counter(name, tags).count();
+  }
+
+  double getFailureCount(String task) {
+    return metrics.get("tessera.blob.task.consecutive.failures").tag("task", task).gauge().value();
   }
 
   boolean isSynced(int membershipVersion) {

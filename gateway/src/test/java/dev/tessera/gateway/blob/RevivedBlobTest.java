@@ -5,10 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.tessera.blob.orphan.OrphanRpc;
-import dev.tessera.blob.orphan.OrphanRpc.MarkRequest;
-import dev.tessera.blob.orphan.OrphanRpc.SweepRequest;
-import dev.tessera.blob.orphan.OrphanRpc.SweptVolume;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.DeleteBlobs;
@@ -28,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A peer that returns with the tombstones of a lost history deletes no blob of another node. */
@@ -144,7 +141,7 @@ class RevivedBlobTest extends BlobClusterFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {WireVersions.VERSION_3 - 1, WireVersions.VERSION_3})
+  @ValueSource(ints = {WireVersions.VERSION_3, WireVersions.VERSION_4})
   void keepsOnlyReferencedBlobsOfAPeersTombstonesWhateverTheMapShows(int wireVersion)
       throws IOException {
     startCluster(3);
@@ -197,7 +194,7 @@ class RevivedBlobTest extends BlobClusterFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {WireVersions.VERSION_3 - 1, WireVersions.VERSION_3})
+  @ValueSource(ints = {WireVersions.VERSION_3, WireVersions.VERSION_4})
   void removedReplicaHandsOverReferencedBlobsDespiteTombstones(int wireVersion) throws IOException {
     startCluster(4);
     cluster.setWireVersion(wireVersion);
@@ -214,14 +211,6 @@ class RevivedBlobTest extends BlobClusterFixture {
     }
 
     removed.start();
-    if (wireVersion < WireVersions.VERSION_3) {
-      await()
-          .during(Duration.ofSeconds(3))
-          .atMost(Duration.ofSeconds(60))
-          .until(() -> removed.getLiveBytes() >= BlobCluster.sumLengths(revived.keySet()));
-      cluster.setWireVersion(WireVersions.VERSION_3);
-    }
-
     waitUntil(() -> removed.getLiveBytes() == 0);
     for (FaultyNode node : cluster.nodes.subList(1, 4)) {
       cluster.assertStoredOn(node, revived);
@@ -257,34 +246,49 @@ class RevivedBlobTest extends BlobClusterFixture {
     client.awaitStatus(holder, revived.keySet(), ReadStatus.FOUND);
   }
 
-  @Test
-  void orphanRoundThatSpansAnAcceptanceSweepsNothing() throws IOException {
+  enum Recovery {
+    ACCEPTANCE_THAT_THE_MAP_LACKS,
+    ACCEPTANCE_IN_THE_MAP,
+    RESTART_IN_THE_MAP
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void orphanRoundThatSpansARecoverySweepsNothing(Recovery recovery) throws IOException {
     startCluster(3, BlobCluster.createSettings(BlobCluster.NEVER_MILLIS, 100));
     group = new FakeGroup(cluster, client);
     Map<BlobRef, byte[]> revived = group.uploadMix(20);
+    FaultyNode node = cluster.getNode(1);
     int generation = revived.keySet().stream().mapToInt(BlobRef::generation).max().orElseThrow();
     waitUntil(() -> group.minGeneration.get() > generation);
-    // Both passes of one round miss the references, and the acceptance follows the second.
-    AtomicInteger pageCount = new AtomicInteger();
-    int previousFence = group.minGeneration.get();
-    group.staleReferenceSupplier =
+    cluster.getNode(2).stop();
+    cluster.getNode(3).stop();
+    double roundCount = node.getCount("tessera.blob.orphan.rounds");
+    waitUntil(() -> node.getCount("tessera.blob.orphan.rounds") > roundCount + 1);
+
+    // Both lookups of one round miss the references, and the recovery follows the second.
+    AtomicInteger lookupCount = new AtomicInteger();
+    group.lookupListener =
         () -> {
-          if (group.minGeneration.get() <= previousFence + 1 || pageCount.incrementAndGet() > 2) {
-            return revived.keySet();
+          if (lookupCount.incrementAndGet() == 2) {
+            group.references.addAll(revived.keySet());
+            switch (recovery) {
+              case ACCEPTANCE_THAT_THE_MAP_LACKS -> group.openAcceptanceEpoch();
+              case ACCEPTANCE_IN_THE_MAP -> publishAcceptance();
+              case RESTART_IN_THE_MAP -> group.publishRestart();
+            }
           }
-          if (pageCount.get() == 2) {
-            group.openAcceptanceEpoch();
-          }
-          return Set.of();
         };
-    waitUntil(() -> group.minGeneration.get() > previousFence);
     group.references.clear();
+    waitUntil(() -> lookupCount.get() >= 2);
+    double recoveryRoundCount = node.getCount("tessera.blob.orphan.rounds");
+    waitUntil(() ->
+        node.getFailureCount("sweep") > 0
+            || node.getCount("tessera.blob.orphan.rounds") > recoveryRoundCount);
 
-    waitUntil(() -> pageCount.get() > 6);
-
-    for (FaultyNode node : cluster.nodes) {
-      assertThat(client.listStatuses(node, revived.keySet())).containsExactly(ReadStatus.FOUND);
-    }
+    await()
+        .during(Duration.ofSeconds(2))
+        .until(() -> client.listStatuses(node, revived.keySet()).equals(Set.of(ReadStatus.FOUND)));
   }
 
   @Test
@@ -332,47 +336,12 @@ class RevivedBlobTest extends BlobClusterFixture {
         client.callNode(cluster.getNode(1), BlobRpc.DELETE_BLOBS, new DeleteBlobs(blobs, 1, 1, 0)));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void sweepsNothingByMarksFromBeforeARecovery(boolean isRestart) throws IOException {
-    Map<BlobRef, byte[]> revived = startWithBlobsOnFirstNode();
-    FaultyNode node = cluster.getNode(1);
-    startRoundWithoutMarks(1);
-    if (isRestart) {
-      group.publishRestart();
-    } else {
-      publishAcceptance();
-    }
-
-    requestSweep(1);
-    // The sweep's thread handles this request after the only page.
-    startRoundWithoutMarks(2);
-    assertThat(node.getCount("tessera.blob.orphans")).isZero();
-
-    requestSweep(2);
-    waitUntil(() -> node.getCount("tessera.blob.orphans") >= revived.size());
-  }
-
   private Map<BlobRef, byte[]> startWithBlobsOnFirstNode() throws IOException {
     startCluster(3);
     group = new FakeGroup(cluster, client);
     Map<BlobRef, byte[]> contents = group.uploadMix(20);
     client.awaitStatus(cluster.getNode(1), contents.keySet(), ReadStatus.FOUND);
     return contents;
-  }
-
-  private void startRoundWithoutMarks(long roundId) {
-    client.callNode(
-        cluster.getNode(1),
-        OrphanRpc.MARK_BLOBS,
-        new MarkRequest(1, roundId, 0, new long[0], List.of()));
-  }
-
-  private void requestSweep(long roundId) {
-    client.callNode(
-        cluster.getNode(1),
-        OrphanRpc.SWEEP_BLOBS,
-        new SweepRequest(1, roundId, 1, Integer.MAX_VALUE, List.of(new SweptVolume(1, false))));
   }
 
   /** Reads the large blobs, because a node that has not restarted may have cached the others. */

@@ -94,19 +94,8 @@ class VolumeHandoverTest extends BlobClusterFixture {
     assertThat(cluster.getNode(1).getReport().volumes()).hasSize(1);
   }
 
-  @Test
-  void keepsUnconfirmedBlobsUntilTheUpgradeIsFinalized() throws IOException {
-    var contents = removeLastHolder();
-    cluster.setWireVersion(WireVersions.VERSION_3 - 1);
-    cluster.getNode(1).start();
-    assertKept(contents);
-
-    cluster.setWireVersion(WireVersions.VERSION_3);
-    assertHandedOver(contents);
-  }
-
   @ParameterizedTest
-  @ValueSource(ints = {WireVersions.VERSION_3 - 1, WireVersions.VERSION_3})
+  @ValueSource(ints = {WireVersions.VERSION_3, WireVersions.VERSION_4})
   void discardsUnreferencedBlobsThatNoReplicaKnowsInsteadOfSpreadingThem(int wireVersion)
       throws IOException {
     removeLastHolder();
@@ -122,7 +111,7 @@ class VolumeHandoverTest extends BlobClusterFixture {
   void discardsConfirmedBlobsBeforeTheUpgradeIsFinalized() throws IOException {
     startCluster(4);
     new FakeGroup(cluster, client).minGeneration.set(1);
-    cluster.setWireVersion(WireVersions.VERSION_3 - 1);
+    cluster.setWireVersion(WireVersions.VERSION_3);
     var contents = client.writeMix(100);
     cluster.setVolume(1, 1, 2, 3, 4);
     waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.isSynced(2)));
@@ -174,10 +163,7 @@ class VolumeHandoverTest extends BlobClusterFixture {
     }
     waitUntil(() -> replicas.stream().allMatch(node -> node.countLostBlobs() >= contents.size()));
 
-    cluster.setWireVersion(WireVersions.VERSION_3 - 1);
     cluster.getNode(1).start();
-    assertKept(contents);
-    cluster.setWireVersion(WireVersions.VERSION_3);
     assertHandedOver(contents);
     for (FaultyNode node : replicas) {
       client.awaitStatus(node, deleted.keySet(), ReadStatus.DELETED);

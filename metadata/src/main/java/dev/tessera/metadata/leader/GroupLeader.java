@@ -1,8 +1,5 @@
 package dev.tessera.metadata.leader;
 
-import dev.tessera.metadata.leader.garbage.GarbageDrain;
-import dev.tessera.metadata.leader.garbage.ReferenceMaintenance;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -17,6 +14,8 @@ import dev.tessera.metadata.leader.expiry.UploadExpiry;
 import dev.tessera.metadata.leader.expiry.VersionExpiry;
 import dev.tessera.metadata.leader.fence.RecentWrites;
 import dev.tessera.metadata.leader.fence.WriteFence;
+import dev.tessera.metadata.leader.garbage.GarbageDrain;
+import dev.tessera.metadata.leader.garbage.ReferenceMaintenance;
 import dev.tessera.metadata.leader.move.MoveRpc;
 import dev.tessera.metadata.leader.move.RangeBalancer;
 import dev.tessera.metadata.leader.move.RangeMover;

@@ -1,26 +1,25 @@
 package dev.tessera.metadata.state;
 
-import java.util.LinkedHashMap;
-import dev.tessera.protocol.metadata.EpochRecord;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import dev.tessera.protocol.KeyRange;
-import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
-import java.util.List;
-import java.util.Arrays;
-import dev.tessera.metadata.state.row.RowKeys;
-import dev.tessera.protocol.ObjectKey;
 import dev.tessera.disk.KeyValueView;
-import dev.tessera.protocol.blob.BlobRef;
-import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.disk.WriteSet;
-import dev.tessera.protocol.metadata.MetadataRpc.BlobOwner;
-import org.jspecify.annotations.Nullable;
-import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
-import java.util.Map;
-import dev.tessera.metadata.state.row.MeteredView;
-
 import dev.tessera.metadata.state.ReferenceState.BuildPosition;
+import dev.tessera.metadata.state.row.MeteredView;
+import dev.tessera.metadata.state.row.RowKeys;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.MetadataRpc.BlobOwner;
+import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
+import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
+import dev.tessera.protocol.metadata.OwnedRange;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The table from each blob's name to its length and to the key that references it.
@@ -49,7 +48,8 @@ public final class BackReferences {
 
   static BlobRef decodeBlob(byte[] rowKey, byte[] value) {
     ByteBuffer name = ByteBuffer.wrap(rowKey).position(1);
-    return new BlobRef(name.getInt(), name.getInt(), name.getLong(), ByteBuffer.wrap(value).getInt());
+    return new BlobRef(
+        name.getInt(), name.getInt(), name.getLong(), ByteBuffer.wrap(value).getInt());
   }
 
   static ObjectKey decodeOwner(byte[] value) {
@@ -133,7 +133,8 @@ public final class BackReferences {
       }
       if (start != page.blobs().size()) {
         throw new IllegalStateException(
-            "A page has blobCount=%d, but its owners have %d".formatted(page.blobs().size(), start));
+            "A page has blobCount=%d, but its owners have %d"
+                .formatted(page.blobs().size(), start));
       }
       if (page.end().isBefore(range.end()) || !page.blobs().isEmpty() || page.objectCount() > 0) {
         return new BuildPosition(page.end(), page.sequenceLimit(), page.lastPartRow());

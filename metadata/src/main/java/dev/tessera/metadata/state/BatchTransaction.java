@@ -159,7 +159,7 @@ final class BatchTransaction {
       case Mutation _ when isOverwritten && fence.isVersioned() ->
           MutationResult.of(MutationStatus.OVERTAKEN);
       case Mutation.PutObject put when isOverwritten -> {
-        garbage.addAll(put.object().content().blobs());
+        blobChanges.addGarbage(put.object().content().blobs());
         yield MutationResult.OK;
       }
       case Mutation.DeleteObject _ when isOverwritten -> MutationResult.OK;

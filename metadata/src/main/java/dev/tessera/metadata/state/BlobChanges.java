@@ -1,10 +1,10 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.disk.WriteSet;
 import dev.tessera.metadata.state.row.ValueBuffer;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
 import java.util.ArrayList;
-import dev.tessera.disk.WriteSet;
 import java.util.List;
 
 /** The blobs that gain their reference in one batch, and those that lose their last one. */

@@ -1,17 +1,17 @@
 package dev.tessera.metadata.state;
 
-import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.disk.KeyValueView;
+import dev.tessera.metadata.state.row.MeteredView;
 import dev.tessera.metadata.state.row.RowCodecs;
 import dev.tessera.metadata.state.row.RowKeys;
-import java.util.Set;
-import dev.tessera.protocol.ObjectKey;
-import java.util.TreeSet;
-import dev.tessera.protocol.blob.BlobRef;
-import dev.tessera.metadata.state.row.MeteredView;
 import dev.tessera.metadata.state.row.RowKeys.RowRange;
 import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.object.ObjectRecord;
 import java.util.List;
-import dev.tessera.disk.KeyValueView;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** The rows that reference blobs: objects, versions and parts. */
 final class BlobRows {

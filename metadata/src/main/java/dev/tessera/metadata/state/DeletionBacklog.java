@@ -1,22 +1,21 @@
 package dev.tessera.metadata.state;
 
-import java.util.Set;
-import dev.tessera.metadata.state.row.RowKeys;
-import java.util.TreeSet;
-import dev.tessera.protocol.blob.BlobRef;
-import dev.tessera.rpc.Codec;
-import dev.tessera.metadata.state.row.RowDeleter;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
-import dev.tessera.disk.WriteSet;
-import java.nio.ByteBuffer;
-import dev.tessera.metadata.state.row.RowKeys.RowRange;
-import java.util.function.Predicate;
-import java.util.Map;
-import java.util.List;
 import dev.tessera.disk.KeyValueView;
-
+import dev.tessera.disk.WriteSet;
+import dev.tessera.metadata.state.row.RowDeleter;
+import dev.tessera.metadata.state.row.RowKeys;
+import dev.tessera.metadata.state.row.RowKeys.RowRange;
+import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.rpc.Codec;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** For each storage node, the deletions that it had not acknowledged when the queue was trimmed. */
 public final class DeletionBacklog {
@@ -50,7 +49,9 @@ public final class DeletionBacklog {
             : blobs.stream().collect(Collectors.groupingBy(BlobRef::volumeId));
     for (MissedVolumes missed : trim.missed()) {
       List<BlobRef> missedBlobs = new ArrayList<>();
-      missed.volumeIds().forEach(id -> missedBlobs.addAll(blobsByVolumeId.getOrDefault(id, List.of())));
+      missed
+          .volumeIds()
+          .forEach(id -> missedBlobs.addAll(blobsByVolumeId.getOrDefault(id, List.of())));
       if (!missedBlobs.isEmpty()) {
         changes.put(
             encodeRowKey(missed.nodeId(), trim.endIndex()),
@@ -86,7 +87,8 @@ public final class DeletionBacklog {
       KeyValueView view, int nodeId, int maxBlobCount, Predicate<Row> isObsolete) {
     List<BlobRef> blobs = new ArrayList<>();
     long endIndex = 0;
-    try (KeyValueView.Cursor cursor = getRows(new Prefix(nodeId, Long.MAX_VALUE)).openCursor(view)) {
+    try (KeyValueView.Cursor cursor =
+        getRows(new Prefix(nodeId, Long.MAX_VALUE)).openCursor(view)) {
       for (int count = 0; cursor.isValid() && count < MAX_PAGE_ROW_COUNT; cursor.next(), count++) {
         Row row = CODEC.decode(cursor.getValue());
         if (!isObsolete.test(row)) {

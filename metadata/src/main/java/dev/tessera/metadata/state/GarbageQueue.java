@@ -1,10 +1,9 @@
 package dev.tessera.metadata.state;
 
-import dev.tessera.metadata.state.row.ValueBuffer;
-
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
 import dev.tessera.metadata.state.row.RowKeys;
+import dev.tessera.metadata.state.row.ValueBuffer;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.rpc.Codec;
 import java.util.ArrayList;

@@ -1,10 +1,9 @@
 package dev.tessera.metadata.state;
 
 import dev.tessera.metadata.state.period.CallPeriods;
-import dev.tessera.protocol.blob.BlobRef;
-
 import dev.tessera.metadata.state.row.SettingsRows;
 import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.rpc.Codec;

@@ -1,12 +1,11 @@
 package dev.tessera.metadata.state;
 
-import java.util.List;
-import dev.tessera.protocol.KeyRange;
-
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.state.row.RowKeys;
+import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.rpc.Codec;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

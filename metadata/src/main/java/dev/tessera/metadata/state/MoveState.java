@@ -1,9 +1,8 @@
 package dev.tessera.metadata.state;
 
-import dev.tessera.protocol.metadata.OwnedRange;
-import dev.tessera.protocol.metadata.EpochRecord;
-
 import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.OwnedRange;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,21 +1,20 @@
 package dev.tessera.metadata.state;
 
-import dev.tessera.protocol.blob.BlobSpan;
-import java.util.Set;
-import dev.tessera.protocol.ObjectKey;
-import dev.tessera.protocol.blob.BlobRef;
-import java.util.function.BiConsumer;
-import dev.tessera.protocol.metadata.OwnedRange;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
+import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.state.row.MeteredView;
 import dev.tessera.protocol.KeyRange;
-import java.util.LinkedHashSet;
-import java.util.List;
-import dev.tessera.disk.KeyValueView;
-
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobSpan;
+import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.metadata.ReferenceRpc.Reference;
 import dev.tessera.protocol.metadata.ReferenceRpc.ReferencePage;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link BackReferences} of one snapshot, which has {@code state}. */
 public record ReferenceQueries(KeyValueView view, GroupState state) {
@@ -51,7 +50,8 @@ public record ReferenceQueries(KeyValueView view, GroupState state) {
     List<Reference> references = new ArrayList<>();
     List<BlobRef> staleBlobs = new ArrayList<>();
     MeteredView meteredView = new MeteredView(view);
-    for (var entry : BackReferences.groupByOwner(isComplete() ? blobs : List.of(), view).entrySet()) {
+    for (var entry :
+        BackReferences.groupByOwner(isComplete() ? blobs : List.of(), view).entrySet()) {
       ObjectKey owner = entry.getKey();
       if (meteredView.getByteCount() >= MAX_PAGE_READ_BYTES) {
         return new Lookup(createPage(references, entry.getValue().getFirst()), staleBlobs);

@@ -1,11 +1,10 @@
 package dev.tessera.metadata.state;
 
-import dev.tessera.protocol.ObjectKey;
-import org.jspecify.annotations.Nullable;
 import dev.tessera.protocol.KeyRange;
-import java.util.List;
-
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.MetadataRpc;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The progress of a group's {@link BackReferences}.

@@ -121,7 +121,8 @@ final class StateTransition {
     }
     if (references != null && !(command instanceof GroupCommand.Batch)) {
       BackReferences.addImportedRows(changes);
-      references = references.countRelease(initialState.listStoredRanges(), moves.listStoredRanges(record));
+      references =
+          references.countRelease(initialState.listStoredRanges(), moves.listStoredRanges(record));
     }
     GroupState state =
         new GroupState(
@@ -135,7 +136,7 @@ final class StateTransition {
             moves,
             dateLimitMillis,
             dates.equals(DateHistory.NONE) ? null : dates,
- references);
+            references);
     changes.put(RowKeys.STATE, GroupState.CODEC.encode(state));
     return new ApplyResult(accepted, state, writeResults, overwrites.stream().toArray());
   }

@@ -1,22 +1,21 @@
 package dev.tessera.metadata.state;
 
-import dev.tessera.protocol.blob.BlobRef;
-import dev.tessera.protocol.KeyRange;
-import dev.tessera.protocol.metadata.BucketSettings;
-import dev.tessera.metadata.state.row.RowKeys;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import dev.tessera.protocol.blob.BlobSpan;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static dev.tessera.metadata.state.TestGroup.createBlobs;
 import static dev.tessera.metadata.state.TestGroup.createKey;
 import static dev.tessera.metadata.state.TestGroup.createPart;
 import static dev.tessera.metadata.state.TestGroup.createPut;
 import static dev.tessera.metadata.state.TestGroup.createUpload;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.metadata.state.row.RowKeys;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobSpan;
+import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.protocol.metadata.ReferenceRpc.ReferencePage;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 class BackReferencesTest {
   private static final KeyRange MOVED_RANGE = new KeyRange(createKey("m"), createKey("n"));

@@ -64,10 +64,10 @@ public final class BlobRpc {
   private BlobRpc() {}
 
   /**
-   * Blobs that no object references. The other replicas learn of the deletion from this one.
+   * Blobs that no object references.
    *
    * @param epoch the sender's epoch of {@code groupId}, whose deletions a restart voids. Both are 0
-   *     before wire version 3
+   *     in an empty request
    * @param acceptanceNumber that of the group in the sender's map, before the sender confirmed its
    *     leadership. A later acceptance voids the deletions
    */

@@ -1,12 +1,12 @@
 package dev.tessera.protocol.metadata;
 
-import dev.tessera.protocol.blob.BlobSpan;
-import dev.tessera.protocol.blob.BlobRef;
-import dev.tessera.rpc.RpcMethod;
-import org.jspecify.annotations.Nullable;
-import dev.tessera.rpc.WireVersions;
 import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobSpan;
+import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.WireVersions;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The queries of a group's back references, which any of its replicas answers. */
 public final class ReferenceRpc {

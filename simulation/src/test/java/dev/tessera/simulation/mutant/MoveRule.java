@@ -15,6 +15,9 @@ import static dev.tessera.simulation.Scenario.MOVES;
 import static dev.tessera.simulation.mutant.Patch.replaceValue;
 import static dev.tessera.simulation.mutant.Patch.skipStatement;
 
+import dev.tessera.simulation.mutant.Rule.Area;
+import dev.tessera.simulation.mutant.Rule.Mutant;
+import dev.tessera.simulation.mutant.Rule.RedundantRule;
 import java.util.List;
 
 /** The rules of range moves and balancing. */

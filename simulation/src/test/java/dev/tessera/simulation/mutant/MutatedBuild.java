@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessera.simulation.Scenario;
 import dev.tessera.simulation.Simulation;
+import dev.tessera.simulation.blob.ReconcilerSimulation;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,11 +30,12 @@ final class MutatedBuild extends ClassLoader {
       List.of(
           Path.of("../metadata/src/main/java"),
           Path.of("../raft/src/main/java"),
+          Path.of("../blob/src/main/java"),
           Path.of("../witness/src/main/java"),
           Path.of("../gateway/src/main/java/dev/tessera/gateway/metadata"));
   private static final Pattern COPIED_CLASS_NAMES =
       Pattern.compile(
-          "dev\\.tessera\\.(raft|metadata|witness|gateway\\.metadata|simulation)\\.(?!mutant\\.).*");
+          "dev\\.tessera\\.(raft|blob|metadata|witness|gateway\\.metadata|simulation)\\.(?!mutant\\.).*");
 
   private record Edit(Rule rule, int start, int end, String replacement) {}
 
@@ -73,13 +74,35 @@ final class MutatedBuild extends ClassLoader {
 
   /** Runs one seed without {@code removedRules}, and returns its violation or null. */
   String findViolation(List<Rule> removedRules, Scenario scenario, long seed) {
+    return invokeSimulation(
+        removedRules,
+        seed,
+        () ->
+            loadClass(Simulation.class.getName())
+                .getMethod("findViolation", long.class, String.class)
+                .invoke(null, seed, scenario.name()));
+  }
+
+  /** Like {@link #findViolation}, for the {@link ReconcilerSimulation}. */
+  String findReconcilerViolation(List<Rule> removedRules, long seed) {
+    return invokeSimulation(
+        removedRules,
+        seed,
+        () ->
+            loadClass(ReconcilerSimulation.class.getName())
+                .getMethod("findViolation", long.class)
+                .invoke(null, seed));
+  }
+
+  private static String invokeSimulation(
+      List<Rule> removedRules,
+      long seed,
+      ScopedValue.CallableOp<Object, ReflectiveOperationException> run) {
     try {
-      Method method =
-          loadClass(Simulation.class.getName())
-              .getMethod("findViolation", long.class, String.class);
-      return ScopedValue.where(
-              RemovedRules.CURRENT_NAMES, removedRules.stream().map(Rule::name).toList())
-          .call(() -> (String) method.invoke(null, seed, scenario.name()));
+      return (String)
+          ScopedValue.where(
+                  RemovedRules.CURRENT_NAMES, removedRules.stream().map(Rule::name).toList())
+              .call(run);
     } catch (ReflectiveOperationException exception) {
       throw new LinkageError(
           "The run of seed=" + seed + " without rules=" + removedRules + " failed", exception);

@@ -1,25 +1,26 @@
 package dev.tessera.metadata.leader.garbage;
 
-import dev.tessera.rpc.NodeRef;
-import java.util.LinkedHashMap;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.metadata.leader.term.LeaderTerm;
+import dev.tessera.metadata.state.DeletionBacklog;
 import dev.tessera.metadata.state.GroupCommand;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.rpc.Empty;
-import java.util.List;
-import java.util.TreeMap;
+import dev.tessera.rpc.NodeRef;
 import java.time.Duration;
-import dev.tessera.metadata.leader.term.LeaderTerm;
-import dev.tessera.protocol.cluster.ClusterMap;
-import dev.tessera.metadata.state.DeletionBacklog;
-import java.util.TreeSet;
-import dev.tessera.protocol.blob.BlobRef;
-import java.util.function.Predicate;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.Objects.requireNonNull;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Delivers the {@link DeletionBacklog} of each node that responds again. */
 final class BacklogDelivery {
@@ -113,7 +114,9 @@ final class BacklogDelivery {
                 .filter(page -> page.prefix().endIndex() > 0)
                 .toList())
         .thenCompose(pages ->
-            pages.isEmpty() ? completedFuture(Empty.INSTANCE) : sendPages(pages, receivers, liveNodes));
+            pages.isEmpty()
+                ? completedFuture(Empty.INSTANCE)
+                : sendPages(pages, receivers, liveNodes));
   }
 
   private CompletableFuture<Empty> sendPages(

@@ -1,19 +1,19 @@
 package dev.tessera.metadata.leader.garbage;
 
-import java.util.Set;
+import dev.tessera.metadata.leader.term.LeaderTerm;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.rpc.NodeRef;
-import dev.tessera.protocol.blob.BlobRef;
-import java.util.function.Function;
 import dev.tessera.rpc.RpcException;
 import java.util.ArrayList;
-import java.util.Map;
-import dev.tessera.metadata.leader.term.LeaderTerm;
-import java.util.concurrent.CompletableFuture;
 import java.util.Collection;
-import dev.tessera.protocol.blob.BlobRpc;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Sends deletions to storage nodes, each time after a new confirmation of leadership. */
 record DeletionSender(LeaderTerm term) {

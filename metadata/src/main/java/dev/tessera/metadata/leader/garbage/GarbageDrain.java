@@ -1,26 +1,27 @@
 package dev.tessera.metadata.leader.garbage;
 
-import dev.tessera.rpc.NodeRef;
-import dev.tessera.metadata.state.GroupState;
-import java.util.LinkedHashMap;
-import java.util.TreeSet;
-import dev.tessera.metadata.state.GroupCommand;
-import dev.tessera.protocol.blob.BlobRef;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import dev.tessera.rpc.Empty;
-import java.util.List;
-import java.util.TreeMap;
-import java.util.Set;
-import dev.tessera.protocol.cluster.Volume;
-import dev.tessera.rpc.RpcException;
-import java.util.stream.Collectors;
-import dev.tessera.metadata.leader.term.LeaderTerm;
-import java.util.Map;
-import dev.tessera.metadata.state.GarbageQueue;
-import dev.tessera.protocol.cluster.ClusterMap;
-import dev.tessera.metadata.state.DeletionBacklog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.metadata.leader.term.LeaderTerm;
+import dev.tessera.metadata.state.DeletionBacklog;
+import dev.tessera.metadata.state.GarbageQueue;
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.GroupState;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Deletes the blobs of the garbage queue from their volumes, and then trims the queue. It calls

@@ -1,18 +1,19 @@
 package dev.tessera.metadata.leader.garbage;
 
-import dev.tessera.protocol.blob.BlobSpan;
-import dev.tessera.metadata.state.ReferenceState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.metadata.leader.term.LeaderTerm;
+import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.metadata.state.ReferenceQueries;
-import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.ReferenceState;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobSpan;
 import dev.tessera.protocol.metadata.ReferenceRpc;
-import org.jspecify.annotations.Nullable;
-import dev.tessera.metadata.leader.term.LeaderTerm;
-import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
 import java.util.concurrent.CompletableFuture;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the group's back references for the rows of earlier releases, and prunes those of the

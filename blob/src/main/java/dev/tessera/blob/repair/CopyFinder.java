@@ -19,35 +19,31 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Removes this node's tombstones of referenced blobs that a replica still stores, so that {@link
- * CorruptionRepairer} copies them. If such a blob has been deleted since its reference was read,
- * that only delays its collection.
- */
-public final class BlobRestorer {
+/** Finds the bytes of blobs that have a tombstone on this node. */
+public final class CopyFinder {
   /**
    * The outcome for some blobs.
    *
-   * @param deletedBlobs those that keep their tombstones
-   * @param undecidedVolumeIds the volumes in which a blob was restored, or a live replica failed
+   * @param storedBlobs those that a live replica stores, or this node has not reclaimed
+   * @param undecidedVolumeIds the volumes in which a live replica did not respond
    */
-  public record Result(List<BlobRef> deletedBlobs, Set<Integer> undecidedVolumeIds) {}
+  public record Result(Set<BlobRef> storedBlobs, Set<Integer> undecidedVolumeIds) {}
 
-  private static final Logger LOG = LoggerFactory.getLogger(BlobRestorer.class);
+  private static final Logger LOG = LoggerFactory.getLogger(CopyFinder.class);
 
   private final Peers peers;
   private final BlobStore store;
   private final SyncSchedule schedule;
 
-  BlobRestorer(Peers peers, BlobStore store, SyncSchedule schedule) {
+  CopyFinder(Peers peers, BlobStore store, SyncSchedule schedule) {
     this.peers = peers;
     this.store = store;
     this.schedule = schedule;
   }
 
-  /** Restores those of the referenced {@code blobs} that a live replica stores. Blocks. */
-  public Result restoreBlobs(Collection<BlobRef> blobs) throws InterruptedException {
-    Result result = new Result(new ArrayList<>(), new HashSet<>());
+  /** Asks the live replicas about {@code blobs}. Thread-safe, and blocks. */
+  public Result findCopies(Collection<BlobRef> blobs) throws InterruptedException {
+    Result result = new Result(new HashSet<>(), new HashSet<>());
     Set<NodeRef> failedNodes = new HashSet<>();
     Map<Integer, List<BlobRef>> blobsByVolumeId =
         blobs.stream()
@@ -61,12 +57,8 @@ public final class BlobRestorer {
       }
       List<NodeRef> sources = new ArrayList<>(peers.listPeers(volume));
       sources.retainAll(peers.listLiveReplicas());
-      Set<BlobRef> storedBlobs = findStoredBlobs(volume, sources, entry.getValue(), failedNodes);
-      store.getCorruptRecords().restoreDeleted(List.copyOf(storedBlobs));
-      entry.getValue().stream()
-          .filter(blob -> !storedBlobs.contains(blob))
-          .forEach(result.deletedBlobs()::add);
-      if (!storedBlobs.isEmpty() || sources.stream().anyMatch(failedNodes::contains)) {
+      result.storedBlobs().addAll(findStoredBlobs(volume, sources, entry.getValue(), failedNodes));
+      if (sources.stream().anyMatch(failedNodes::contains)) {
         result.undecidedVolumeIds().add(volume.id());
       }
     }

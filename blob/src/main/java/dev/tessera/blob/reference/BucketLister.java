@@ -1,4 +1,4 @@
-package dev.tessera.blob.orphan;
+package dev.tessera.blob.reference;
 
 import dev.tessera.protocol.cluster.Bucket;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.tessera.blob.orphan;
+package dev.tessera.blob.reference;
 
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +12,4 @@ public interface BlockedSnapshots {
    * a disk has been accepted since {@code appliedTerm}.
    */
   @Nullable String findSenderAddress(int groupId, long appliedTerm);
-
-  default boolean isBlocked(int groupId) {
-    return findSenderAddress(groupId, /* appliedTerm= */ Long.MAX_VALUE) != null;
-  }
 }
