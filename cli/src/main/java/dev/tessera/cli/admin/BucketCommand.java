@@ -20,14 +20,15 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands that inspect buckets. S3 clients create and delete them. */
+/** The commands that inspect and split buckets. S3 clients create and delete them. */
 @Command(
     name = "bucket",
-    description = "Show buckets, their sizes and their lost objects.",
+    description = "Show buckets, their sizes and their lost objects, or split one.",
     subcommands = {
       BucketCommand.ListBuckets.class,
       BucketCommand.Info.class,
-      BucketCommand.LostObjects.class
+      BucketCommand.LostObjects.class,
+      BucketSplitCommand.class
     })
 public final class BucketCommand {
   private static String formatCreationTime(Bucket bucket) {

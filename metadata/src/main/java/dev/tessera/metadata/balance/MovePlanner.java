@@ -39,6 +39,9 @@ public final class MovePlanner {
   /** A margin is at least this many standard errors of the share, or noise would cause moves. */
   private static final double MIN_STANDARD_ERROR_COUNT = 5;
 
+  /** A group below this load has proportionally less noise. */
+  private static final double TYPICAL_MIN_LOAD = 0.5;
+
   /** Balancing continues toward the narrower margin for this many rounds after a move by load. */
   private static final int BALANCING_ROUND_COUNT = 10;
 
@@ -336,13 +339,15 @@ public final class MovePlanner {
       if (sampleCount == 0 || isSpreading) {
         return PREDICTION_MARGIN;
       }
+      // The noise is relative, so an idle group is idle however much the others fluctuate.
+      double deviation = noise * Math.min(1, loads.getLeaderLoad(group.placement) / TYPICAL_MIN_LOAD);
       double margin =
           roundIndex < balancingEndRound
               ? MoveEffect.BALANCED_MARGIN
               : MoveEffect.UNBALANCED_MARGIN;
       return Math.max(
           margin + NOISE_MARGIN / (sampleCount * sampleCount),
-          MIN_STANDARD_ERROR_COUNT * noise / Math.sqrt(sampleCount));
+          MIN_STANDARD_ERROR_COUNT * deviation / Math.sqrt(sampleCount));
     }
 
     private MoveEffect predictEffect(Group source, Group destination) {

@@ -62,11 +62,10 @@ public final class RangeExport {
   // Confined to the state machine's thread.
   private List<WriteSet.Change> changes = new ArrayList<>();
 
-  // Guarded by this.
+  // Guarded by this. The first segment of the queue is being encoded.
   private final Queue<QueuedSegment> queue = new ArrayDeque<>();
   private final Map<Integer, CompletableFuture<Segment>> results = new HashMap<>();
   private int segmentCount;
-  private boolean isEncoding;
 
   private volatile long changeByteCount;
   private volatile long encodedChangeByteCount;
@@ -153,17 +152,11 @@ public final class RangeExport {
       }
       queue.add(
           new QueuedSegment(changes, changeByteCount, store.openSnapshot(), maxPageBytes, result));
-      startsEncoder = !isEncoding;
-      isEncoding = true;
+      startsEncoder = queue.size() == 1;
     }
     changes = new ArrayList<>();
     if (startsEncoder) {
-      try {
-        readExecutor.execute(this::encodeSegments);
-      } catch (RejectedExecutionException | RpcException queueFull) {
-        cancel("the queue of reads is full");
-        encodeSegments();
-      }
+      scheduleEncoding();
     }
   }
 
@@ -202,32 +195,48 @@ public final class RangeExport {
     }
   }
 
-  private void encodeSegments() {
-    for (QueuedSegment next = pollQueue(); next != null; next = pollQueue()) {
-      try (KeyValueStore.Snapshot snapshot = next.snapshot) {
-        if (cancelReason != null) {
-          throw createException("is canceled");
-        }
-        SegmentEncoder.EncodedSegment encoded =
-            encoder.encodeSegment(next.changes, snapshot, next.maxPageBytes);
-        encodedChangeByteCount = next.changeByteCount;
-        next.result.complete(
-            new Segment(
-                keepsEntries ? encoded.entries() : List.of(),
-                encoded.isScanFinished(),
-                next.changeByteCount,
-                encoded.digest()));
-      } catch (RuntimeException failure) {
-        // Every later segment would lack the rows of this one.
-        cancelReason = Objects.requireNonNullElse(cancelReason, "an earlier segment has failed");
-        next.result.completeExceptionally(failure);
-      }
+  /** One task encodes one segment, so that clients' reads get the executor in between. */
+  private void scheduleEncoding() {
+    try {
+      readExecutor.execute(this::encodeNextSegment);
+    } catch (RejectedExecutionException | RpcException queueFull) {
+      cancelReason = "the queue of reads is full";
+      encodeNextSegment();
     }
   }
 
-  private synchronized @Nullable QueuedSegment pollQueue() {
-    isEncoding = !queue.isEmpty();
-    return queue.poll();
+  private void encodeNextSegment() {
+    QueuedSegment next;
+    synchronized (this) {
+      next = queue.element();
+    }
+    try (KeyValueStore.Snapshot snapshot = next.snapshot) {
+      if (cancelReason != null) {
+        throw createException("is canceled");
+      }
+      SegmentEncoder.EncodedSegment encoded =
+          encoder.encodeSegment(next.changes, snapshot, next.maxPageBytes);
+      encodedChangeByteCount = next.changeByteCount;
+      next.result.complete(
+          new Segment(
+              keepsEntries ? encoded.entries() : List.of(),
+              encoded.isScanFinished(),
+              next.changeByteCount,
+              encoded.digest()));
+    } catch (RuntimeException failure) {
+      // Every later segment would lack the rows of this one.
+      cancelReason = Objects.requireNonNullElse(cancelReason, "an earlier segment has failed");
+      next.result.completeExceptionally(failure);
+    }
+    if (removeEncodedSegment()) {
+      scheduleEncoding();
+    }
+  }
+
+  /** Returns whether another segment is queued. */
+  private synchronized boolean removeEncodedSegment() {
+    queue.remove();
+    return !queue.isEmpty();
   }
 
   private RpcException createException(String state) {

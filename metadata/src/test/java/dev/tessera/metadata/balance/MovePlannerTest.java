@@ -125,6 +125,18 @@ class MovePlannerTest {
   }
 
   @Test
+  void givesRangesToAddedGroupsWhileTheOthersFluctuateWidely() {
+    ModeledGroups cluster = new ModeledGroups(2);
+    cluster.burstFactor = () -> random.nextDouble(2);
+    cluster.runWorkload(mainWorkload, 60);
+    cluster.addCell();
+
+    cluster.runWorkload(mainWorkload, 8);
+
+    assertThat(cluster.groups).allMatch(group -> !group.ranges.isEmpty());
+  }
+
+  @Test
   void mergesTheRangesOfAnEmptyBucket() {
     ModeledGroups cluster = new ModeledGroups(4);
     assertThat(cluster.runWorkload(mainWorkload, 30).moveCount()).isGreaterThan(10);

@@ -1,0 +1,1 @@
+# Copying a range out of an overloaded group
