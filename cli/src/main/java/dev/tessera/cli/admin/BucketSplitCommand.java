@@ -75,7 +75,8 @@ final class BucketSplitCommand extends AdminCommand {
       throw new CommandException("No range moves before 'tessera upgrade finalize'");
     }
     List<GroupPlacement> groups = state.map().groups();
-    List<KeyRange> ranges = SplitPlan.listRanges(bucket.id(), listBoundaries(groups.size()), groups.size());
+    List<KeyRange> ranges =
+        SplitPlan.listRanges(bucket.id(), listBoundaries(groups.size()), groups.size());
     RangeAssigner assigner = new RangeAssigner(connection, groups);
     List<Integer> groupIds =
         SplitPlan.orderGroups(groups, assigner.findOwnerId(ranges.getFirst().start()));

@@ -105,7 +105,8 @@ final class RangeAssigner {
         .filter(matches)
         .max(Comparator.comparingInt(status -> status.record().epoch()))
         .orElseThrow(() ->
-            new RpcException(RpcException.Code.UNAVAILABLE, "No leader " + description + " responds"));
+            new RpcException(
+                RpcException.Code.UNAVAILABLE, "No leader " + description + " responds"));
   }
 
   /** Runs {@code step} with the leaders' current statuses, until it succeeds. */

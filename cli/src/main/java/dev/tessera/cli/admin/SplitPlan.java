@@ -59,7 +59,8 @@ final class SplitPlan {
       int byteCount = boundary.getBytes(UTF_8).length;
       if (byteCount == 0 || byteCount > MAX_KEY_BYTES) {
         throw new CommandException(
-            "A boundary has byteCount=%d; it must have from 1 to %d".formatted(byteCount, MAX_KEY_BYTES));
+            "A boundary has byteCount=%d; it must have from 1 to %d"
+                .formatted(byteCount, MAX_KEY_BYTES));
       }
     }
     List<ObjectKey> starts =

@@ -68,7 +68,7 @@ public final class MovePlanner {
   /** Well below the gap that causes a move by size. */
   private static final long MAX_MERGED_BYTES = MIN_SIZE_GAP_BYTES / 4;
 
-  /** How often all groups look for an empty range to merge. DeleteBucket visits every range. */
+  /** How often each group looks for an empty range to merge. DeleteBucket visits every range. */
   private static final int EMPTY_RANGE_ROUND_COUNT = 30;
 
   private record Group(GroupPlacement placement, GroupStatus status, LoadHistory history) {
@@ -313,7 +313,9 @@ public final class MovePlanner {
 
     /** Takes the owners of preceding ranges in turn; only the source knows which range is cold. */
     private Optional<Group> findMergeDestination(Group source) {
-      if (!source.hasTooManyRanges() && roundIndex % EMPTY_RANGE_ROUND_COUNT != 0) {
+      // In a common round, a group with nothing to merge would always occupy the others' partner.
+      if (!source.hasTooManyRanges()
+          && (roundIndex + source.placement.id()) % EMPTY_RANGE_ROUND_COUNT != 0) {
         return Optional.empty();
       }
       List<KeyRange> ranges = source.listRanges();
@@ -340,7 +342,8 @@ public final class MovePlanner {
         return PREDICTION_MARGIN;
       }
       // The noise is relative, so an idle group is idle however much the others fluctuate.
-      double deviation = noise * Math.min(1, loads.getLeaderLoad(group.placement) / TYPICAL_MIN_LOAD);
+      double deviation =
+          noise * Math.min(1, loads.getLeaderLoad(group.placement) / TYPICAL_MIN_LOAD);
       double margin =
           roundIndex < balancingEndRound
               ? MoveEffect.BALANCED_MARGIN

@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +101,24 @@ class MovePlannerTest {
 
     assertThat(cluster.runWorkload(idle, 299).moveCount()).isZero();
     assertThat(cluster.runWorkload(idle, 60).moveCount()).isOne();
+  }
+
+  @Test
+  void mergesAnEmptyRangeBesideAGroupThatKeepsMoreRanges() {
+    ModeledGroups cluster = new ModeledGroups(1);
+    List<KeyRange> splits =
+        LongStream.of(5, 7, 9)
+            .mapToObj(id -> new KeyRange(ObjectKey.of(id, "m"), KeyRange.ofBucket(id).end()))
+            .toList();
+    cluster.groups.get(0).setRanges(KeyRange.subtractAll(List.of(KeyRange.ALL), splits));
+    cluster.groups.get(1).setRanges(splits.subList(0, 2));
+    cluster.groups.get(2).setRanges(splits.subList(2, 3));
+    cluster.objects.apply(new GroupCommand.KeepRanges(5, Long.MAX_VALUE));
+    cluster.objects.apply(new GroupCommand.KeepRanges(7, Long.MAX_VALUE));
+
+    cluster.runWorkload(new Workload(Load.ZERO, anyUser, anyUser), 60);
+
+    assertThat(cluster.groups).extracting(group -> group.ranges.size()).containsExactly(3, 2, 0);
   }
 
   @Test
