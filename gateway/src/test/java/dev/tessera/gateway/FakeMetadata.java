@@ -22,6 +22,7 @@ import dev.tessera.metadata.state.GroupStateMachine;
 import dev.tessera.metadata.state.RangeChange;
 import dev.tessera.metadata.state.cache.ObjectRowCache;
 import dev.tessera.metadata.state.query.QueryEvaluator;
+import dev.tessera.metadata.state.query.ReadLimits;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
@@ -366,7 +367,7 @@ final class FakeMetadata {
 
   private QueryResult evaluateQuery(Query query) {
     return new QueryEvaluator(machine.getStore(), machine.getState().record())
-        .evaluateAll(List.of(query))
+        .evaluateQueries(List.of(query), ReadLimits.DEFAULT)
         .getFirst();
   }
 

@@ -65,7 +65,9 @@ public final class GroupReplica {
     this.groupId = groupId;
     this.node = node;
     recentWrites = new RecentWrites(node.scheduler()::getNanos);
-    stateMachine = new GroupStateMachine(new Events(), node.rowCache(), node.readExecutor());
+    stateMachine =
+        new GroupStateMachine(
+            new Events(), node.rowCache(), node.readExecutor(), node.scanExecutor());
   }
 
   public StateMachine<ApplyResult> getStateMachine() {

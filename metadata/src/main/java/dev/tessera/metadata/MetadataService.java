@@ -33,7 +33,6 @@ import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
-import dev.tessera.rpc.WireVersions;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
@@ -278,7 +277,7 @@ public final class MetadataService {
               checkRestartKnown(request, state.record());
               List<QueryResult> results =
                   new QueryEvaluator(view, state.record())
-                      .evaluateQueries(request.queries(), node.getReadLimits());
+                      .evaluateQueries(request.queries(), node.readLimits());
               metadataReads.increment(results.size());
               // In a later epoch, this replica may be a follower that is ahead of its leader.
               boolean fromLeader = isLeader && state.record().epoch() == request.epoch();
@@ -316,11 +315,7 @@ public final class MetadataService {
                 RpcException.Code.UNAVAILABLE,
                 "groupId=" + request.groupId() + " does not own range=" + request.range());
           }
-          return RangeRows.scanPage(
-              view,
-              request,
-              state.minGeneration(),
-              node.clusterMap().get().allowsWireVersion(WireVersions.VERSION_3));
+          return RangeRows.scanPage(view, request, state.minGeneration());
         });
   }
 

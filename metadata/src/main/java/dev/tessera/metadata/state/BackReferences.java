@@ -125,7 +125,7 @@ public final class BackReferences {
           range.start().equals(position.key())
               ? new ScanRequest(0, range, true, position.sequenceLimit(), position.lastPartRow())
               : new ScanRequest(0, range, true, 0);
-      ScanPage page = RangeRows.scanPage(view, request, 0, /* splitsParts= */ true);
+      ScanPage page = RangeRows.scanPage(view, request, 0);
       int start = 0;
       for (BlobOwner owner : page.owners()) {
         addRows(owner.key(), page.blobs().subList(start, start + owner.blobCount()), changes);

@@ -118,6 +118,9 @@ public final class CallHistory {
   private final boolean keepsEvictedCalls;
   private final NavigableMap<byte[], Call> changedCalls = new TreeMap<>(Arrays::compareUnsigned);
 
+  /** The last row that {@link #findResult} did not find, which {@link #addResult} needs next. */
+  private byte @Nullable [] absentCallRow;
+
   /** Without {@code keepsEvictedCalls}, as before wire version 4, a full row forgets its oldest. */
   CallHistory(KeyValueView view, long clockMillis, boolean keepsEvictedCalls) {
     this.keepsEvictedCalls = keepsEvictedCalls;
@@ -131,6 +134,7 @@ public final class CallHistory {
     byte[] row = RowKeys.getCallRow(mutation.key(), invocation.callHash());
     Call call = readCall(row);
     if (call.equals(NO_CALL)) {
+      absentCallRow = row;
       return invocation.kind() == Invocation.Kind.RENEWAL ? MutationResult.OK : null;
     }
     if (invocation.kind() == Invocation.Kind.RENEWAL) {
@@ -365,6 +369,9 @@ public final class CallHistory {
     Call changed = changedCalls.get(row);
     if (changed != null) {
       return changed;
+    }
+    if (Arrays.equals(row, absentCallRow)) {
+      return NO_CALL;
     }
     byte[] value = view.get(row);
     return value == null ? NO_CALL : CODEC.decode(value);

@@ -48,13 +48,17 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
 
   /** Creates a state machine that encodes the segments of a move inside {@link #apply}. */
   public GroupStateMachine(Listener listener, ObjectRowCache rowCache) {
-    this(listener, rowCache, Runnable::run);
+    this(listener, rowCache, Runnable::run, Runnable::run);
   }
 
-  /** {@code readExecutor} encodes the segments of {@link #getExporter}. */
-  public GroupStateMachine(Listener listener, ObjectRowCache rowCache, Executor readExecutor) {
+  /**
+   * {@code readExecutor} encodes the segments of {@link #getExporter}, and {@code scanExecutor}
+   * builds the filters of calls.
+   */
+  public GroupStateMachine(
+      Listener listener, ObjectRowCache rowCache, Executor readExecutor, Executor scanExecutor) {
     this.exporter = new RangeExporter(readExecutor);
-    this.callTable = new CallTable(readExecutor);
+    this.callTable = new CallTable(scanExecutor);
     this.rowCache = rowCache;
     cachedRows = rowCache.startGeneration(0);
     this.listener = listener;

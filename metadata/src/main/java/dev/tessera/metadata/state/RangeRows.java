@@ -20,7 +20,6 @@ import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
 import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.ObjectRecord;
-import dev.tessera.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +32,6 @@ public final class RangeRows {
   private static final int MAX_PAGE_BYTES = 256 << 10;
   private static final int MAX_PAGE_PART_BYTES = 1 << 20;
   private static final int MAX_PAGE_UPLOAD_COUNT = 16;
-
-  /** Limits the parts of one key in a scan page, for as long as the page cannot end among them. */
-  private static final int MAX_UNSPLIT_BLOB_COUNT = 500_000;
 
   private RangeRows() {}
 
@@ -92,19 +88,13 @@ public final class RangeRows {
     return CallHistory.shiftExpiries(rows, -GroupState.readFrom(view).clockMillis());
   }
 
-  /** Like the other {@code scanPage}, for a caller that cannot continue among a key's parts. */
-  public static ScanPage scanPage(KeyValueView view, ScanRequest request, int minGeneration) {
-    return scanPage(view, request, minGeneration, /* splitsParts= */ false);
-  }
-
   /**
    * Counts the objects of one page, and collects the blob references of its versions and parts.
    *
    * <p>A completion moves blobs from the parts of a key to its latest version. So no page reads
    * that version before the key's last part, and no completion can hide a blob from the scan.
    */
-  public static ScanPage scanPage(
-      KeyValueView view, ScanRequest request, int minGeneration, boolean splitsParts) {
+  public static ScanPage scanPage(KeyValueView view, ScanRequest request, int minGeneration) {
     KeyRange page = limitUploads(view, request.range());
     ObjectKey partStart = request.sequenceLimit() == 0 ? page.start() : page.start().getSuccessor();
     List<BlobRef> blobs = new ArrayList<>();
@@ -117,11 +107,9 @@ public final class RangeRows {
         ObjectKey lastKey = RowKeys.getPartKey(lastRow);
         if (!lastKey.equals(page.start())) {
           page = new KeyRange(page.start(), lastKey);
-        } else if (splitsParts) {
+        } else {
           parts.getRows().forEach(row -> addPart(row.key(), row.value(), blobs, owners));
           return new ScanPage(lastKey, minGeneration, 0, 0, blobs, owners, 0, lastRow);
-        } else {
-          page = KeyRange.ofKey(lastKey);
         }
       }
     }
@@ -180,12 +168,7 @@ public final class RangeRows {
     if (!owners.isEmpty() && owners.getLast().part() && owners.getLast().key().equals(key)) {
       blobCount += owners.removeLast().blobCount();
     }
-    if (blobCount > MAX_UNSPLIT_BLOB_COUNT) {
-      throw new RpcException(
-          RpcException.Code.UNAVAILABLE,
-          "The uploads of key=%s have over %d blobs; a scan needs `tessera upgrade finalize`"
-              .formatted(key, MAX_UNSPLIT_BLOB_COUNT));
-    }
+
     owners.add(new BlobOwner(key, blobCount, true, null));
   }
 

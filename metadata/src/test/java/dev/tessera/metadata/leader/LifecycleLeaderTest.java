@@ -64,7 +64,7 @@ class LifecycleLeaderTest implements RpcClient {
             this,
             Runnable::run,
             new ObjectRowCache(64 << 10, Arena.ofAuto()),
-            ReadLimits.NONE,
+            ReadLimits.DEFAULT,
             () -> new ClusterMap(1, List.of(), List.of(), List.of(), WireVersions.SUPPORTED.max()),
             () -> Instant.ofEpochMilli(readWallClock("slow")),
             new SplittableRandom(1),

@@ -115,7 +115,7 @@ class RestartedLeaderTest {
             new OtherGroupClient(),
             Runnable::run,
             rowCache,
-            ReadLimits.NONE,
+            ReadLimits.DEFAULT,
             () -> map,
             InstantSource.system(),
             new Random(1),

@@ -13,6 +13,7 @@ import dev.tessera.metadata.state.cache.CacheGeneration;
 import dev.tessera.metadata.state.cache.EncodedPage;
 import dev.tessera.metadata.state.cache.ObjectRowCache;
 import dev.tessera.metadata.state.query.QueryEvaluator;
+import dev.tessera.metadata.state.query.ReadLimits;
 import dev.tessera.metadata.state.row.MissingView;
 import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.KeyRange;
@@ -124,7 +125,10 @@ class CachedPageTest {
   }
 
   private static byte[] readPage(KeyValueView view, EpochRecord record, Query query) {
-    QueryResult result = new QueryEvaluator(view, record).evaluateAll(List.of(query)).getFirst();
+    QueryResult result =
+        new QueryEvaluator(view, record)
+            .evaluateQueries(List.of(query), ReadLimits.DEFAULT)
+            .getFirst();
     return ((QueryResult.ObjectSegment) result).encodedPage();
   }
 

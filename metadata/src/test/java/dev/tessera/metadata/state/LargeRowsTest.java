@@ -52,7 +52,7 @@ class LargeRowsTest {
     ScanRequest request = new ScanRequest(1, KeyRange.ALL, true, 0);
 
     for (int pageCount = 1; !request.range().isEmpty(); pageCount++) {
-      ScanPage page = RangeRows.scanPage(group.store, request, 0, /* splitsParts= */ true);
+      ScanPage page = RangeRows.scanPage(group.store, request, 0);
       page.blobs().forEach(blob -> blobIds.add(blob.id()));
       objectCount += page.objectCount();
       splitPageCount += page.lastPartRow() == null ? 0 : 1;
@@ -71,20 +71,6 @@ class LargeRowsTest {
     assertThat(blobIds).hasSize(2 * PART_COUNT + 2);
     assertThat(splitPageCount).isPositive();
     assertThat(objectCount).isBetween(2L, 3L);
-  }
-
-  @Test
-  void keepsTheKeyOnceInAPageThatCannotEndAmongItsParts() {
-    storeUpload("u1", 0);
-    storeUpload("u2", PART_COUNT);
-
-    ScanPage page =
-        RangeRows.scanPage(
-            group.store, new ScanRequest(1, new KeyRange(KEY, ObjectKey.MAX), true, 0), 0);
-
-    assertThat(page.blobs()).hasSize(2 * PART_COUNT);
-    assertThat(page.owners()).hasSize(1);
-    assertThat(page.lastPartRow()).isNull();
   }
 
   @Test
@@ -109,7 +95,6 @@ class LargeRowsTest {
     List<Query> queries = storeLargeObjects().stream().<Query>map(Query.GetObject::new).toList();
 
     assertThat(createEvaluator().evaluateQueries(queries, ReadLimits.DEFAULT)).hasSize(7);
-    assertThat(createEvaluator().evaluateQueries(queries, ReadLimits.NONE)).hasSize(10);
   }
 
   @Test

@@ -97,7 +97,7 @@ enum SmallHeapScenario {
   REWRITE_BEFORE_WIRE_VERSION_3 {
     @Override
     void run(TestGroup group, KeyValueStore store) {
-      rewriteLargeObjects(group, store, ReadLimits.NONE);
+      rewriteLargeObjects(group, store, new ReadLimits(0, 0, 0));
     }
   },
   /** Each row moves to the table of versions in an entry without a read limit. */
@@ -142,7 +142,7 @@ enum SmallHeapScenario {
       long blobCount = 0;
       for (var request = new MetadataRpc.ScanRequest(1, KeyRange.ALL, true, 0);
           !request.range().isEmpty(); ) {
-        MetadataRpc.ScanPage page = RangeRows.scanPage(store, request, 0, /* splitsParts= */ true);
+        MetadataRpc.ScanPage page = RangeRows.scanPage(store, request, 0);
         blobCount += page.blobs().size();
         request =
             new MetadataRpc.ScanRequest(
@@ -182,7 +182,8 @@ enum SmallHeapScenario {
           new Query.ListUploads(createKey(""), KeyRange.ofBucket(TestGroup.BUCKET_ID), "", 256);
       List<QueryResult> results =
           new QueryEvaluator(store, group.getState().record())
-              .evaluateAll(Collections.nCopies(32, query));
+              .evaluateQueries(
+                  Collections.nCopies(32, query), new ReadLimits(0, Integer.MAX_VALUE, 0));
       assertThat(results).hasSize(32);
       assertThat(((QueryResult.UploadSegment) results.getLast()).uploads()).hasSize(256);
     }

@@ -7,6 +7,7 @@ import dev.tessera.disk.KeyValueStore;
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.state.cache.ObjectRowCache;
 import dev.tessera.metadata.state.query.QueryEvaluator;
+import dev.tessera.metadata.state.query.ReadLimits;
 import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
@@ -278,7 +279,9 @@ public final class TestGroup implements GroupStateMachine.Listener {
 
   private static BiFunction<KeyValueView, GroupState, QueryResult> createReader(Query query) {
     return (view, state) ->
-        new QueryEvaluator(view, state.record()).evaluateAll(List.of(query)).getFirst();
+        new QueryEvaluator(view, state.record())
+            .evaluateQueries(List.of(query), ReadLimits.DEFAULT)
+            .getFirst();
   }
 
   /** Returns the entity tag of an object, or null. */

@@ -368,7 +368,7 @@ public final class ReconcilerSimulation
       case ReferenceRpc.FindRequest find ->
           new ReferenceQueries(view, state).findReferences(find.blobs()).page();
       case MetadataRpc.ScanRequest scan when state.record().ownsRange(scan.range()) ->
-          RangeRows.scanPage(view, scan, state.minGeneration(), /* splitsParts= */ true);
+          RangeRows.scanPage(view, scan, state.minGeneration());
       case Empty _ ->
           new GroupStatuses(
               List.of(

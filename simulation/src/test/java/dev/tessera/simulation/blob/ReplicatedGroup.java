@@ -175,7 +175,7 @@ final class ReplicatedGroup {
   void collectBlobs(KeyRange range, Set<BlobRef> blobs) {
     ScanRequest request = new ScanRequest(id, range, true, 0);
     while (!request.range().isEmpty()) {
-      ScanPage page = RangeRows.scanPage(truth.store, request, 0, /* splitsParts= */ true);
+      ScanPage page = RangeRows.scanPage(truth.store, request, 0);
       blobs.addAll(page.blobs());
       request =
           new ScanRequest(

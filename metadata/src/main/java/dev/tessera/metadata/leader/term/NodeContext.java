@@ -10,7 +10,6 @@ import dev.tessera.rpc.FailFastClient;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
-import dev.tessera.rpc.WireVersions;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
@@ -83,13 +82,6 @@ public record NodeContext(
         .filter(group -> group.id() == groupId)
         .findAny()
         .orElse(null);
-  }
-
-  /** Returns the limits that the cluster's wire version allows. */
-  public ReadLimits getReadLimits() {
-    return clusterMap.get().allowsWireVersion(WireVersions.VERSION_3)
-        ? readLimits
-        : ReadLimits.NONE;
   }
 
   /**

@@ -166,7 +166,7 @@ public final class WritePipeline {
                     term.getLog().isDiskFull(),
                     decisions.staleIndexes(),
                     term.getWallClock().getMinMillis(),
-                    term.getNode().getReadLimits().batchBytes(),
+                    term.getNode().readLimits().batchBytes(),
                     /* ordersTimes= */ true,
                     /* deletesWhenFull= */ true,
                     logsTime ? nowNanos : 0,

@@ -25,7 +25,6 @@ import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.protocol.object.VersionInfo;
 import dev.tessera.rpc.Codec;
-import dev.tessera.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -36,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 /** Serves queries from one snapshot of a group. */
 public final class QueryEvaluator {
   private static final QueryResult ABSENT = new QueryResult.Absent();
-
-  /** The limit of a response that must have all results. */
-  private static final long MAX_COMPLETE_RESPONSE_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   private final @Nullable CachedView cachedView;
   private final MeteredView view;
@@ -52,14 +48,9 @@ public final class QueryEvaluator {
     this.record = record;
   }
 
-  /** Returns the complete result of each query, or fails with {@code ABORTED} if too large. */
-  public List<QueryResult> evaluateAll(List<Query> queries) {
-    return evaluateQueries(queries, ReadLimits.NONE);
-  }
-
   /**
    * Returns the results of the first queries, up to the one with which the rows that were read, or
-   * the results, reach the limit. Without one, like {@link #evaluateAll}.
+   * the results, reach the limit.
    */
   public List<QueryResult> evaluateQueries(List<Query> queries, ReadLimits limits) {
     List<QueryResult> results = new ArrayList<>(queries.size());
@@ -67,22 +58,11 @@ public final class QueryEvaluator {
     for (Query query : queries) {
       results.add(evaluateQuery(query, limits.partBytes()));
       resultBytes += results.getLast().estimateBytes();
-      if (limits.responseBytes() == 0) {
-        checkCompleteResponse(resultBytes);
-      } else if (Math.max(resultBytes, view.getByteCount()) >= limits.responseBytes()) {
+      if (Math.max(resultBytes, view.getByteCount()) >= limits.responseBytes()) {
         break;
       }
     }
     return results;
-  }
-
-  private static void checkCompleteResponse(long byteCount) {
-    if (byteCount > MAX_COMPLETE_RESPONSE_BYTES) {
-      throw new RpcException(
-          RpcException.Code.ABORTED,
-          "The results exceed maxBytes=%d; splitting them needs `tessera upgrade finalize`"
-              .formatted(MAX_COMPLETE_RESPONSE_BYTES));
-    }
   }
 
   private QueryResult evaluateQuery(Query query, int maxPartBytes) {
@@ -211,10 +191,10 @@ public final class QueryEvaluator {
             .startAfter(RowKeys.getPartRow(query.key(), query.uploadId(), query.afterPartNumber()));
     try (KeyValueView.Cursor cursor = rows.openCursor(view)) {
       for (long byteCount = 0; cursor.isValid(); cursor.next()) {
-        if (maxPartBytes > 0 && byteCount >= maxPartBytes) {
+        if (byteCount >= maxPartBytes) {
           return true;
         }
-        checkCompleteResponse(byteCount);
+
         byte[] part = cursor.getValue();
         parts.add(RowCodecs.PART.decode(part));
         byteCount += part.length;

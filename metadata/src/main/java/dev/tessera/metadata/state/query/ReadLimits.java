@@ -2,7 +2,7 @@ package dev.tessera.metadata.state.query;
 
 /**
  * The bytes of stored rows after which a unit of work leaves its remaining items to a later one. A
- * request of 200 bytes can read, rewrite or return megabytes. 0 means that it cannot end early.
+ * request of 200 bytes can read, rewrite or return megabytes.
  *
  * @param batchBytes for the mutations of a log entry
  * @param responseBytes for the queries of a read
@@ -10,7 +10,4 @@ package dev.tessera.metadata.state.query;
  */
 public record ReadLimits(int batchBytes, int responseBytes, int partBytes) {
   public static final ReadLimits DEFAULT = new ReadLimits(4 << 20, 2 << 20, 2 << 20);
-
-  /** Nodes before wire version 3 cannot continue a batch or a read that has ended early. */
-  public static final ReadLimits NONE = new ReadLimits(0, 0, 0);
 }

@@ -148,7 +148,7 @@ class CallExpiryTest implements RpcClient {
             this,
             Runnable::run,
             new ObjectRowCache(64 << 10, Arena.ofAuto()),
-            ReadLimits.NONE,
+            ReadLimits.DEFAULT,
             () -> new ClusterMap(1, List.of(), List.of(), List.of(), WireVersions.VERSION_3),
             () -> Instant.EPOCH,
             new SplittableRandom(1),

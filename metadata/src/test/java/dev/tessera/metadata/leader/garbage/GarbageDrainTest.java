@@ -172,7 +172,7 @@ class GarbageDrainTest implements RpcClient {
             this,
             Runnable::run,
             new ObjectRowCache(64 << 10, Arena.ofAuto()),
-            ReadLimits.NONE,
+            ReadLimits.DEFAULT,
             () -> createMap(groupCount),
             () -> Instant.EPOCH,
             new SplittableRandom(1),
