@@ -1,5 +1,7 @@
 package dev.tessera.coordinator;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import dev.tessera.coordinator.client.TicketKeyRing;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -34,6 +36,7 @@ public final class CoordinatorService {
   private final CoordinatorContext context;
   private final Scheduler scheduler;
   private final ClusterMetrics metrics;
+private final TicketKeyRing ticketKeys;
   private @Nullable CoordinatorLeader leader;
   private @Nullable RaftReplica<Boolean> openLog;
 
@@ -41,6 +44,7 @@ public final class CoordinatorService {
     this.context = context;
     this.scheduler = context.scheduler();
     this.metrics = new ClusterMetrics(meters);
+this.ticketKeys = new TicketKeyRing(scheduler::getMillis);
   }
 
   /**
@@ -73,7 +77,8 @@ public final class CoordinatorService {
         server, CoordinatorRpc.READ_AUDIT_LOG, CoordinatorLeader::handleAuditRead);
     service.registerLeaderHandler(
         server, CoordinatorRpc.APPEND_AUDIT_EVENTS, CoordinatorLeader::handleAuditAppend);
-    scheduler.scheduleRepeating(CoordinatorLeader.TICK_MILLIS, service::runTick);
+    service.registerLeaderHandler(server, CoordinatorRpc.GET_TICKET_KEYS, (_, _) -> completedFuture(service.ticketKeys.getKeys()));
+scheduler.scheduleRepeating(CoordinatorLeader.TICK_MILLIS, service::runTick);
     scheduler.execute(() ->
         Futures.onComplete(
             discovery.findInitialVoters(), service::openReplica, CoordinatorService::haltNode));
@@ -98,6 +103,7 @@ public final class CoordinatorService {
   }
 
   private void runTick() {
+ticketKeys.removeExpiredKeys();
     if (leader != null) {
       leader.runTick();
     }

@@ -1,5 +1,7 @@
 package dev.tessera.gateway;
 
+import static java.util.Objects.requireNonNull;
+import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.admission.Admission;
@@ -180,7 +182,12 @@ public final class Gateway implements AutoCloseable {
     return current == null ? 0 : current.getPacingLevel();
   }
 
-  /** Stops accepting connections, and completes when the requests in progress have finished. */
+  /** See {@link S3Server#setTicketKeys}. Call it after {@link #start}, from any thread. */
+public void setTicketKeys(List<byte[]> secrets) {
+requireNonNull(server).setTicketKeys(secrets);
+}
+
+/** Stops accepting connections, and completes when the requests in progress have finished. */
   public CompletableFuture<?> drainConnections() {
     S3Server current = server;
     return current == null ? completedFuture(true) : current.drainConnections();

@@ -1,5 +1,6 @@
 package dev.tessera.coordinator.client;
 
+import dev.tessera.protocol.cluster.TicketKeys;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.protocol.blob.BlobReport;
@@ -235,9 +236,20 @@ public final class CoordinatorClient {
     return callFrom(loop, () -> connection.appendAuditEvents(events, COMMAND_TIMEOUT_MILLIS));
   }
 
-  ClusterState getState() {
-    return local.getState();
-  }
+  /** Passes the secrets of the TLS ticket keys to {@code listener} periodically, the encrypting one first. */
+public void followTicketKeys(Consumer<List<byte[]>> listener) {
+scheduler.execute(new TicketKeySync(scheduler, this::fetchTicketKeys, listener)::pollKeys);
+}
+
+private CompletableFuture<TicketKeys> fetchTicketKeys() {
+return getMap().allowsWireVersion(TicketKeys.WIRE_VERSION)
+? connection.call(CoordinatorRpc.GET_TICKET_KEYS, Empty.INSTANCE, COMMAND_TIMEOUT_MILLIS)
+: CompletableFuture.failedFuture(new RpcException(RpcException.Code.UNAVAILABLE, "The upgrade is not finalized"));
+}
+
+ClusterState getState() {
+return local.getState();
+}
 
   /** Returns a state that includes every change committed before the call. */
   CompletableFuture<ClusterState> fetchState(Executor loop) {

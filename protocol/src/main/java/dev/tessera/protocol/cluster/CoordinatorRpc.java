@@ -74,7 +74,10 @@ public final class CoordinatorRpc {
   public static final RpcMethod<CommitMark, CommitMark> RAISE_COMMIT_MARK =
       RpcMethod.of(112, "storage.raiseCommitMark", CommitMark.class, CommitMark.class);
 
-  private static final String LEADER_HINT = "This coordinator does not lead; leaderAddress=";
+  /** Returns the keys with which all gateways encrypt TLS session tickets. */
+public static final RpcMethod<Empty, TicketKeys> GET_TICKET_KEYS = RpcMethod.of(113, "coordinator.getTicketKeys", Empty.class, TicketKeys.class);
+
+private static final String LEADER_HINT = "This coordinator does not lead; leaderAddress=";
 
   /** Callers match this prefix, also in responses of earlier releases. */
   private static final String CLUSTER_MISMATCH_PREFIX = "The caller belongs to clusterId=";

@@ -133,7 +133,14 @@ public final class S3Server implements AutoCloseable {
     return balancer.getPacingLevel();
   }
 
-  public int getConnectionCount() {
+  /**
+ * Sets the keys of TLS session tickets: the first encrypts, and all decrypt. Each of the {@code secrets} has 48 random bytes.
+ */
+public void setTicketKeys(List<byte[]> secrets) {
+requireNonNull(certificates).setTicketKeys(secrets);
+}
+
+public int getConnectionCount() {
     return connections.size();
   }
 
