@@ -47,16 +47,15 @@ class TlsResumptionIT {
         // A gateway fetches the keys just after it has started to listen.
         await()
             .atMost(Duration.ofSeconds(20))
-            .untilAsserted(
-                () -> {
-                  SSLContext context = SSLContext.getInstance(protocol);
-                  context.init(null, new TrustManager[] {bundle.toTrustManager()}, null);
-                  long creationMillis = fetchSessionCreationMillis(context, endpoints.getFirst());
-                  Thread.sleep(2);
-                  assertThat(fetchSessionCreationMillis(context, endpoints.getLast()))
-                      .as(protocol)
-                      .isEqualTo(creationMillis);
-                });
+            .untilAsserted(() -> {
+              SSLContext context = SSLContext.getInstance(protocol);
+              context.init(null, new TrustManager[] {bundle.toTrustManager()}, null);
+              long creationMillis = fetchSessionCreationMillis(context, endpoints.getFirst());
+              Thread.sleep(2);
+              assertThat(fetchSessionCreationMillis(context, endpoints.getLast()))
+                  .as(protocol)
+                  .isEqualTo(creationMillis);
+            });
       }
     }
   }
@@ -64,12 +63,13 @@ class TlsResumptionIT {
   /** The client sees one host and port, as it does behind a load balancer. */
   private static long fetchSessionCreationMillis(SSLContext context, URI endpoint)
       throws Exception {
-    try (Socket plain = new Socket(endpoint.getHost(), endpoint.getPort()) {
-@Override
-public int getPort() {
-return 443;
-}
-};
+    try (Socket plain =
+            new Socket(endpoint.getHost(), endpoint.getPort()) {
+              @Override
+              public int getPort() {
+                return 443;
+              }
+            };
         SSLSocket socket =
             (SSLSocket) context.getSocketFactory().createSocket(plain, "127.0.0.1", 443, true)) {
       socket.setSoTimeout(30_000);

@@ -1,10 +1,10 @@
 package dev.tessera.coordinator;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import dev.tessera.coordinator.client.TicketKeyRing;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.coordinator.client.TicketKeyRing;
 import dev.tessera.disk.ResourceExhaustion;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.raft.RaftReplica;
@@ -36,7 +36,7 @@ public final class CoordinatorService {
   private final CoordinatorContext context;
   private final Scheduler scheduler;
   private final ClusterMetrics metrics;
-private final TicketKeyRing ticketKeys;
+  private final TicketKeyRing ticketKeys;
   private @Nullable CoordinatorLeader leader;
   private @Nullable RaftReplica<Boolean> openLog;
 
@@ -44,7 +44,7 @@ private final TicketKeyRing ticketKeys;
     this.context = context;
     this.scheduler = context.scheduler();
     this.metrics = new ClusterMetrics(meters);
-this.ticketKeys = new TicketKeyRing(scheduler::getMillis);
+    this.ticketKeys = new TicketKeyRing(scheduler::getMillis);
   }
 
   /**
@@ -77,8 +77,11 @@ this.ticketKeys = new TicketKeyRing(scheduler::getMillis);
         server, CoordinatorRpc.READ_AUDIT_LOG, CoordinatorLeader::handleAuditRead);
     service.registerLeaderHandler(
         server, CoordinatorRpc.APPEND_AUDIT_EVENTS, CoordinatorLeader::handleAuditAppend);
-    service.registerLeaderHandler(server, CoordinatorRpc.GET_TICKET_KEYS, (_, _) -> completedFuture(service.ticketKeys.getKeys()));
-scheduler.scheduleRepeating(CoordinatorLeader.TICK_MILLIS, service::runTick);
+    service.registerLeaderHandler(
+        server,
+        CoordinatorRpc.GET_TICKET_KEYS,
+        (_, _) -> completedFuture(service.ticketKeys.getKeys()));
+    scheduler.scheduleRepeating(CoordinatorLeader.TICK_MILLIS, service::runTick);
     scheduler.execute(() ->
         Futures.onComplete(
             discovery.findInitialVoters(), service::openReplica, CoordinatorService::haltNode));
@@ -103,7 +106,7 @@ scheduler.scheduleRepeating(CoordinatorLeader.TICK_MILLIS, service::runTick);
   }
 
   private void runTick() {
-ticketKeys.removeExpiredKeys();
+    ticketKeys.removeExpiredKeys();
     if (leader != null) {
       leader.runTick();
     }

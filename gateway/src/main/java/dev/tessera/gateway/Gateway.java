@@ -1,7 +1,6 @@
 package dev.tessera.gateway;
 
 import static java.util.Objects.requireNonNull;
-import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.admission.Admission;
@@ -27,17 +26,16 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +43,6 @@ import org.jspecify.annotations.Nullable;
 /** The S3 endpoint of a gateway process. */
 public final class Gateway implements AutoCloseable {
   private static final int LOOPS_PER_HANDSHAKE_LOOP = 2;
-
-  private static final int PACED_WARM_UP_ROUND_PERIOD = 4;
 
   private final GatewaySettings settings;
   private final EventLoopGroup loops;
@@ -131,22 +127,19 @@ public final class Gateway implements AutoCloseable {
         sampler == null ? null : new RequestRecorder.Sampler(sampler.period(), (_, _) -> {});
     // Each event loop has its own caches, whose gauges would have the same ID.
     discardedMetrics.config().meterFilter(MeterFilter.deny(id -> id.getType() == Meter.Type.GAUGE));
-    AtomicInteger roundCount = new AtomicInteger();
-    IntSupplier pacingLevel = () -> roundCount.get() % PACED_WARM_UP_ROUND_PERIOD == 0 ? 1 : 0;
     try (WarmUp warmUp = new WarmUp();
         S3Server temporary =
             startServer(
                 loopbackSettings,
                 loop ->
                     warmUp.isolateBackends(
-                        new NettyScheduler(loop, pacingLevel), getBackends(loop), discardedMetrics),
+                        new NettyScheduler(loop), getBackends(loop), discardedMetrics),
                 warmUp::findAccessKey,
                 () ->
                     new RequestRecorder(
                         discardedMetrics, false, new SlowRequestLog(_ -> {}), discardingSampler))) {
       int requestCount = 0;
       while (shouldContinue.getAsBoolean()) {
-        roundCount.incrementAndGet();
         requestCount += warmUp.sendRequests(temporary.getAddress(), shouldContinue);
       }
       return requestCount;
@@ -176,18 +169,12 @@ public final class Gateway implements AutoCloseable {
     return current == null ? completedFuture(true) : current.closeAllConnections();
   }
 
-  /** See {@link S3Server#getPacingLevel}. Callable from any thread. */
-  public int getPacingLevel() {
-    S3Server current = server;
-    return current == null ? 0 : current.getPacingLevel();
+  /** See {@link S3Server#setTicketKeys}. Call it after {@link #start}, from any thread. */
+  public void setTicketKeys(List<byte[]> secrets) {
+    requireNonNull(server).setTicketKeys(secrets);
   }
 
-  /** See {@link S3Server#setTicketKeys}. Call it after {@link #start}, from any thread. */
-public void setTicketKeys(List<byte[]> secrets) {
-requireNonNull(server).setTicketKeys(secrets);
-}
-
-/** Stops accepting connections, and completes when the requests in progress have finished. */
+  /** Stops accepting connections, and completes when the requests in progress have finished. */
   public CompletableFuture<?> drainConnections() {
     S3Server current = server;
     return current == null ? completedFuture(true) : current.drainConnections();

@@ -159,9 +159,9 @@ public final class GatewayNode extends NodeCommand {
             canServe.getAsBoolean()
                 && TrafficReporter.hasBusyPeer(controlLoop, coordinator.getMap(), self));
     startListening(gateway);
-if (certificateFile != null) {
-coordinator.followTicketKeys(gateway::setTicketKeys);
-}
+    if (certificateFile != null) {
+      coordinator.followTicketKeys(gateway::setTicketKeys);
+    }
     node.getLifecycle().addShutdownStep(() -> gateway.drainConnections().join());
     node.getLifecycle().addShutdownStep(() -> Thread.sleep(LISTENER_CLOSE_DELAY));
     node.getLifecycle().setReadiness(canServe);

@@ -1,6 +1,5 @@
 package dev.tessera.coordinator.client;
 
-import dev.tessera.protocol.cluster.TicketKeys;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.protocol.blob.BlobReport;
@@ -19,6 +18,7 @@ import dev.tessera.protocol.cluster.LostHistory;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeReport;
 import dev.tessera.protocol.cluster.StateDelta;
+import dev.tessera.protocol.cluster.TicketKeys;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
@@ -236,20 +236,24 @@ public final class CoordinatorClient {
     return callFrom(loop, () -> connection.appendAuditEvents(events, COMMAND_TIMEOUT_MILLIS));
   }
 
-  /** Passes the secrets of the TLS ticket keys to {@code listener} periodically, the encrypting one first. */
-public void followTicketKeys(Consumer<List<byte[]>> listener) {
-scheduler.execute(new TicketKeySync(scheduler, this::fetchTicketKeys, listener)::pollKeys);
-}
+  /**
+   * Passes the secrets of the TLS ticket keys to {@code listener} periodically, the encrypting one
+   * first.
+   */
+  public void followTicketKeys(Consumer<List<byte[]>> listener) {
+    scheduler.execute(new TicketKeySync(scheduler, this::fetchTicketKeys, listener)::pollKeys);
+  }
 
-private CompletableFuture<TicketKeys> fetchTicketKeys() {
-return getMap().allowsWireVersion(TicketKeys.WIRE_VERSION)
-? connection.call(CoordinatorRpc.GET_TICKET_KEYS, Empty.INSTANCE, COMMAND_TIMEOUT_MILLIS)
-: CompletableFuture.failedFuture(new RpcException(RpcException.Code.UNAVAILABLE, "The upgrade is not finalized"));
-}
+  private CompletableFuture<TicketKeys> fetchTicketKeys() {
+    return getMap().allowsWireVersion(TicketKeys.WIRE_VERSION)
+        ? connection.call(CoordinatorRpc.GET_TICKET_KEYS, Empty.INSTANCE, COMMAND_TIMEOUT_MILLIS)
+        : CompletableFuture.failedFuture(
+            new RpcException(RpcException.Code.UNAVAILABLE, "The upgrade is not finalized"));
+  }
 
-ClusterState getState() {
-return local.getState();
-}
+  ClusterState getState() {
+    return local.getState();
+  }
 
   /** Returns a state that includes every change committed before the call. */
   CompletableFuture<ClusterState> fetchState(Executor loop) {

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * Holds TLS ticket keys in memory. The first encrypts, and all decrypt. A key decrypts every
- * ticket that it has encrypted, so it is replaced after half of its lifetime, and then expires.
+ * Holds TLS ticket keys in memory. The first encrypts, and all decrypt. A key decrypts every ticket
+ * that it has encrypted, so it is replaced after half of its lifetime, and then expires.
  */
 public final class TicketKeyRing {
   static final long LIFETIME_MILLIS = Duration.ofHours(12).toMillis();

@@ -75,9 +75,10 @@ public final class CoordinatorRpc {
       RpcMethod.of(112, "storage.raiseCommitMark", CommitMark.class, CommitMark.class);
 
   /** Returns the keys with which all gateways encrypt TLS session tickets. */
-public static final RpcMethod<Empty, TicketKeys> GET_TICKET_KEYS = RpcMethod.of(113, "coordinator.getTicketKeys", Empty.class, TicketKeys.class);
+  public static final RpcMethod<Empty, TicketKeys> GET_TICKET_KEYS =
+      RpcMethod.of(113, "coordinator.getTicketKeys", Empty.class, TicketKeys.class);
 
-private static final String LEADER_HINT = "This coordinator does not lead; leaderAddress=";
+  private static final String LEADER_HINT = "This coordinator does not lead; leaderAddress=";
 
   /** Callers match this prefix, also in responses of earlier releases. */
   private static final String CLUSTER_MISMATCH_PREFIX = "The caller belongs to clusterId=";

@@ -1,11 +1,10 @@
 package dev.tessera.s3.server;
 
-import java.time.Duration;
-import io.netty.handler.ssl.OpenSslSessionTicketKey;
-import io.netty.handler.ssl.OpenSslSessionContext;
 import dev.tessera.s3.server.ServerSettings.TlsFiles;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.OpenSslSessionTicketKey;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -16,6 +15,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
 final class CertificateLoader implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CertificateLoader.class);
   private static final long POLL_PERIOD_MILLIS = 1000;
-private static final Duration SESSION_LIFETIME = Duration.ofHours(6);
-private static final int TICKET_KEY_PART_BYTES = 16;
+  private static final Duration SESSION_LIFETIME = Duration.ofHours(6);
+  private static final int TICKET_KEY_PART_BYTES = 16;
 
   /** Each has forward secrecy and authenticated encryption. The first three are for TLS 1.3. */
   private static final List<String> CIPHER_SUITES =
@@ -51,7 +51,7 @@ private static final int TICKET_KEY_PART_BYTES = 16;
   private byte[] certificate = new byte[0];
   private byte[] privateKey = new byte[0];
   private volatile SslContext context;
-private List<byte[]> ticketSecrets = List.of();
+  private List<byte[]> ticketSecrets = List.of();
 
   CertificateLoader(TlsFiles files) {
     this.files = files;
@@ -70,31 +70,38 @@ private List<byte[]> ticketSecrets = List.of();
   }
 
   synchronized void setTicketKeys(List<byte[]> secrets) {
-ticketSecrets = secrets;
-installContext(context);
-}
+    ticketSecrets = secrets;
+    installContext(context);
+  }
 
-private synchronized void installContext(SslContext next) {
-// The JDK's provider, which serves platforms without BoringSSL, takes no keys.
-if (!ticketSecrets.isEmpty() && next.sessionContext() instanceof OpenSslSessionContext sessions) {
-sessions.setTicketKeys(ticketSecrets.stream().map(CertificateLoader::toTicketKey).toArray(OpenSslSessionTicketKey[]::new));
-}
-context = next;
-}
+  private synchronized void installContext(SslContext next) {
+    // The JDK's provider, which serves platforms without BoringSSL, takes no keys.
+    if (!ticketSecrets.isEmpty()
+        && next.sessionContext() instanceof OpenSslSessionContext sessions) {
+      sessions.setTicketKeys(
+          ticketSecrets.stream()
+              .map(CertificateLoader::toTicketKey)
+              .toArray(OpenSslSessionTicketKey[]::new));
+    }
+    context = next;
+  }
 
-private static OpenSslSessionTicketKey toTicketKey(byte[] secret) {
-return new OpenSslSessionTicketKey(Arrays.copyOfRange(secret, 0, TICKET_KEY_PART_BYTES), Arrays.copyOfRange(secret, TICKET_KEY_PART_BYTES, 2 * TICKET_KEY_PART_BYTES), Arrays.copyOfRange(secret, 2 * TICKET_KEY_PART_BYTES, secret.length));
-}
+  private static OpenSslSessionTicketKey toTicketKey(byte[] secret) {
+    return new OpenSslSessionTicketKey(
+        Arrays.copyOfRange(secret, 0, TICKET_KEY_PART_BYTES),
+        Arrays.copyOfRange(secret, TICKET_KEY_PART_BYTES, 2 * TICKET_KEY_PART_BYTES),
+        Arrays.copyOfRange(secret, 2 * TICKET_KEY_PART_BYTES, secret.length));
+  }
 
-@Override
-public void close() {
+  @Override
+  public void close() {
     poller.shutdownNow();
   }
 
   private void reloadFiles() {
     try {
       if (readFiles()) {
-installContext(createContext());
+        installContext(createContext());
         LOGGER.info("Reloaded the TLS certificate {}", files.certificate());
       }
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
@@ -119,7 +126,8 @@ installContext(createContext());
                 new ByteArrayInputStream(certificate),
                 new ByteArrayInputStream(PrivateKeys.toPkcs8(privateKey, certificate)))
             .protocols("TLSv1.3", "TLSv1.2")
-            .ciphers(CIPHER_SUITES, SupportedCipherSuiteFilter.INSTANCE).sessionTimeout(SESSION_LIFETIME.toSeconds())
+            .ciphers(CIPHER_SUITES, SupportedCipherSuiteFilter.INSTANCE)
+            .sessionTimeout(SESSION_LIFETIME.toSeconds())
             .build();
     checkKeyPair(created);
     return created;

@@ -65,7 +65,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
 
   private boolean writing;
   private boolean moving;
-  private boolean inactive;
   private boolean malformed;
   private boolean hasFinishedExchange;
 
@@ -175,10 +174,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   public void channelInactive(ChannelHandlerContext context) {
     requireNonNull(timeoutCheck).cancel(false);
 
-    inactive = true;
     decoder.discardInput();
     if (exchange != null) {
-      loop.countFinishedRequest();
       exchange.getBody().abortReads(DISCONNECTED);
     }
   }
@@ -379,9 +376,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     if (current.keepAlive) {
       exchange = null;
       hasFinishedExchange = true;
-      if (!inactive) {
-        loop.countFinishedRequest();
-      }
       suspended = decoder.hasInput();
       LoopState target = loopSelector.apply(loop);
       if (!target.equals(loop)) {
@@ -471,9 +465,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
             head,
             new RequestBody(this, head, bodyLength, channel.alloc()),
             loop.createRequestId());
-    if (head.mayWrite()) {
-      loop.countWrite();
-    }
     return exchange;
   }
 

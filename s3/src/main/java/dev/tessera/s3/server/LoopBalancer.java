@@ -13,21 +13,6 @@ import java.util.function.UnaryOperator;
 final class LoopBalancer {
   static final long PERIOD_MILLIS = 50;
 
-  /** An open loop exceeds this in its bursts, and a smaller closed loop never does. */
-  private static final int MIN_PEAK_PENDING_COUNT = 80;
-
-  private static final int PEAK_PERIOD_COUNT = 60;
-
-  // What each pacing level adds to a request's latency: one polling period, or one write tick.
-  private static final double READ_DELAY_SECONDS = 0.0005;
-  private static final double WRITE_DELAY_SECONDS = 0.005;
-
-  /**
-   * One pacing level may take this share of the connections' time. That bounds the loss of a client
-   * that sends its next request only after a response.
-   */
-  private static final double MAX_DELAY_SHARE = 0.04;
-
   private static final long MIN_BUSY_REQUESTS_PER_SECOND = 4_000;
   private static final double TARGET_UTILIZATION = 0.65;
   private static final double MAX_MEAN_UTILIZATION = 0.78;
@@ -41,38 +26,19 @@ final class LoopBalancer {
   private final double[] meanUtilizations;
   private int activeCount;
   private volatile MovePlan plan;
-  private volatile int pacingLevel;
   private int lowPeriodCount;
-  private int periodsSincePeak = PEAK_PERIOD_COUNT;
-
-  /** The moving average of the share of the connections' time that one pacing level takes. */
-  private double delayShare;
 
   /**
    * The share of one period that each loop had work, the connections on which it finished a
-   * request, and the load of the whole server.
+   * request, and the rate of the whole server.
    */
-  record Sample(
-      double[] utilizations,
-      long[] connectionCounts,
-      long requestsPerSecond,
-      long writesPerSecond,
-      int connectionCount,
-      long pendingCount) {}
+  record Sample(double[] utilizations, long[] connectionCounts, long requestsPerSecond) {}
 
   LoopBalancer(int loopCount) {
     this.loopCount = loopCount;
     this.activeCount = loopCount;
     this.meanUtilizations = new double[loopCount];
     this.plan = new MovePlan(0, meanUtilizations, new long[loopCount], loopCount, 0);
-  }
-
-  /**
-   * Returns 0 unless the server is busy and a delay would not slow its clients down. It reaches 2
-   * only while few loops carry the load, which leaves the most room in a request's latency.
-   */
-  int getPacingLevel() {
-    return pacingLevel;
   }
 
   /** Returns the plan of the current period. Callable from any thread. */
@@ -91,7 +57,6 @@ final class LoopBalancer {
         if (latest.getPeriod() == previousPeriod) {
           return current;
         }
-
         current.countServedConnection();
         int index = latest.selectLoop(current.index, previousPeriod, ThreadLocalRandom.current());
         previousPeriod = latest.getPeriod();
@@ -107,9 +72,7 @@ final class LoopBalancer {
       total += utilization;
       highest = Math.max(highest, utilization);
     }
-    recordDemand(sample);
-    long minRate = MIN_BUSY_REQUESTS_PER_SECOND / (pacingLevel > 0 ? 2 : 1);
-    boolean busy = sample.requestsPerSecond() >= minRate;
+    boolean busy = sample.requestsPerSecond() >= MIN_BUSY_REQUESTS_PER_SECOND;
     int count = activeCount;
     boolean isLow = total < TARGET_UTILIZATION * (count - 1) && highest < MAX_MEAN_UTILIZATION;
     lowPeriodCount = isLow ? lowPeriodCount + 1 : 0;
@@ -122,8 +85,6 @@ final class LoopBalancer {
       lowPeriodCount = 0;
     }
     updatePlan(sample, Math.min(count, loopCount));
-    boolean isPaced = busy && periodsSincePeak < PEAK_PERIOD_COUNT && delayShare <= MAX_DELAY_SHARE;
-    pacingLevel = !isPaced ? 0 : 8 * count <= 3 * loopCount ? 2 : 1;
   }
 
   /** New loops get their whole share at once. The means then restart from the planned state. */
@@ -145,26 +106,12 @@ final class LoopBalancer {
     }
   }
 
-  private void recordDemand(Sample sample) {
-    double delayedCount =
-        READ_DELAY_SECONDS * (sample.requestsPerSecond() - sample.writesPerSecond())
-            + WRITE_DELAY_SECONDS * sample.writesPerSecond();
-    double share = Math.min(1, delayedCount / Math.max(1, sample.connectionCount()));
-    delayShare += (share - delayShare) / SHRINK_PERIOD_COUNT;
-    periodsSincePeak =
-        sample.pendingCount() >= MIN_PEAK_PENDING_COUNT
-            ? 0
-            : Math.min(periodsSincePeak + 1, PEAK_PERIOD_COUNT);
-  }
-
   /** Measures the loops from one thread. */
   static final class Sampler {
-
     private final List<LoopState> loops;
     private final long[] busyNanos;
     private final long[] servedCounts;
     private long requestCount;
-    private long writeCount;
     private long sampleNanos = System.nanoTime();
 
     Sampler(List<LoopState> loops) {
@@ -173,14 +120,11 @@ final class LoopBalancer {
       this.servedCounts = new long[loops.size()];
     }
 
-    Sample takeSample(int connectionCount) {
+    Sample takeSample() {
       long periodNanos = Math.max(1, System.nanoTime() - sampleNanos);
       sampleNanos += periodNanos;
       long previousRequestCount = requestCount;
-      long previousWriteCount = writeCount;
       requestCount = 0;
-      writeCount = 0;
-      long pendingCount = 0;
       double[] utilizations = new double[loops.size()];
       long[] connectionCounts = new long[loops.size()];
       for (int index = 0; index < loops.size(); index++) {
@@ -190,16 +134,11 @@ final class LoopBalancer {
         connectionCounts[index] = loops.get(index).getServedConnectionCount() - servedCounts[index];
         servedCounts[index] += connectionCounts[index];
         requestCount += loops.get(index).getRequestCount();
-        writeCount += loops.get(index).getWriteCount();
-        pendingCount += loops.get(index).getPendingCount();
       }
       return new Sample(
           utilizations,
           connectionCounts,
-          (requestCount - previousRequestCount) * 1_000_000_000 / periodNanos,
-          (writeCount - previousWriteCount) * 1_000_000_000 / periodNanos,
-          connectionCount,
-          pendingCount);
+          (requestCount - previousRequestCount) * 1_000_000_000 / periodNanos);
     }
   }
 }

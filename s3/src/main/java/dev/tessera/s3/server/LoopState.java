@@ -19,8 +19,6 @@ final class LoopState {
   final LongSupplier busyNanos;
   final ResponseEncoder encoder = new ResponseEncoder();
   private final AtomicLong requestCount = new AtomicLong();
-  private final AtomicLong writeCount = new AtomicLong();
-  private final AtomicLong finishedCount = new AtomicLong();
   private final AtomicLong servedConnectionCount = new AtomicLong();
   private final long firstRequestId = new SecureRandom().nextLong();
   private final Queue<Channel> unflushedChannels = new ArrayDeque<>();
@@ -60,24 +58,6 @@ final class LoopState {
   /** Callable from any thread. */
   long getServedConnectionCount() {
     return servedConnectionCount.getOpaque();
-  }
-
-  void countWrite() {
-    writeCount.setOpaque(writeCount.getPlain() + 1);
-  }
-
-  /** Callable from any thread. */
-  long getWriteCount() {
-    return writeCount.getOpaque();
-  }
-
-  void countFinishedRequest() {
-    finishedCount.setOpaque(finishedCount.getPlain() + 1);
-  }
-
-  /** Callable from any thread. */
-  long getPendingCount() {
-    return requestCount.getOpaque() - finishedCount.getOpaque();
   }
 
   /** Callable from any thread. */

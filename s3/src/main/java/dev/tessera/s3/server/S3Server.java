@@ -114,7 +114,7 @@ public final class S3Server implements AutoCloseable {
         loops
             .next()
             .scheduleWithFixedDelay(
-                () -> balancer.addSample(sampler.takeSample(connections.size())),
+                () -> balancer.addSample(sampler.takeSample()),
                 LoopBalancer.PERIOD_MILLIS,
                 LoopBalancer.PERIOD_MILLIS,
                 TimeUnit.MILLISECONDS);
@@ -128,19 +128,15 @@ public final class S3Server implements AutoCloseable {
     return address;
   }
 
-  /** Returns how many units of delay larger batches are worth now, from 0 to 2. */
-  public int getPacingLevel() {
-    return balancer.getPacingLevel();
+  /**
+   * Sets the keys of TLS session tickets: the first encrypts, and all decrypt. Each of the {@code
+   * secrets} has 48 random bytes.
+   */
+  public void setTicketKeys(List<byte[]> secrets) {
+    requireNonNull(certificates).setTicketKeys(secrets);
   }
 
-  /**
- * Sets the keys of TLS session tickets: the first encrypts, and all decrypt. Each of the {@code secrets} has 48 random bytes.
- */
-public void setTicketKeys(List<byte[]> secrets) {
-requireNonNull(certificates).setTicketKeys(secrets);
-}
-
-public int getConnectionCount() {
+  public int getConnectionCount() {
     return connections.size();
   }
 

@@ -105,7 +105,6 @@ class ConnectionMoveTest {
     }
     socket.close();
     assertThat(accepted.join().closeFuture().awaitUninterruptibly(30_000)).isTrue();
-    assertThat(states).allMatch(state -> state.getPendingCount() == 0);
   }
 
   private void exchangeRequests(int firstNumber, int count) throws IOException {
