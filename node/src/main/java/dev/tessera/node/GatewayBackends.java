@@ -71,8 +71,7 @@ final class GatewayBackends {
    * Connections fill the S3 loops in their order, so a lightly loaded gateway uses one shared loop.
    */
   Backends createBackends(EventLoop eventLoop) {
-    RpcLoop loop =
-        node.wrapLoop(new NettyScheduler(eventLoop, () -> policy.getDelayNanos() > 0 ? 1 : 0));
+    RpcLoop loop = node.wrapLoop(new NettyScheduler(eventLoop));
     Queues local = createQueues(loop, BatchLoop.createLocal(loop.scheduler(), policy, meters));
     Queues shared = sharedQueues.get(s3Loops.indexOf(eventLoop) / S3_LOOPS_PER_SHARED_LOOP);
     return new Backends(
@@ -86,7 +85,7 @@ final class GatewayBackends {
 
   private Queues createQueues(RpcLoop loop, BatchLoop batchLoop) {
     return new Queues(
-        new MetadataQueues(batchLoop, loop.client(), directory, metadataCache),
+        new MetadataQueues(batchLoop, loop.client(), directory, metadataCache, loop.random()),
         new BlobQueues(
             batchLoop,
             loop.client(),

@@ -15,27 +15,12 @@ public interface Scheduler extends Executor {
     return 1_000_000 * getMillis();
   }
 
-  /**
-   * Returns 0, or a few units of delay if the process has enough clients to fill larger batches.
-   */
-  default int getPacingLevel() {
-    return 0;
-  }
-
   /** Runs {@code task} on this scheduler after {@code delayMillis}. Callable from any thread. */
   Timer schedule(long delayMillis, Runnable task);
 
   /** Like {@link #schedule}. A scheduler with a coarser clock rounds the delay up. */
   default Timer scheduleNanos(long delayNanos, Runnable task) {
     return schedule(Math.ceilDiv(delayNanos, 1_000_000), task);
-  }
-
-  /**
-   * Runs {@code task} at the next multiple of {@code tickMillis}, with the other tasks of that
-   * time.
-   */
-  default void scheduleAtTick(long tickMillis, Runnable task) {
-    schedule(tickMillis - Math.floorMod(getMillis(), tickMillis), task);
   }
 
   /** Runs {@code task} every {@code periodMillis}, starting one period from now. */

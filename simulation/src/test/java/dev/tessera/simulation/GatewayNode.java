@@ -84,7 +84,7 @@ final class GatewayNode extends Node {
                 getProcess().createThread(), currentPolicy, cluster.getMetrics()));
     loops.clear();
     for (int index = 0; index < LOOP_COUNT; index++) {
-      Scheduler loop = getProcess().createThread(policy.getDelayNanos() > 0 ? 1 : 0);
+      Scheduler loop = getProcess().createThread();
       MetadataQueues local =
           createQueues(BatchLoop.createLocal(loop, currentPolicy, cluster.getMetrics()));
       loops.add(
@@ -96,7 +96,8 @@ final class GatewayNode extends Node {
   }
 
   private MetadataQueues createQueues(BatchLoop loop) {
-    return new MetadataQueues(loop, createClient(loop.getScheduler()), directory, cache);
+    return new MetadataQueues(
+        loop, createClient(loop.getScheduler()), directory, cache, simulator.splitRandom());
   }
 
   /** Takes effect at once, also for the requests in progress. */

@@ -37,11 +37,7 @@ final class SimulatedProcess implements RpcServer {
   }
 
   Scheduler createThread() {
-    return createThread(0);
-  }
-
-  Scheduler createThread(int pacingLevel) {
-    threads.add(new SimulatedThread(pacingLevel));
+    threads.add(new SimulatedThread());
     return threads.getLast();
   }
 
@@ -112,17 +108,7 @@ final class SimulatedProcess implements RpcServer {
   /** Runs its tasks in order, after a random delay that interleaves it with the other threads. */
   private final class SimulatedThread implements Scheduler {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
-    private final int pacingLevel;
     private boolean scheduled;
-
-    SimulatedThread(int pacingLevel) {
-      this.pacingLevel = pacingLevel;
-    }
-
-    @Override
-    public int getPacingLevel() {
-      return pacingLevel;
-    }
 
     @Override
     public void execute(Runnable task) {

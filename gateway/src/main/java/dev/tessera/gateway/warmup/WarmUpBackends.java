@@ -78,8 +78,8 @@ final class WarmUpBackends implements AutoCloseable {
                 metrics);
     return new Backends(
         new ValidatingMetadataClient(
-            new MetadataQueues(local, client, directory, cache),
-            new MetadataQueues(shared, client, directory, cache),
+            new MetadataQueues(local, client, directory, cache, random),
+            new MetadataQueues(shared, client, directory, cache, random),
             random,
             metrics),
         new ReplicatedBlobClient(

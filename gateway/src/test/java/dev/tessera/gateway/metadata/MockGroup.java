@@ -129,7 +129,8 @@ public abstract class MockGroup implements RpcClient {
   }
 
   public final MetadataClient createClient(MetadataCache cache, MeterRegistry metrics) {
-    MetadataQueues queues = new MetadataQueues(loop, this, directory, cache);
+    MetadataQueues queues =
+        new MetadataQueues(loop, this, directory, cache, new SplittableRandom(2));
     return new ValidatingMetadataClient(queues, queues, new SplittableRandom(1), metrics);
   }
 

@@ -8,7 +8,6 @@ import dev.tessera.rpc.Scheduler;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.IntSupplier;
 
 /**
  * A {@link Scheduler} on a Netty event loop. An exception from a task goes to the thread's uncaught
@@ -16,25 +15,14 @@ import java.util.function.IntSupplier;
  */
 public final class NettyScheduler implements Scheduler {
   private final EventLoop eventLoop;
-  private final IntSupplier pacingLevel;
   private volatile boolean repeatsTasks = true;
 
   public NettyScheduler(EventLoop eventLoop) {
-    this(eventLoop, () -> 0);
-  }
-
-  public NettyScheduler(EventLoop eventLoop, IntSupplier pacingLevel) {
-    this.pacingLevel = pacingLevel;
     this.eventLoop = eventLoop;
   }
 
   public EventLoop getEventLoop() {
     return eventLoop;
-  }
-
-  @Override
-  public int getPacingLevel() {
-    return pacingLevel.getAsInt();
   }
 
   @Override
@@ -59,12 +47,6 @@ public final class NettyScheduler implements Scheduler {
   @Override
   public Timer schedule(long delayMillis, Runnable task) {
     return scheduleNanos(MILLISECONDS.toNanos(delayMillis), task);
-  }
-
-  @Override
-  public void scheduleAtTick(long tickMillis, Runnable task) {
-    long tickNanos = MILLISECONDS.toNanos(tickMillis);
-    scheduleNanos(tickNanos - Math.floorMod(System.nanoTime(), tickNanos), task);
   }
 
   @Override

@@ -38,14 +38,14 @@ public final class ValidatingMetadataClient implements MetadataClient {
    * Creates a client that must be used on the scheduler of {@code local}.
    *
    * @param shared carries the calls while it delays them; it may be equal to {@code local}
-   * @param random makes request IDs unique, and selects the audited hits
+   * @param random selects the audited hits
    */
   public ValidatingMetadataClient(
       MetadataQueues local, MetadataQueues shared, RandomGenerator random, MeterRegistry metrics) {
     this.directory = local.calls.getDirectory();
     this.cache = local.cache;
     this.reads = new ValidatedReads(local.reads, shared.reads, random, metrics);
-    this.writes = new RoutedWrites(local.calls, random, this::cacheWrite, metrics);
+    this.writes = new RoutedWrites(local.writes, shared.writes, this::cacheWrite, metrics);
   }
 
   @Override

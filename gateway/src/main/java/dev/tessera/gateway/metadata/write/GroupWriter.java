@@ -7,27 +7,23 @@ import dev.tessera.gateway.metadata.directory.GroupCalls;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
-import dev.tessera.rpc.BatchPacer;
-import dev.tessera.rpc.BatchQueue;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.batch.BatchQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One event loop's writes to one group. A batch is one {@link WriteRequest}, which is repeated
+ * One batch loop's writes to one group. A batch is one {@link WriteRequest}, which is repeated
  * unchanged at this group, whoever leads it, until the group commits a result.
  */
 final class GroupWriter {
-  private static final BatchQueue.Policy REQUEST_POLICY =
-      new BatchQueue.Policy(
-          4, 4, 256 << 10, new BatchPacer.Pacing(3, 3, BatchPacer.Pacing.WRITE_TICK_MILLIS));
-
-  /** A tick that has collected no more than this leaves the batching to the leader. */
-  private static final int MAX_DEFERRABLE_WRITE_COUNT = 3;
+  private static final BatchQueue.Kind KIND =
+      new BatchQueue.Kind("writes", /* hasWrites= */ true, 256 << 10, 4);
 
   /** A write this close to its deadline fails alone, so that it cannot expire its whole batch. */
   private static final long MIN_REMAINING_MILLIS = 1_000;
@@ -46,10 +42,7 @@ final class GroupWriter {
     this.policy = calls.createPolicy(HedgePolicy.WRITE_HEDGE_MILLIS);
     this.queue =
         new BatchQueue<>(
-            calls.getScheduler(),
-            REQUEST_POLICY,
-            write -> write.mutation().estimateBytes(),
-            this::sendBatch);
+            calls.getLoop(), KIND, write -> write.mutation().estimateBytes(), this::sendBatch);
   }
 
   void addWrite(PendingWrite write) {
@@ -66,7 +59,7 @@ final class GroupWriter {
     for (PendingWrite write : batch) {
       if (write.groupDeadlineMillis() - groupClockMillis < MIN_REMAINING_MILLIS
           || write.localDeadlineMillis() - nowMillis < MIN_REMAINING_MILLIS) {
-        write.listener().onTimeout();
+        failWrite(write);
       } else {
         writes.add(write);
         mutations.add(write.mutation());
@@ -100,12 +93,11 @@ final class GroupWriter {
     long nowMillis = calls.getScheduler().getMillis();
     if (writes.stream().anyMatch(write -> nowMillis >= write.localDeadlineMillis())) {
       finished.complete(Empty.INSTANCE);
-      failWrites(writes);
+      writes.forEach(this::failWrite);
       return;
     }
     EpochRecord record = calls.getRecord(groupId);
-    boolean deferrable =
-        calls.getScheduler().getPacingLevel() > 0 && writes.size() <= MAX_DEFERRABLE_WRITE_COUNT;
+    boolean deferrable = calls.getLoop().isDelaying();
     Futures.onComplete(
         policy.callAnyNode(
             calls.selectPaths(record.leader(), record.fenceSet()),
@@ -124,7 +116,7 @@ final class GroupWriter {
           if (result instanceof WriteResult.Applied applied) {
             completeWrites(writes, applied, createdNanos);
           } else {
-            failWrites(writes);
+            writes.forEach(this::failWrite);
           }
         },
         _ -> {
@@ -143,17 +135,18 @@ final class GroupWriter {
         .getCommittedVersions()
         .observeWrite(groupId, result.version(), createdNanos);
     for (int index = 0; index < writes.size(); index++) {
-      writes
-          .get(index)
-          .listener()
-          .onResult(
-              result.results().get(index),
-              result.version(),
-              result.supersededIndexes().contains(index));
+      PendingWrite write = writes.get(index);
+      MutationResult mutationResult = result.results().get(index);
+      boolean isSuperseded = result.supersededIndexes().contains(index);
+      calls
+          .getLoop()
+          .deliverResult(
+              write.executor(),
+              () -> write.listener().onResult(mutationResult, result.version(), isSuperseded));
     }
   }
 
-  private static void failWrites(List<PendingWrite> writes) {
-    writes.forEach(write -> write.listener().onTimeout());
+  private void failWrite(PendingWrite write) {
+    calls.getLoop().deliverResult(write.executor(), write.listener()::onTimeout);
   }
 }

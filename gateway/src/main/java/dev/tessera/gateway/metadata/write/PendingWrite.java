@@ -3,6 +3,7 @@ package dev.tessera.gateway.metadata.write;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.WriteRequest;
+import java.util.concurrent.Executor;
 
 /**
  * One attempt of a write in a {@link GroupWriter}, which gives it exactly one outcome.
@@ -15,8 +16,9 @@ record PendingWrite(
     WriteRequest.Origin origin,
     long groupDeadlineMillis,
     long localDeadlineMillis,
+    Executor executor,
     Listener listener) {
-  /** Receives the outcome on the write's event loop. */
+  /** Receives the outcome on the write's {@code executor}. */
   interface Listener {
     /**
      * The group has committed {@code result}.

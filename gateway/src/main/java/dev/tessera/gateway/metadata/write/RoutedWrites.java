@@ -10,6 +10,7 @@ import dev.tessera.gateway.metadata.directory.GroupCalls;
 import dev.tessera.gateway.metadata.directory.GroupDirectory;
 import dev.tessera.gateway.metadata.directory.RoutingTable.Route;
 import dev.tessera.gateway.metadata.directory.WriteDeadline;
+import dev.tessera.gateway.trace.RequestTrace;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.Versions;
@@ -18,13 +19,11 @@ import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.batch.RequestMeter;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.random.RandomGenerator;
 
 /**
  * The write path of one event loop. A write goes to the owner of its key. It is sent again, to the
@@ -39,22 +38,26 @@ public final class RoutedWrites {
   }
 
   private final GroupCalls calls;
-  private final RandomGenerator random;
+  private final WriteQueues localQueues;
+  private final WriteQueues sharedQueues;
+  private final RequestMeter meter;
   private final CommitListener commitListener;
-  private final Map<Integer, GroupWriter> writers = new HashMap<>();
   private final Counter repeatedWrites;
   private final Counter overtakenWrites;
   private int pendingCount;
 
+  /** Writes use {@code sharedQueues} while those delay them, and {@code localQueues} otherwise. */
   public RoutedWrites(
-      GroupCalls calls,
-      RandomGenerator random,
+      WriteQueues localQueues,
+      WriteQueues sharedQueues,
       CommitListener commitListener,
       MeterRegistry metrics) {
     this.repeatedWrites = metrics.counter("tessera.repeated.writes");
     this.overtakenWrites = metrics.counter("tessera.overtaken.writes");
-    this.calls = calls;
-    this.random = random;
+    this.localQueues = localQueues;
+    this.sharedQueues = sharedQueues;
+    this.calls = localQueues.getCalls();
+    this.meter = calls.getLoop().getMeter();
     this.commitListener = commitListener;
   }
 
@@ -86,6 +89,11 @@ public final class RoutedWrites {
             : completedFuture(status));
   }
 
+  private void recordWriteEnd() {
+    pendingCount--;
+    meter.recordEnd();
+  }
+
   /** A write from its first attempt to its outcome. */
   private class RoutedWrite implements PendingWrite.Listener {
     private final WriteDeadline deadline;
@@ -93,6 +101,7 @@ public final class RoutedWrites {
     private final WriteListener listener;
     private Mutation mutation;
     private int groupId;
+    private boolean wasSent;
 
     RoutedWrite(Mutation mutation, WriteSource source, WriteListener listener) {
       this.mutation = mutation;
@@ -100,6 +109,7 @@ public final class RoutedWrites {
       this.order = new WriteOrder(source);
       this.listener = listener;
       pendingCount++;
+      meter.recordStart();
     }
 
     Mutation selectMutation(Route route) {
@@ -116,23 +126,30 @@ public final class RoutedWrites {
       mutation = selectMutation(route);
       WriteRequest.Origin origin = order.createOrigin(calls, groupId);
       if (origin == null) {
-        pendingCount--;
+        recordWriteEnd();
         listener.onWriteFailed(
             new RpcException(
                 RpcException.Code.UNAVAILABLE, "The client has closed its connection"));
         return;
       }
-      GroupWriter writer = writers.get(groupId);
-      if (writer == null) {
-        writer = new GroupWriter(groupId, calls, random.nextLong());
-        writers.put(groupId, writer);
+      WriteQueues queues =
+          sharedQueues.getCalls().getLoop().isDelaying() ? sharedQueues : localQueues;
+      RequestTrace trace = listener.getTrace();
+      if (trace != null) {
+        trace.recordNode(route.record().leader());
+        if (wasSent) {
+          trace.recordRetry();
+        }
       }
-      writer.addWrite(
+      wasSent = true;
+      queues.submitWrite(
+          groupId,
           new PendingWrite(
               mutation,
               origin,
               deadline.getGroupClock(groupId) + WriteRequest.LIFETIME_MILLIS,
               deadline.getLocalDeadlineMillis(),
+              calls.getScheduler(),
               this));
     }
 
@@ -145,7 +162,7 @@ public final class RoutedWrites {
           if (result.status() == MutationStatus.OK && version != 0 && !isSuperseded) {
             commitListener.onCommitted(groupId, version, mutation, result);
           }
-          pendingCount--;
+          recordWriteEnd();
           if (result.status() == MutationStatus.BUCKET_CLOSED) {
             listener.onWriteFailed(new BucketClosedException(mutation.key().getBucketId()));
           } else {
@@ -157,7 +174,7 @@ public final class RoutedWrites {
 
     @Override
     public final void onTimeout() {
-      pendingCount--;
+      recordWriteEnd();
       listener.onWriteFailed(GroupCalls.createTimeoutException(mutation.key()));
     }
 
@@ -169,7 +186,7 @@ public final class RoutedWrites {
       long delayMillis = order.recordRejection(status, version);
       if (delayMillis == WriteOrder.NO_RETRY) {
         overtakenWrites.increment();
-        pendingCount--;
+        recordWriteEnd();
         listener.onWriteCompleted(MutationResult.of(MutationStatus.OVERTAKEN));
         return;
       }

@@ -33,9 +33,9 @@ class RoutedWritesTest extends MockGroup implements ClientConnection {
   private static final long MILLISECOND = 1_000_000;
   private static final long ROUND_TRIP_MILLIS = 80;
 
+  private final WriteQueues queues = new WriteQueues(calls, new SplittableRandom(1));
   private final RoutedWrites writes =
-      new RoutedWrites(
-          calls, new SplittableRandom(1), (_, _, _, _) -> {}, new SimpleMeterRegistry());
+      new RoutedWrites(queues, queues, (_, _, _, _) -> {}, new SimpleMeterRegistry());
   private final List<Origin> origins = new ArrayList<>();
   private long leaderLatencyMillis = 1;
   private MutationStatus rejection = MutationStatus.STALE_STAMP;
