@@ -20,6 +20,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.zip.CRC32;
 
 /** Creates signed requests in the proportions of interactive traffic. Bodies consist of zeros. */
@@ -27,6 +28,9 @@ final class WarmUpRequests {
   private static final int OBJECT_COUNT = 256;
 
   private static final int MAX_OBJECT_BYTES = 200_000;
+
+  /** It has no common divisor with the number of distinct requests for an object. */
+  private static final int PLAIN_CLIENT_PERIOD = 7;
 
   record EncodedRequest(byte[] bytes, boolean isHead) {}
 
@@ -36,6 +40,7 @@ final class WarmUpRequests {
           .format(Instant.now());
   private final String accessKeyId;
   private final SigningKey signingKey;
+  private int requestCount;
 
   WarmUpRequests(AccessKey key) {
     accessKeyId = key.id();
@@ -55,10 +60,12 @@ final class WarmUpRequests {
               "content-length", Integer.toString(body.length),
               "content-type", "image/jpeg",
               "x-amz-checksum-crc32", computeCrc32(body));
+      Map<String, String> getHeaders =
+          index % 2 == 0 ? Map.of() : Map.of("x-amz-checksum-mode", "ENABLED");
       String listQuery =
           (index % 2 == 0 ? "" : "delimiter=%2F&encoding-type=url&")
               + "list-type=2&max-keys=1000&prefix=album%2F";
-      requests.addAll(Collections.nCopies(4, encodeRequest("GET", path, "", Map.of(), 0)));
+      requests.addAll(Collections.nCopies(4, encodeRequest("GET", path, "", getHeaders, 0)));
       requests.addAll(Collections.nCopies(2, encodeRequest("HEAD", path, "", Map.of(), 0)));
       requests.add(encodeRequest("GET", path, "", Map.of("if-none-match", etag), 0));
       requests.add(encodeRequest("GET", "/" + bucketName, listQuery, Map.of(), 0));
@@ -77,6 +84,12 @@ final class WarmUpRequests {
     Map<String, String> headers = new TreeMap<>(extraHeaders);
     headers.putAll(
         Map.of("host", "localhost", "x-amz-content-sha256", payloadHash, "x-amz-date", timestamp));
+    // The compiler discards code when a branch is first taken, so both kinds of client occur.
+    boolean isFromSdk = requestCount++ % PLAIN_CLIENT_PERIOD != 0;
+    if (isFromSdk) {
+      headers.put("amz-sdk-invocation-id", UUID.randomUUID().toString());
+      headers.put("amz-sdk-request", "attempt=1; max=3");
+    }
     String names = String.join(";", headers.keySet());
     String canonicalRequest =
         String.join(
@@ -89,8 +102,11 @@ final class WarmUpRequests {
                 timestamp,
                 signingKey.getScope(),
                 computeHexDigest("SHA-256", canonicalRequest.getBytes(ISO_8859_1))));
+    headers.put("Host", headers.remove("host"));
+    headers.put("Accept-Encoding", "identity");
+    headers.put("User-Agent", isFromSdk ? "aws-sdk-java/2" : "warm-up");
     headers.put(
-        "authorization",
+        isFromSdk ? "Authorization" : "authorization",
         "%s Credential=%s/%s, SignedHeaders=%s, Signature=%s"
             .formatted(
                 SignatureVerifier.ALGORITHM, accessKeyId, signingKey.getScope(), names, signature));
