@@ -28,7 +28,7 @@ public final class FenceReader {
     this.generation = generation;
   }
 
-  /** Reads the fences of a random metadata node's groups. Blocks. */
+  /** Reads the fence of a random group that owns a range. Blocks. */
   public void readFences() throws InterruptedException {
     List<NodeRef> nodes =
         peers.getMap().groups().stream().flatMap(group -> group.replicas().stream()).toList();
@@ -37,15 +37,16 @@ public final class FenceReader {
     }
     NodeRef node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
     try {
-      for (GroupStatus status :
-          peers.callNode(node, MetadataRpc.DESCRIBE_GROUPS, Empty.INSTANCE).groups()) {
-        if (!status.record().ranges().isEmpty()) {
-          KeyRange range = KeyRange.ofKey(status.record().ranges().getFirst().range().start());
-          ScanRequest request =
-              new ScanRequest(status.groupId(), range, /* includeBlobs= */ false, 0);
-          generation.advanceTo(
-              peers.callNode(node, MetadataRpc.SCAN_RANGE, request).minGeneration());
-        }
+      List<GroupStatus> owners =
+          peers.callNode(node, MetadataRpc.DESCRIBE_GROUPS, Empty.INSTANCE).groups().stream()
+              .filter(status -> !status.record().ranges().isEmpty())
+              .toList();
+      if (!owners.isEmpty()) {
+        GroupStatus status = owners.get(ThreadLocalRandom.current().nextInt(owners.size()));
+        KeyRange range = KeyRange.ofKey(status.record().ranges().getFirst().range().start());
+        ScanRequest request =
+            new ScanRequest(status.groupId(), range, /* includeBlobs= */ false, 0);
+        generation.advanceTo(peers.callNode(node, MetadataRpc.SCAN_RANGE, request).minGeneration());
       }
     } catch (RpcException failure) {
       LOG.debug("Cannot read the fences of node={}: {}", node, failure.getMessage());

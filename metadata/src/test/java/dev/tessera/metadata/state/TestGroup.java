@@ -149,7 +149,7 @@ public final class TestGroup implements GroupStateMachine.Listener {
     return new GroupCommand.Open(epoch, NODE, new WitnessIdentity(NODE, 1), List.of(NODE), change);
   }
 
-  void changeEpoch(RangeChange change) {
+  public void changeEpoch(RangeChange change) {
     apply(new GroupCommand.Seal());
     assertThat(apply(createOpen(getState().record().epoch() + 1, change)).accepted()).isTrue();
   }

@@ -22,12 +22,15 @@ import org.jspecify.annotations.Nullable;
 public final class ReferenceMaintenance {
   private static final long IDLE_PAUSE_MILLIS = 500;
   private static final long PAGE_PAUSE_MILLIS = 25;
-  private static final int PRUNE_PAGE_ROW_COUNT = 2048;
+
+  /** The stale rows of a page are removed on the thread that applies clients' writes. */
+  private static final int PRUNE_PAGE_ROW_COUNT = 512;
 
   /** A pruning reads all back references of the group, so one serves the moves of a long time. */
   private static final int PAUSE_PER_PRUNING_TIME = 20;
 
-  private static final long FIRST_PRUNING_DELAY_MILLIS = 10_000;
+  /** A group gives up ranges when it is overloaded, and stale rows only take space. */
+  static final long PRUNING_DELAY_MILLIS = 60_000;
 
   private final LeaderTerm term;
   private long nextPruningMillis;
@@ -40,7 +43,7 @@ public final class ReferenceMaintenance {
 
   public ReferenceMaintenance(LeaderTerm term) {
     this.term = term;
-    nextPruningMillis = term.getMillis() + FIRST_PRUNING_DELAY_MILLIS;
+    nextPruningMillis = term.getMillis() + PRUNING_DELAY_MILLIS;
   }
 
   public void start() {
@@ -69,9 +72,9 @@ public final class ReferenceMaintenance {
           ? term.propose(new GroupCommand.BuildReferences()).thenApply(_ -> true)
           : completedFuture(false);
     }
-    if (pruneCursor == null
-        && references.releaseCount() > references.prunedReleaseCount()
-        && term.getMillis() >= nextPruningMillis) {
+    if (references.releaseCount() == references.prunedReleaseCount()) {
+      nextPruningMillis = Math.max(nextPruningMillis, term.getMillis() + PRUNING_DELAY_MILLIS);
+    } else if (pruneCursor == null && term.getMillis() >= nextPruningMillis) {
       pruneCursor = BlobSpan.ALL.start();
       pruningStartMillis = term.getMillis();
       pruningReleaseCount = references.releaseCount();

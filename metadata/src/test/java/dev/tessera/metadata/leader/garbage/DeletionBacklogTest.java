@@ -7,13 +7,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.metadata.leader.term.LeaderTerm;
-import dev.tessera.metadata.leader.term.NodeContext;
-import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.DeletionBacklog;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.TestGroup;
-import dev.tessera.metadata.state.cache.ObjectRowCache;
-import dev.tessera.metadata.state.query.ReadLimits;
 import dev.tessera.protocol.blob.BlobRpc.DeleteBlobs;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
@@ -23,24 +19,18 @@ import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.ReferenceRpc;
-import dev.tessera.raft.ReplicatedLog;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.VirtualScheduler;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.lang.foreign.Arena;
-import java.lang.reflect.Proxy;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,34 +132,8 @@ class DeletionBacklogTest implements RpcClient {
         ReferenceRpc.BACK_REFERENCES_VERSION);
   }
 
-  @SuppressWarnings("unchecked")
   private void startLeader() {
-    NodeContext node =
-        new NodeContext(
-            NODES.getFirst(),
-            scheduler,
-            this,
-            Runnable::run,
-            new ObjectRowCache(64 << 10, Arena.ofAuto()),
-            ReadLimits.DEFAULT,
-            this::createMap,
-            () -> Instant.EPOCH,
-            new SplittableRandom(1),
-            new SimpleMeterRegistry());
-    ReplicatedLog<ApplyResult> log =
-        (ReplicatedLog<ApplyResult>)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {ReplicatedLog.class},
-                (_, method, arguments) ->
-                    switch (method.getName()) {
-                      case "awaitReadIndex" -> completedFuture(Empty.INSTANCE);
-                      case "propose" ->
-                          completedFuture(
-                              group.apply(GroupCommand.CODEC.decode((byte[]) arguments[0])));
-                      default -> throw new UnsupportedOperationException(method.getName());
-                    });
-    term = new LeaderTerm(1, 1, node, log, group.getMachine());
+    term = TestLeader.createTerm(group, scheduler, this, this::createMap, () -> {});
     new GarbageDrain(term).start();
   }
 }
