@@ -58,6 +58,42 @@ What failed or was rejected:
 - **A vectorized comparison directly on the `ByteBuffer`** gained nothing (1.2 to 1.8 us). Copying into a `long[]` took 0.6 us, but needs a second loop for generation.
 - **Raw sockets instead of Netty channels** could save at most the channels' 4%, and TLS would need its own code. Not built.
 
+## SDK headers, and a second attempt at the C client's cost
+Each attempt now has a signed invocation ID and attempt number, as in the SDKs for Java, Go and JavaScript. The IDs do not come from
+`--seed`: a second run would repeat them, and the store would take its writes for retries. `chaos` sends none by default, which keeps the
+fault tests' workload as it was, and keeps covering clients without these headers.
+
+A C client that checks only the status line takes 17 us at 200,000/s and 23 at 50,000/s. To compare like with like, the generator ran one event loop
+with 256 connections in a closed loop, against a throwaway in-memory server on two other cores, with 60,000 objects. The runs alternated, on a
+machine with seven other builds, and measured 7 s after 12 s:
+
+| | CPU per request, us | Of that, outside the kernel | Allocation per request |
+|---|---|---|---|
+| Before | 24.8; 27.3; 29.6 | 11.9; 13.4; 14.5 | 1.37 KB |
+| After | 22.1; 24.7; 26.3 | 10.9; 11.7; 11.3 | 1.26 KB |
+
+The noise hides single changes, so these are shares of one profile each, in which the kernel's share rose from 47% to 51%:
+
+| Change | Share of the event loop |
+|---|---|
+| A header line is built once, for both the request and its canonical form; digests are formatted 8 digits at a time | Signing from 8.9% to 7.8% |
+| A listing is tokenized once, and tags are compared as words | From 7.7% to 6.8%. I expected half: finding a tag still takes about 20 ns. |
+| Header names are told apart by their first letter, and numbers are parsed in place | From 4.9% to 3.6% |
+| A loop sends after it has read all responses of a poll | Not separable from the noise. The compiler's time fell from about 8 to 5 s in these two runs, which had different phases. |
+
+Against a real cluster on 32 cores the gain is smaller. Both generators ran alternately against the same servers, with 6 event loops, 2,048 connections
+and 200,000 objects, for 7 s after 6 s. The host stole over 40% of the time during the first run of the old one.
+
+| CPU per request, us | Closed loop, about 190,000/s | Of that, in the kernel | 90,000/s |
+|---|---|---|---|
+| Before | 52.4; 31.5; 30.0 | 33.1; 15.6; 14.9 | 61.7; 35.9; 36.4 |
+| After | 29.9; 28.5; 29.3 | 15.8; 15.1; 16.0 | 35.5; 34.6; 35.0 |
+
+**The aim of 17 us is missed, and a client that checks every answer cannot reach it here.** The kernel alone takes 15 to 16 us, most of it
+in `send`, which also delivers the packet to the server's socket. MD5, SHA-256 and generating and comparing bodies take about 3 us more.
+No other method has 2% of the profile. With 256 connections, Netty's channels are 6% of it. The time outside the kernel is 2 us higher with 2,048, probably because a channel's
+many objects leave the cache between two uses. Raw sockets with one flat record for each connection would be the next step, but TLS would need its own code.
+
 ## A slow disk delayed reads in the generator
 Reads and writes shared one arrival schedule and one connection limit. At 300,000/s, writes that stall for 140 ms take all 4,096 connections,
 and every read then waits. With fsyncs of 450 ms on all three storage nodes, 8,000 requests/s and 512 connections, one run each:

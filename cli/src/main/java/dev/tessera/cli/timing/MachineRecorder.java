@@ -52,7 +52,7 @@ public final class MachineRecorder implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("recorder").daemon().factory());
-  private @Nullable IOException writeFailure;
+  private @Nullable IOException firstFailure;
 
   /** Starts to record into a new file in {@code outputDirectory}, which it creates if necessary. */
   public MachineRecorder(Path outputDirectory, String machine, List<ServerProcess> servers)
@@ -108,6 +108,9 @@ public final class MachineRecorder implements AutoCloseable {
       writeSample(new Sample(source, System.currentTimeMillis(), reader.readCounters()));
     } catch (IOException | UncheckedIOException _) {
       // The process has exited, or the load holds all file descriptors. This leaves a gap too.
+    } catch (RuntimeException defect) {
+      // It would cancel the timer without a message.
+      recordFailure(new IOException("Could not sample source=" + source, defect));
     }
   }
 
@@ -127,19 +130,23 @@ public final class MachineRecorder implements AutoCloseable {
       output.write('\n');
       output.flush();
     } catch (IOException e) {
-      writeFailure = e;
+      recordFailure(e);
     }
   }
 
-  /** Throws if a sample could not be written. */
+  private synchronized void recordFailure(IOException failure) {
+    firstFailure = firstFailure == null ? failure : firstFailure;
+  }
+
+  /** Throws if a sample could not be parsed or written. */
   @Override
   public void close() throws IOException {
     timer.close();
     httpClient.shutdownNow();
     synchronized (this) {
       output.close();
-      if (writeFailure != null) {
-        throw writeFailure;
+      if (firstFailure != null) {
+        throw firstFailure;
       }
     }
   }
