@@ -61,7 +61,7 @@ final class GatewayBackends {
     s3Group.forEach(s3Loops::add);
     int sharedLoopCount = Math.ceilDiv(s3Loops.size(), S3_LOOPS_PER_SHARED_LOOP);
     for (EventExecutor executor : EventLoops.createGroup("batch", sharedLoopCount)) {
-      RpcLoop loop = node.wrapLoop(new NettyScheduler((EventLoop) executor));
+      RpcLoop loop = node.wrapLoop(new NettyScheduler((EventLoop) executor), policy);
       sharedQueues.add(
           createQueues(loop, BatchLoop.createShared(loop.scheduler(), policy, meters)));
     }

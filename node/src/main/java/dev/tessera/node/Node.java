@@ -13,9 +13,11 @@ import dev.tessera.raft.jraft.RaftSettings;
 import dev.tessera.rpc.HeartbeatDetector;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.WireVersions;
+import dev.tessera.rpc.batch.BatchPolicy;
 import dev.tessera.rpc.netty.Addresses;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import dev.tessera.rpc.netty.EventLoops;
+import dev.tessera.rpc.netty.NettyRpcClient;
 import dev.tessera.rpc.netty.NettyRpcServer;
 import dev.tessera.rpc.netty.NettyScheduler;
 import dev.tessera.rpc.netty.TransportMetrics;
@@ -131,6 +133,13 @@ final class Node {
 
   RpcLoop wrapLoop(NettyScheduler scheduler) {
     return RpcLoop.of(scheduler, credentials).withMetrics(meters).withDetector(detector);
+  }
+
+  /** Like the above, for a loop that flushes its calls with the delay of {@code policy}. */
+  RpcLoop wrapLoop(NettyScheduler scheduler, BatchPolicy policy) {
+    return RpcLoop.of(scheduler, new NettyRpcClient(scheduler, credentials, policy::getDelayNanos))
+        .withMetrics(meters)
+        .withDetector(detector);
   }
 
   RpcLoop startLoop(String name) {

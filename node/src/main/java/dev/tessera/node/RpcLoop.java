@@ -28,10 +28,11 @@ public record RpcLoop(NettyScheduler scheduler, RpcClient client, RandomGenerato
   }
 
   public static RpcLoop of(NettyScheduler scheduler, ClusterCredentials credentials) {
-    return new RpcLoop(
-        scheduler,
-        new NettyRpcClient(scheduler, credentials),
-        new SplittableRandom(new SecureRandom().nextLong()));
+    return of(scheduler, new NettyRpcClient(scheduler, credentials));
+  }
+
+  static RpcLoop of(NettyScheduler scheduler, RpcClient client) {
+    return new RpcLoop(scheduler, client, new SplittableRandom(new SecureRandom().nextLong()));
   }
 
   /** Returns a loop on a new daemon thread, which lasts as long as the process. */

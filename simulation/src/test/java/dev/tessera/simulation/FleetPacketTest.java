@@ -59,7 +59,7 @@ class FleetPacketTest {
     simulator.runFor(500);
     System.out.println("packetsPerRequest=" + packetsPerRequest);
     assertThat(results).allMatch(result -> result.isDone() && !result.isCompletedExceptionally());
-    assertThat(packetsPerRequest).isBetween(0.4, 0.7);
+    assertThat(packetsPerRequest).isBetween(0.4, 0.55);
   }
 
   private long countGatewayPackets() {

@@ -47,6 +47,7 @@ final class GatewayNode extends Node {
 
   private BatchPolicy policy;
   private MetadataCache cache;
+  private Scheduler sharedScheduler;
 
   private final List<EventLoop> loops = new ArrayList<>();
   private final List<CompletableFuture<?>> pendingResponses = new ArrayList<>();
@@ -78,10 +79,9 @@ final class GatewayNode extends Node {
             return policy.isIdle();
           }
         };
+    sharedScheduler = getProcess().createThread();
     MetadataQueues shared =
-        createQueues(
-            BatchLoop.createShared(
-                getProcess().createThread(), currentPolicy, cluster.getMetrics()));
+        createQueues(BatchLoop.createShared(sharedScheduler, currentPolicy, cluster.getMetrics()));
     loops.clear();
     for (int index = 0; index < LOOP_COUNT; index++) {
       Scheduler loop = getProcess().createThread();
@@ -98,6 +98,11 @@ final class GatewayNode extends Node {
   private MetadataQueues createQueues(BatchLoop loop) {
     return new MetadataQueues(
         loop, createClient(loop.getScheduler()), directory, cache, simulator.splitRandom());
+  }
+
+  /** Returns the delay with which {@code scheduler} of this process flushes its calls. */
+  long getBatchDelayNanos(Scheduler scheduler) {
+    return scheduler.equals(sharedScheduler) ? policy.getDelayNanos() : 0;
   }
 
   /** Takes effect at once, also for the requests in progress. */

@@ -1,5 +1,7 @@
 package dev.tessera.simulation;
 
+import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.batch.ResponseCoalescer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,34 +14,88 @@ import java.util.Map;
 final class PacketCounter {
   private static final int LATENCY_MICROS = 1_000;
 
-  /** One direction of a connection of {@code client}. */
-  record Stream(Object client, Node sender, Node receiver) {}
-
-  private record Packet(long sendMicros, List<Runnable> deliveries) {}
-
   private final Simulator simulator;
-  private final Map<Stream, Packet> lastPackets = new HashMap<>();
+  private final Map<Scheduler, Map<Node, Connection>> connections = new HashMap<>();
   private final Map<Node, Long> packetCounts = new HashMap<>();
 
   PacketCounter(Simulator simulator) {
     this.simulator = simulator;
   }
 
-  void sendMessage(Stream stream, Runnable delivery) {
-    Packet packet = lastPackets.get(stream);
-    if (packet == null || packet.sendMicros() != simulator.getMicros()) {
-      List<Runnable> deliveries = new ArrayList<>();
-      packet = new Packet(simulator.getMicros(), deliveries);
-      lastPackets.put(stream, packet);
-      packetCounts.merge(stream.sender(), 1L, Long::sum);
-      packetCounts.merge(stream.receiver(), 1L, Long::sum);
-      simulator.scheduleMicros(LATENCY_MICROS, () -> deliveries.forEach(Runnable::run));
-    }
-    packet.deliveries().add(delivery);
+  Connection getConnection(Node client, Scheduler scheduler, Node server) {
+    return connections
+        .computeIfAbsent(scheduler, _ -> new HashMap<>())
+        .computeIfAbsent(server, _ -> new Connection(client, scheduler, server));
   }
 
   /** Returns the packets that {@code node} has sent and received. */
   long getPacketCount(Node node) {
     return packetCounts.getOrDefault(node, 0L);
+  }
+
+  /** Its server coalesces the responses with the production class. */
+  final class Connection {
+    private final Stream requests;
+    private final Stream responses;
+    private final long delayNanos;
+    private final ResponseCoalescer coalescer;
+    private final List<Runnable> heldResponses = new ArrayList<>();
+
+    private Connection(Node client, Scheduler scheduler, Node server) {
+      requests = new Stream(client, server);
+      responses = new Stream(server, client);
+      delayNanos =
+          client instanceof GatewayNode gateway ? gateway.getBatchDelayNanos(scheduler) : 0;
+      coalescer =
+          new ResponseCoalescer(
+              server.getProcess().getServerThread(),
+              () -> {
+                heldResponses.forEach(responses::sendMessage);
+                heldResponses.clear();
+              });
+    }
+
+    void sendRequest(Runnable delivery) {
+      requests.sendMessage(delivery);
+    }
+
+    /** Returns the window for {@link #sendResponse}. */
+    long startRequest() {
+      return delayNanos == 0 ? 0 : coalescer.recordRequest(delayNanos);
+    }
+
+    void sendResponse(long window, Runnable delivery) {
+      if (delayNanos == 0) {
+        responses.sendMessage(delivery);
+      } else {
+        heldResponses.add(delivery);
+        coalescer.recordResponse(window, delayNanos);
+      }
+    }
+  }
+
+  /** One direction of a connection. */
+  private final class Stream {
+    private final Node sender;
+    private final Node receiver;
+    private long lastSendMicros = Long.MIN_VALUE;
+    private List<Runnable> lastPacket = List.of();
+
+    Stream(Node sender, Node receiver) {
+      this.sender = sender;
+      this.receiver = receiver;
+    }
+
+    void sendMessage(Runnable delivery) {
+      if (lastSendMicros != simulator.getMicros()) {
+        List<Runnable> packet = new ArrayList<>();
+        lastPacket = packet;
+        lastSendMicros = simulator.getMicros();
+        packetCounts.merge(sender, 1L, Long::sum);
+        packetCounts.merge(receiver, 1L, Long::sum);
+        simulator.scheduleMicros(LATENCY_MICROS, () -> packet.forEach(Runnable::run));
+      }
+      lastPacket.add(delivery);
+    }
   }
 }

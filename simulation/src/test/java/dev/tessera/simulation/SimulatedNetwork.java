@@ -143,6 +143,7 @@ final class SimulatedNetwork {
     private final byte[] encodedRequest;
     private final boolean slow;
     private final CompletableFuture<R> result = new CompletableFuture<>();
+    private long window;
 
     Call(Node client, Scheduler scheduler, Node server, RpcMethod<Q, R> method, Q request) {
       this.client = client;
@@ -156,7 +157,11 @@ final class SimulatedNetwork {
     CompletableFuture<R> start(long timeoutMillis) {
       simulator.updateDigest(encodedRequest);
       scheduler.schedule(timeoutMillis, this::failWithTimeout);
-      send(client, server, this::deliverRequest);
+      if (packets == null) {
+        sendMessage(client, server, slow, this::deliverRequest);
+      } else {
+        packets.getConnection(client, scheduler, server).sendRequest(this::deliverRequest);
+      }
       Deque<Runnable> retained =
           retainedRequests.get(server).computeIfAbsent(method.id(), _ -> new ArrayDeque<>());
       retained.add(this::deliverRequest);
@@ -164,14 +169,6 @@ final class SimulatedNetwork {
         retained.remove();
       }
       return result;
-    }
-
-    private void send(Node sender, Node receiver, Runnable delivery) {
-      if (packets == null) {
-        sendMessage(sender, receiver, slow, delivery);
-      } else {
-        packets.sendMessage(new PacketCounter.Stream(scheduler, sender, receiver), delivery);
-      }
     }
 
     private void failWithTimeout() {
@@ -191,6 +188,9 @@ final class SimulatedNetwork {
     }
 
     private void handleRequest(SimulatedProcess process) {
+      if (packets != null) {
+        window = packets.getConnection(client, scheduler, server).startRequest();
+      }
       Q request = method.requestCodec().decode(encodedRequest);
       Consumer<Object> responseObserver = observer.observeRequest(server, method, request);
       Futures.onComplete(
@@ -224,8 +224,12 @@ final class SimulatedNetwork {
           return;
         }
       }
-      if (!silentMethodIds.contains(method.id())) {
-        send(server, client, () -> scheduler.execute(completion));
+      if (packets != null) {
+        packets
+            .getConnection(client, scheduler, server)
+            .sendResponse(window, () -> scheduler.execute(completion));
+      } else if (!silentMethodIds.contains(method.id())) {
+        sendMessage(server, client, slow, () -> scheduler.execute(completion));
       }
     }
   }

@@ -131,7 +131,16 @@ final class SimulatedProcess implements RpcServer {
 
     @Override
     public Timer schedule(long delayMillis, Runnable task) {
-      SimulatedTimer timer = new SimulatedTimer(this, getLocalMicros() + 1000 * delayMillis, task);
+      return scheduleMicros(1000 * delayMillis, task);
+    }
+
+    @Override
+    public Timer scheduleNanos(long delayNanos, Runnable task) {
+      return scheduleMicros(Math.ceilDiv(delayNanos, 1000), task);
+    }
+
+    private Timer scheduleMicros(long delayMicros, Runnable task) {
+      SimulatedTimer timer = new SimulatedTimer(this, getLocalMicros() + delayMicros, task);
       timer.scheduleTask();
       return timer;
     }

@@ -160,7 +160,8 @@ final class ClientConnection extends FrameReader {
   }
 
   /** Sends a request, or throws {@link RpcException} without sending it. */
-  <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+  <Q, R> CompletableFuture<R> call(
+      RpcMethod<Q, R> method, Q request, long timeoutMillis, long batchDelayNanos) {
     if (calls.getCount() >= MAX_PENDING_CALLS || writer.getQueuedBytes() >= MAX_QUEUED_BYTES) {
       throw new RpcException(
           Code.OVERLOADED,
@@ -171,8 +172,9 @@ final class ClientConnection extends FrameReader {
               + " and queuedBytes="
               + writer.getQueuedBytes());
     }
-    writer.write(++lastCallId, method.id(), method.requestCodec(), request);
-    return calls.add(lastCallId, method, timeoutMillis);
+    long callId = CallIds.createCallId(++lastCallId, batchDelayNanos);
+    writer.write(callId, method.id(), method.requestCodec(), request);
+    return calls.add(callId, method, timeoutMillis);
   }
 
   boolean isClosed() {

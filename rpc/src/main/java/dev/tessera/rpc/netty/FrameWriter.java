@@ -42,7 +42,7 @@ final class FrameWriter {
   private static final int BATCH_BYTES = 32 << 10;
 
   private final NettyScheduler scheduler;
-  private final Runnable flushTask = this::flush;
+  private final Runnable flushTask = this::runScheduledFlush;
   private final ArrayDeque<ReferenceCounted> batches = new ArrayDeque<>();
   private @Nullable Channel channel;
   private long queuedBytes;
@@ -69,8 +69,14 @@ final class FrameWriter {
     return queuedBytes;
   }
 
-  /** Queues a frame. If encoding throws, nothing is queued. */
+  /** Sends a frame at the end of the iteration. If encoding throws, nothing is queued. */
   <T> void write(long callId, int code, Codec<T> codec, T value) {
+    queueFrame(callId, code, codec, value);
+    requestFlush();
+  }
+
+  /** Like {@link #write}, but the frame waits for the next flush. */
+  <T> void queueFrame(long callId, int code, Codec<T> codec, T value) {
     if (batches.peekLast() instanceof ByteBuf last && last.writerIndex() < BATCH_BYTES) {
       queuedBytes += appendFrame(callId, code, codec, value, last);
     } else {
@@ -86,6 +92,10 @@ final class FrameWriter {
     }
     queuedBytes += getLength(frame);
     batches.add(frame);
+  }
+
+  /** Sends the queued frames at the end of the iteration. */
+  void requestFlush() {
     if (!isFlushScheduled) {
       isFlushScheduled = true;
       scheduler.execute(flushTask);
@@ -174,9 +184,14 @@ final class FrameWriter {
     return (int) checksum.getValue();
   }
 
-  private void flush() {
+  private void runScheduledFlush() {
     isFlushScheduled = false;
-    if (channel == null) {
+    flush();
+  }
+
+  /** Sends the queued frames now. */
+  void flush() {
+    if (channel == null || batches.isEmpty()) {
       return;
     }
     for (Object batch = batches.poll(); batch != null; batch = batches.poll()) {

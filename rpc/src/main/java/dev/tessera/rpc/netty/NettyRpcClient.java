@@ -9,16 +9,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** An {@link RpcClient} on one event loop, with one connection for each address and lane. */
 public final class NettyRpcClient implements RpcClient, AutoCloseable {
   private final NettyScheduler scheduler;
   private final ClusterCredentials credentials;
+  private final LongSupplier batchDelayNanos;
   private final ThrottledLog log = new ThrottledLog(NettyRpcClient.class);
   private final Map<RpcMethod.Lane, Map<String, Peer>> peers = new EnumMap<>(RpcMethod.Lane.class);
   private boolean isClosed;
 
   public NettyRpcClient(NettyScheduler scheduler, ClusterCredentials credentials) {
+    this(scheduler, credentials, () -> 0);
+  }
+
+  /** Servers may hold a response for about {@code batchDelayNanos}, to send it with later ones. */
+  public NettyRpcClient(
+      NettyScheduler scheduler, ClusterCredentials credentials, LongSupplier batchDelayNanos) {
+    this.batchDelayNanos = batchDelayNanos;
     this.scheduler = scheduler;
     this.credentials = credentials;
   }
@@ -37,7 +46,8 @@ public final class NettyRpcClient implements RpcClient, AutoCloseable {
       if (isClosed) {
         throw new RpcException(Code.DISCONNECTED, "The client is closed");
       }
-      return getPeer(address, method.lane()).call(method, request, timeoutMillis);
+      return getPeer(address, method.lane())
+          .call(method, request, timeoutMillis, batchDelayNanos.getAsLong());
     } catch (RpcException exception) {
       CompletableFuture<R> result = new CompletableFuture<>();
       scheduler.execute(() -> result.completeExceptionally(exception));

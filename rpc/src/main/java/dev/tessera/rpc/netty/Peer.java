@@ -53,7 +53,8 @@ final class Peer {
   }
 
   /** Sends a request, or throws {@link RpcException} without sending it. */
-  <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+  <Q, R> CompletableFuture<R> call(
+      RpcMethod<Q, R> method, Q request, long timeoutMillis, long batchDelayNanos) {
     wasUsed = true;
     if (connection == null) {
       if (lastFailure != null && scheduler.getMillis() < reconnectAtMillis) {
@@ -61,7 +62,7 @@ final class Peer {
       }
       connection = openConnection();
     }
-    return connection.call(method, request, timeoutMillis);
+    return connection.call(method, request, timeoutMillis, batchDelayNanos);
   }
 
   private ClientConnection openConnection() {

@@ -11,6 +11,7 @@ import dev.tessera.rpc.RawPayload;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcException.Code;
 import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.batch.ResponseCoalescer;
 import dev.tessera.rpc.netty.NettyRpcServer.Registration;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -41,12 +42,16 @@ final class ServerConnection extends FrameReader {
             message instanceof FileRange file ? file.getLength() : buffers.size(message);
       };
 
+  /** {@code window} is that of the {@link ResponseCoalescer}, if the call allows a delay. */
+  private record RunningRequest(long callId, int byteCount, long window) {}
+
   private final Channel channel;
   private final IntFunction<@Nullable Registration<?, ?>> registrations;
   private final ThrottledLog throttledLog;
   private final String roleName;
   private final NettyScheduler scheduler;
   private final FrameWriter writer;
+  private final ResponseCoalescer coalescer;
   private final boolean usesTls;
   private int runningRequestCount;
   private long runningRequestBytes;
@@ -62,6 +67,7 @@ final class ServerConnection extends FrameReader {
     this.throttledLog = throttledLog;
     scheduler = new NettyScheduler(channel.eventLoop());
     writer = new FrameWriter(scheduler);
+    coalescer = new ResponseCoalescer(scheduler, writer::flush);
     usesTls = channel.pipeline().get(SslHandler.class) != null;
   }
 
@@ -128,6 +134,10 @@ final class ServerConnection extends FrameReader {
           "Malformed " + method.name() + " request: " + exception.getMessage());
       return;
     }
+    long delayNanos = CallIds.getDelayNanos(callId);
+    RunningRequest running =
+        new RunningRequest(
+            callId, requestBytes, delayNanos == 0 ? 0 : coalescer.recordRequest(delayNanos));
     CompletableFuture<R> result;
     try {
       result = registration.handler().apply(request);
@@ -138,41 +148,45 @@ final class ServerConnection extends FrameReader {
     runningRequestBytes += requestBytes;
     Futures.onComplete(
         result,
-        response -> writeResponse(callId, method, response, requestBytes),
-        failure -> writeFailure(callId, method, failure, requestBytes));
+        response -> writeResponse(running, method, response),
+        failure -> writeFailure(running, method, failure));
   }
 
   /**
    * Encodes on the calling thread, so that the handler may reuse all but the buffers of the
    * response.
    */
-  private <R> void writeResponse(
-      long callId, RpcMethod<?, R> method, R response, int requestBytes) {
+  private <R> void writeResponse(RunningRequest running, RpcMethod<?, R> method, R response) {
     Codec<R> codec = method.responseCodec();
     try {
       if (response instanceof RawPayload payload) {
-        writeRawResponse(callId, payload, requestBytes);
+        writeRawResponse(running, payload);
       } else if (channel.eventLoop().inEventLoop()) {
-        writer.write(callId, FrameWriter.STATUS_OK, codec, response);
-        finishRequest(requestBytes);
+        writer.queueFrame(running.callId(), FrameWriter.STATUS_OK, codec, response);
+        finishRequest(running);
       } else {
         ByteBuf frame =
             FrameWriter.encodeFrame(
-                callId, FrameWriter.STATUS_OK, codec, response, /* sharesBuffers= */ true);
+                running.callId(),
+                FrameWriter.STATUS_OK,
+                codec,
+                response,
+                /* sharesBuffers= */ true);
         scheduler.execute(() -> {
           writer.enqueue(frame);
-          finishRequest(requestBytes);
+          finishRequest(running);
         });
       }
     } catch (RuntimeException exception) {
-      writeFailure(callId, method, exception, requestBytes);
+      writeFailure(running, method, exception);
     } finally {
       codec.release(response);
     }
   }
 
-  private void writeRawResponse(long callId, RawPayload payload, int requestBytes) {
-    ByteBuf frame = FrameWriter.encodeRawFrame(callId, payload, /* copiesFile= */ usesTls);
+  private void writeRawResponse(RunningRequest running, RawPayload payload) {
+    ByteBuf frame =
+        FrameWriter.encodeRawFrame(running.callId(), payload, /* copiesFile= */ usesTls);
     FileRange file = usesTls ? null : payload.file();
     if (file != null) {
       file.retain();
@@ -182,16 +196,15 @@ final class ServerConnection extends FrameReader {
       if (file != null) {
         writer.enqueue(file);
       }
-      finishRequest(requestBytes);
+      finishRequest(running);
     });
   }
 
-  private void writeFailure(
-      long callId, RpcMethod<?, ?> method, Throwable failure, int requestBytes) {
+  private void writeFailure(RunningRequest running, RpcMethod<?, ?> method, Throwable failure) {
     RpcException error = convertFailure(method, failure);
     scheduler.execute(() -> {
-      writeError(callId, error.getCode(), String.valueOf(error.getMessage()));
-      finishRequest(requestBytes);
+      writeError(running.callId(), error.getCode(), String.valueOf(error.getMessage()));
+      finishRequest(running);
     });
   }
 
@@ -208,9 +221,16 @@ final class ServerConnection extends FrameReader {
     };
   }
 
-  private void finishRequest(int requestBytes) {
+  /** Arranges the flush of the request's queued response. */
+  private void finishRequest(RunningRequest running) {
     runningRequestCount--;
-    runningRequestBytes -= requestBytes;
+    runningRequestBytes -= running.byteCount();
+    long delayNanos = CallIds.getDelayNanos(running.callId());
+    if (delayNanos == 0) {
+      writer.requestFlush();
+    } else {
+      coalescer.recordResponse(running.window(), delayNanos);
+    }
   }
 
   private void writeError(long callId, Code code, String text) {

@@ -54,7 +54,7 @@ class TransportTest extends TransportFixture {
     scheduler.execute(() -> {
       connection.connect(encrypted);
       for (int count = 0; count < requestCount; count++) {
-        connection.call(CUSTOM, new Text("x".repeat(1 << 20)), LONG_TIMEOUT_MILLIS);
+        connection.call(CUSTOM, new Text("x".repeat(1 << 20)), LONG_TIMEOUT_MILLIS, 0);
       }
     });
     await().atMost(Duration.ofSeconds(30)).until(() -> receivedCount.get() == 1);
@@ -65,6 +65,21 @@ class TransportTest extends TransportFixture {
         .during(Duration.ofSeconds(2))
         .failFast(() -> receivedCount.get() > requestCount / 2)
         .until(() -> closed.getCount() == 0);
+  }
+
+  @Test
+  void respondsToAClientWithABatchDelayWithoutALaterRequest() {
+    client = new NettyRpcClient(scheduler, credentials, () -> 8_000_000);
+    server.register(
+        CUSTOM,
+        request ->
+            CompletableFuture.supplyAsync(
+                () -> request, CompletableFuture.delayedExecutor(20, MILLISECONDS)));
+
+    CompletableFuture<Text> late = call(CUSTOM, new Text("late"));
+
+    assertThat(call(ECHO, HELLO).join()).isEqualTo(HELLO);
+    assertThat(late.join()).isEqualTo(new Text("late"));
   }
 
   @Test
