@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 
 /** The tables of the machines' time, and of the work for each request. */
 final class ResourceTables {
+  /** A Raft log syncs its segment, and then the marker of its durable end. */
+  static final int FSYNCS_PER_RAFT_SYNC = 2;
+
   /** A thread group or label value is shown if it has this share of its sum in some phase. */
   private static final double MIN_SHOWN_SHARE = 0.03;
 
@@ -100,7 +103,11 @@ final class ResourceTables {
       tables.addCounters(
           role, "Raft entries, on all replicas", Kind.METRICS, 1, "tessera_raft_entries_total");
       tables.addCounters(
-          role, "fsyncs of Raft logs", Kind.METRICS, 1, "tessera_raft_log_sync_seconds_count");
+          role,
+          "fsyncs of Raft logs",
+          Kind.METRICS,
+          FSYNCS_PER_RAFT_SYNC,
+          "tessera_raft_log_sync_seconds_count");
       tables.addCounters(
           role, "fsyncs of blob logs", Kind.METRICS, 1, "tessera_blob_commits_total");
       tables.addCounters(role, "thread wake-ups", Kind.PROCESS, 1, "wakeUps");

@@ -55,7 +55,7 @@ final class SlowNodeTable {
           "tessera_s3_requests_seconds_count");
       rows.addServers(
           "storage",
-          "mean fsync, ms",
+          "mean log sync, ms",
           "tessera_raft_log_sync_seconds",
           "tessera_leader_reads_total",
           "tessera_leader_writes_total",

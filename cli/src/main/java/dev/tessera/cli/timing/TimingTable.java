@@ -143,6 +143,7 @@ public final class TimingTable {
                 1e3
                     * load.sumMetrics("tessera_raft_log_sync_seconds_sum")
                     / load.sumMetrics("tessera_raft_log_sync_seconds_count"))
+            .map(syncMillis -> syncMillis / ResourceTables.FSYNCS_PER_RAFT_SYNC)
             .filter(Double::isFinite)
             .min()
             .orElse(Double.NaN);

@@ -69,6 +69,8 @@ class TimingTableTest {
         .contains("| Metadata hit rate |  | 75% |")
         .contains("| 2,000/s offered | gateway | 2 | 25% | 10% | 15% | 0% | 0% | 50% |")
         .contains("| gateway | threads s3 | 1,200 |")
+        .contains("| 13.0: 5 round trips, and 2 fsyncs of 1.50 ms |")
+        .contains("| gateway | fsyncs of Raft logs | 0.20 |")
         .contains("| gateway | RPC calls | 0.50 |")
         .contains("| gateway | calls of Read | 0.30 |")
         .contains("| gateway | TCP segments sent | 3.00 |")
@@ -221,6 +223,8 @@ class TimingTableTest {
             # TYPE tessera_cache_hits_total counter
             tessera_cache_hits_total 750.0
             tessera_cache_misses_total 250.0
+            tessera_raft_log_sync_seconds_count 100.0
+            tessera_raft_log_sync_seconds_sum 0.3
             tessera_rpc_calls_total{method="Read"} 300.0
             tessera_rpc_calls_total{method="Write"} 200.0
             tessera_s3_requests_seconds_count{operation="GetObject",status="200"} 1.0E3
