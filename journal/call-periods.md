@@ -25,6 +25,18 @@ A period lasts half the retention, so at most three are live and rows stay for 3
 - **Filters.** Skipping the lookup for attempt 1 would be unsafe, because a delayed first attempt can follow its retry. So each replica has a Bloom filter of each period, at 2 bytes a row, within a sixth of the heap.
   Beyond that, false positives rise. A filter has no false negatives, so replicas with different filters still write the same rows.
 
+## Result
+
+One state machine on RocksDB applied 2.4 million SDK writes in batches of 200: 70% new keys, 20% overwrites and 10% deletions. Both builds ran at the same time, on a shared machine, before any row expired.
+
+| Per write, in the last three quarters of one run | 9a535f2b | 6ea9e8c5 |
+|---|---|---|
+| CPU time of the applying thread, µs | 19.1, 20.7, 19.4 | 12.3, 13.0, 14.8 |
+| Allocated bytes | 4,860 | 3,930 |
+
+A run of 14.4 million writes over 1.5 million keys, with a retention of 2.4 million writes, dropped about ten periods. No batch took over 16 ms after the start. The tables stayed between 400 and 620 MB from the second retention on, including a garbage queue that the run never trimmed.
+Its overwrites of uniformly drawn keys read their rows from tables, and took 15 to 22 µs each.
+
 ## Tests
 
 `CallTableTest`, `CallExpiryTest`, `ReplicaDeterminismTest`, the scenario `CALL_PERIODS`, and the mutants `EARLIER_PERIODS_SEARCHED`, `STORED_CALLS_FILTERED` and `ALL_PERIODS_MOVE`.
