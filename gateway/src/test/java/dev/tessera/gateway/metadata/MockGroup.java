@@ -67,6 +67,7 @@ public abstract class MockGroup implements RpcClient {
 
   public RpcMethod<?, ?> lastMethod;
   public int confirmationCount;
+  public int pollCount;
   private long versionToCommit;
 
   @BeforeEach
@@ -106,6 +107,7 @@ public abstract class MockGroup implements RpcClient {
       versionToCommit = 0;
       scheduler.schedule(1, () -> response.complete(result));
     } else if (request instanceof Empty) {
+      pollCount++;
       long monotonicMillis = LEADER_CLOCK_OFFSET_MILLIS + scheduler.getMillis();
       GroupStatus status =
           new GroupStatus(

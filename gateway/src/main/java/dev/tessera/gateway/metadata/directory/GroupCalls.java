@@ -15,22 +15,32 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One batch loop's calls to groups and witnesses. A slow call makes the directory look for a new
  * epoch, and fails as soon as there is one, so a paused node delays requests no longer than its
- * replacement takes.
+ * replacement takes. An overloaded gateway, all of whose calls take long, does not poll more.
  */
 public final class GroupCalls {
   /** Below the time that a failover takes, and above the latency of a write under load. */
-  private static final long SLOW_CALL_MILLIS = HedgePolicy.WRITE_HEDGE_MILLIS / 2;
+  private static final long MIN_SLOW_CALL_MILLIS = HedgePolicy.WRITE_HEDGE_MILLIS / 2;
+
+  private static final long MAX_SLOW_CALL_MILLIS = 1_000;
+  private static final int SLOW_TO_USUAL_LATENCY_RATIO = 4;
+
+  /** In ticks in which calls have succeeded, so that a burst of late responses is one sample. */
+  private static final int LATENCY_SAMPLE_COUNT = 64;
 
   /** A witness responds or rejects a validation within this time, because it has no disk. */
   private static final long VALIDATION_TIMEOUT_MILLIS = 700;
 
+  /** {@code node} is null for calls to several nodes. */
   private record Call(
       int groupId,
+      @Nullable NodeRef node,
       Predicate<EpochRecord> isCurrent,
       long startMillis,
       CompletableFuture<?> result) {}
@@ -43,6 +53,7 @@ public final class GroupCalls {
   private final HedgePolicy refillPolicy;
   private final List<Call> calls = new ArrayList<>();
   private List<Runnable> retries = new ArrayList<>();
+  private double usualLatencyMillis;
 
   public GroupCalls(BatchLoop loop, RpcClient rpc, GroupDirectory directory) {
     this.loop = loop;
@@ -102,7 +113,7 @@ public final class GroupCalls {
 
   /** Treats {@code result} like that of {@link #callInEpoch}. */
   public void failAfterEpoch(int groupId, int epoch, CompletableFuture<?> result) {
-    watchCall(groupId, latest -> latest.epoch() == epoch, result);
+    watchCall(groupId, null, latest -> latest.epoch() == epoch, result);
   }
 
   /** Calls {@code node} with a request that is obsolete once {@code epoch} has a successor. */
@@ -159,26 +170,30 @@ public final class GroupCalls {
     }
     // A copy, so that an obsolete call's outcome still reaches the failure detector.
     CompletableFuture<R> result = rpc.call(node.address(), method, request, timeoutMillis).copy();
-    watchCall(groupId, isCurrent, result);
+    watchCall(groupId, node, isCurrent, result);
     return result;
   }
 
   private void watchCall(
-      int groupId, Predicate<EpochRecord> isCurrent, CompletableFuture<?> result) {
+      int groupId,
+      @Nullable NodeRef node,
+      Predicate<EpochRecord> isCurrent,
+      CompletableFuture<?> result) {
     if (calls.isEmpty()) {
       scheduler.schedule(HedgePolicy.TICK_MILLIS, this::checkRoutes);
     }
-    calls.add(new Call(groupId, isCurrent, scheduler.getMillis(), result));
+    calls.add(new Call(groupId, node, isCurrent, scheduler.getMillis(), result));
   }
 
   private void checkRoutes() {
+    sampleLatency();
     for (Call call : List.copyOf(calls)) {
       if (call.result().isDone()) {
         continue;
       }
       if (!call.isCurrent().test(getRecord(call.groupId()))) {
         call.result().completeExceptionally(createObsoleteException(call.groupId()));
-      } else if (scheduler.getMillis() - call.startMillis() >= SLOW_CALL_MILLIS) {
+      } else if (isSlow(call)) {
         directory.requestRefresh(call.groupId());
       }
     }
@@ -186,6 +201,39 @@ public final class GroupCalls {
     if (!calls.isEmpty()) {
       scheduler.schedule(HedgePolicy.TICK_MILLIS, this::checkRoutes);
     }
+  }
+
+  /** Adds the mean age of the calls that have succeeded since the last tick. */
+  private void sampleLatency() {
+    long nowMillis = scheduler.getMillis();
+    long sumMillis = 0;
+    int count = 0;
+    for (Call call : calls) {
+      if (call.result().state() == Future.State.SUCCESS) {
+        sumMillis += nowMillis - call.startMillis();
+        count++;
+      }
+    }
+    if (count > 0) {
+      double sampleMillis = Math.min((double) sumMillis / count, getSlowCallMillis());
+      usualLatencyMillis += (sampleMillis - usualLatencyMillis) / LATENCY_SAMPLE_COUNT;
+    }
+  }
+
+  private boolean isSlow(Call call) {
+    long ageMillis = scheduler.getMillis() - call.startMillis();
+    NodeRef node = call.node();
+    return ageMillis >= getSlowCallMillis()
+        || (ageMillis >= MIN_SLOW_CALL_MILLIS
+            && node != null
+            && rpc.getFailureDetector().isSuspected(node.address()));
+  }
+
+  private double getSlowCallMillis() {
+    return Math.clamp(
+        SLOW_TO_USUAL_LATENCY_RATIO * usualLatencyMillis,
+        MIN_SLOW_CALL_MILLIS,
+        MAX_SLOW_CALL_MILLIS);
   }
 
   private static RpcException createObsoleteException(int groupId) {
