@@ -22,6 +22,7 @@ A period lasts half the retention, so at most three are live and rows stay for 3
 - **Imports** go to the destination's last period. Choosing the period by the row's remaining lifetime is wrong: a delayed first copy of a row could land in a later period than its second copy, and hide it.
 - **Rows of 0.2.0** are period 0, without a prefix. The first `RotateCalls` ends that period. Until then the scan stays, because a cluster may run unfinalized for days.
 - **Deleted objects' dates.** Each period records the latest one, which reaches the group's bound when the period goes. The first design had one maximum for each period, so a date from a wrong clock hid all the others. Those now have a range of their own.
+- **Disk space.** Unlike single deletions, a range deletion starts no compaction, so an idle group would have kept its last periods on disk. A store with few writes now compacts a deleted range that takes a twentieth of its tables.
 - **Filters.** Skipping the lookup for attempt 1 would be unsafe, because a delayed first attempt can follow its retry. So each replica has a Bloom filter of each period, at 2 bytes a row, within a sixth of the heap.
   Beyond that, false positives rise. A filter has no false negatives, so replicas with different filters still write the same rows.
 

@@ -17,9 +17,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.Status;
 
 /**
@@ -115,6 +118,25 @@ final class Database {
       values.add(get(options, key));
     }
     return values;
+  }
+
+  long readTableBytes() throws RocksDBException {
+    return rocks.getLongProperty("rocksdb.live-sst-files-size");
+  }
+
+  long countUnflushedRows() throws RocksDBException {
+    return rocks.getLongProperty("rocksdb.num-entries-active-mem-table");
+  }
+
+  long estimateSize(byte[] start, byte[] end) {
+    try (Slice startSlice = new Slice(start);
+        Slice endSlice = new Slice(end)) {
+      return rocks
+          .getApproximateSizes(
+              List.of(new Range(startSlice, endSlice)),
+              SizeApproximationFlag.INCLUDE_FILES,
+              SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+    }
   }
 
   /** Stops the replica, and returns the exception for the caller whose operation failed. */

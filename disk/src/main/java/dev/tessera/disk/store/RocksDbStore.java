@@ -21,11 +21,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SizeApproximationFlag;
-import org.rocksdb.Slice;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 
@@ -131,6 +128,12 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
             }
           }
           open.invalidateSnapshot();
+          for (WriteSet.Change change : changes.getChanges()) {
+            if (change instanceof WriteSet.DeleteRange range
+                && Arrays.compareUnsigned(range.start(), range.end()) < 0) {
+              open.tombstones.reportDeletedRange(range);
+            }
+          }
           return logIndex;
         });
     spillFile.deleteValues();
@@ -156,17 +159,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     if (Arrays.compareUnsigned(start, end) >= 0) {
       return 0;
     }
-    return useDatabase(open -> {
-      try (Slice startSlice = new Slice(start);
-          Slice endSlice = new Slice(end)) {
-        long[] sizes =
-            open.rocks.getApproximateSizes(
-                List.of(new Range(startSlice, endSlice)),
-                SizeApproximationFlag.INCLUDE_FILES,
-                SizeApproximationFlag.INCLUDE_MEMTABLES);
-        return sizes[0];
-      }
-    });
+    return useDatabase(open -> open.estimateSize(start, end));
   }
 
   /**
@@ -178,7 +171,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
       return 0;
     }
     try {
-      return open.rocks.getLongProperty("rocksdb.live-sst-files-size");
+      return open.readTableBytes();
     } catch (RocksDBException failure) {
       throw open.reportFailure(failure);
     } finally {
@@ -186,10 +179,24 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     }
   }
 
+  /**
+   * Starts to free the space of large deleted ranges, unless the store has {@code busyRowCount}
+   * unflushed changes. The compactions of a busy store free it anyway.
+   */
+  public void compactDeletedRanges(long busyRowCount) {
+    useDatabase(open -> {
+      long rowCount = open.countUnflushedRows();
+      if (rowCount < busyRowCount) {
+        open.tombstones.compactDeletedRanges();
+      }
+      return rowCount;
+    });
+  }
+
   /** Flushes the store if a crash would lose at least {@code minRowCount} changes. Blocks. */
   public void flushRows(long minRowCount) {
     useDatabase(open -> {
-      long rowCount = open.rocks.getLongProperty("rocksdb.num-entries-active-mem-table");
+      long rowCount = open.countUnflushedRows();
       if (rowCount >= minRowCount) {
         try (FlushOptions flush = new FlushOptions()) {
           open.rocks.flush(flush);

@@ -235,6 +235,28 @@ class RocksDbStoreTest {
   }
 
   @Test
+  void freesTheSpaceOfADeletedRangeWithoutFurtherWrites() {
+    Random random = new Random(1);
+    WriteSet changes = new WriteSet();
+    for (int key = 1; key <= 100; key++) {
+      byte[] value = new byte[50_000];
+      random.nextBytes(value);
+      changes.put(new byte[] {(byte) key}, value);
+    }
+    store.write(changes, 1);
+    store.flushRows(0);
+    long fullBytes = store.getTableBytes();
+    WriteSet deletion = new WriteSet();
+    deletion.deleteRange(new byte[] {1}, new byte[] {96});
+    store.write(deletion, 2);
+
+    store.compactDeletedRanges(/* busyRowCount= */ 100);
+
+    await().until(() -> store.getTableBytes() < fullBytes / 10);
+    assertThat(store.get(new byte[] {96})).hasSize(50_000);
+  }
+
+  @Test
   void compactsARangeThatScansFindMostlyDeleted() {
     IntFunction<byte[]> createKey = row -> ByteBuffer.allocate(5).put((byte) 1).putInt(row).array();
     WriteSet changes = new WriteSet();

@@ -115,7 +115,9 @@ final class CallTable {
     }
     if (!periods.equals(savedPeriods)) {
       for (Period dropped : listDroppedPeriods()) {
-        placed.deleteRange(dropped.getStoredRows().start(), dropped.getStoredRows().end());
+        // From the table's start, so that the store can free the space of earlier periods too.
+        RowKeys.RowRange rows = dropped.getStoredRows();
+        placed.deleteRange(new byte[] {rows.start()[0]}, rows.end());
       }
       placed.put(RowKeys.CALL_PERIODS, CallPeriods.CODEC.encode(periods));
       savedPeriods = periods;

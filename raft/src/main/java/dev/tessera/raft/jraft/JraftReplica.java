@@ -207,6 +207,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
 
   private void flushStore() {
     if (isRunning() && !host.diskHealth().getCondition().full()) {
+      store.compactDeletedRanges(MIN_FLUSH_ROW_COUNT);
       store.flushRows(MIN_FLUSH_ROW_COUNT);
     }
   }
