@@ -16,7 +16,7 @@ public record GatewaySettings(
   /** Outside the transfer budgets, an active connection buffers at most about half of this. */
   private static final int HEAP_BYTES_PER_ACTIVE_CONNECTION = 256 << 10;
 
-  /** An idle connection takes about 2 KiB of heap, and with TLS also native memory. */
+  /** An idle TLS connection takes about 3 KiB of heap, and 11 KiB of native memory. */
   private static final int HEAP_BYTES_PER_CONNECTION = 16 << 10;
 
   /** Returns the defaults: plain HTTP, path-style addressing, and as many connections as fit. */

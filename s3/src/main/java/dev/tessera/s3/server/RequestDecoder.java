@@ -37,7 +37,7 @@ final class RequestDecoder {
   /** A size below 2^31, and any extensions. */
   private static final Pattern CHUNK_LINE =
       Pattern.compile(
-          "0*(\\p{XDigit}{1,7}|[0-7]\\p{XDigit}{7})(?:[ \\t]*+;[ \\t]*+%1$s(?:[ \\t]*+=[ \\t]*+(?:%1$s|%2$s))?+)*+"
+          "0*(\\p{XDigit}{1,7}|[0-7]\\p{XDigit}{7})(?:[ \\t]*+(?:;[ \\t]*+%1$s(?:=(?:%1$s|%2$s))?+)++)?+"
               .formatted(TOKEN, QUOTED_TEXT));
 
   /** Receives the decoded parts, and must not throw an {@link S3Exception}. */

@@ -151,6 +151,7 @@ class RequestDecoderTest {
         "-1\r\n",
         "80000000\r\n",
         "1;a\nb\r\n",
+        "1;a=b ;c\r\n",
         "1;a=\"\r\n",
         "1\r\nxy\r\n",
         "1\r\nx\n",
