@@ -1,5 +1,8 @@
 package dev.tessera.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.WriteRequest.Arrival;
@@ -34,6 +37,8 @@ final class OrderChecker {
   /** For each key, when a mutation was last sent or evaluated. */
   private final Map<ObjectKey, Long> lastActivityTimes = new HashMap<>();
 
+  private final Set<ObjectKey> writtenKeys = new HashSet<>();
+
   OrderChecker(Simulator simulator) {
     this.simulator = simulator;
   }
@@ -46,6 +51,7 @@ final class OrderChecker {
    * Checks that the committed {@code mutation} follows no write that began after its client left.
    */
   void checkCommit(Mutation mutation, Senders senders) {
+    writtenKeys.add(mutation.key());
     List<Senders> predecessors = new ArrayList<>(List.of(recordSenders(mutation, senders)));
     if (mutation instanceof Mutation.AbortUpload || mutation instanceof Mutation.CompleteUpload) {
       predecessors.add(lastSenders.getOrDefault(ReferenceModel.findUploadId(mutation), senders));
@@ -57,11 +63,13 @@ final class OrderChecker {
     }
   }
 
-  /** Records that {@code mutation} has just replaced all that its key held. */
-  void recordOverwrite(Mutation mutation, Senders senders) {
-    overwritesByKey
-        .computeIfAbsent(mutation.key(), _ -> new ArrayList<>())
-        .add(new Overwrite(simulator.nextSequence(), senders));
+  /** Notes if {@code mutation}, which has just applied, has replaced all that its key held. */
+  void recordResult(Mutation mutation, MutationResult result, Senders senders) {
+    if (mutation.isUnconditionalOverwrite() && result.equals(MutationResult.OK)) {
+      overwritesByKey
+          .computeIfAbsent(mutation.key(), _ -> new ArrayList<>())
+          .add(new Overwrite(simulator.nextSequence(), senders));
+    }
   }
 
   /**
@@ -93,7 +101,10 @@ final class OrderChecker {
    */
   void checkOvertaken(long startTime, Mutation mutation) {
     simulator.countPath(RarePath.WRITE_OVERTAKEN);
-    if (lastActivityTimes.get(mutation.key()) < startTime
+    // The delay of a handoff's message makes the range's writes seem that much later.
+    boolean hasMovedEntry =
+        simulator.getPathCount(RarePath.RANGE_ADOPTED) > 0 && writtenKeys.contains(mutation.key());
+    if (!hasMovedEntry && lastActivityTimes.get(mutation.key()) < startTime
         && simulator.getPathCount(RarePath.CLOCK_FAULT) == 0
         && simulator.getPathCount(RarePath.RESTART_FROM_OLDER_STATE) == 0
         && simulator.getPathCount(RarePath.SNAPSHOT_INSTALLED) == 0

@@ -11,6 +11,10 @@ final class SimulatedConnection implements ClientConnection {
   private final Simulator simulator;
   private final Scheduler gatewayClock;
   private final long earliestSendNanos;
+
+  /** Such a body stays at its sender until the gateway reads. */
+  private final boolean hasLargeBody;
+
   private boolean hidesDisconnect;
   private boolean open = true;
 
@@ -25,6 +29,7 @@ final class SimulatedConnection implements ClientConnection {
     this.simulator = simulator;
     this.gatewayClock = gatewayClock;
     this.hidesDisconnect = simulator.drawBoolean(0.5);
+    this.hasLargeBody = simulator.drawBoolean(0.2);
     this.earliestSendNanos =
         gatewayClock.getNanos()
             - (simulator.drawBoolean(0.8) ? 0 : 1_000_000L * simulator.drawInt(0, 2_000));
@@ -53,7 +58,8 @@ final class SimulatedConnection implements ClientConnection {
 
   /** Called when an event loop takes the request from the socket. */
   void readRequest() {
-    readNanos = gatewayClock.getNanos();
+    // Unlike the simulator's, a real clock never dates two requests alike.
+    readNanos = gatewayClock.getNanos() - simulator.nextSequence() % 1_000;
     // The clock of a paused process shows the start of the pause.
     arrivalNanos =
         Math.clamp(
@@ -74,7 +80,12 @@ final class SimulatedConnection implements ClientConnection {
   public long pollArrivalNanos() {
     return !open && !hidesDisconnect && simulator.getMicros() >= finMicros
         ? DISCONNECTED
-        : arrivalNanos;
+        : arrivalNanos + getHeldNanos();
+  }
+
+  @Override
+  public long getHeldNanos() {
+    return hasLargeBody ? readNanos - arrivalNanos : 0;
   }
 
   @Override

@@ -224,6 +224,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
           checkOrigin(group, mutation);
           checkResult(group, diskFull, mutation, applied.results().get(index));
           recordCommit(mutation, status);
+          order.recordResult(mutation, applied.results().get(index), getRequests(mutation).senders);
         }
       }
     }
@@ -269,6 +270,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
     }
     // With suspended versioning, it replaces its own delete marker.
     checkResult(group, diskFull, mutation, result);
+    order.recordResult(mutation, result, new OrderChecker.Senders());
     recordValues(mutation);
   }
 
@@ -328,11 +330,6 @@ final class WriteChecker implements SimulatedGroup.Observer {
     if (status != expected) {
       simulator.reportViolation(
           Invariant.CORRECT_RESULT, mutation + " got status=" + status + ", expected=" + expected);
-    }
-    if (status == MutationStatus.OK
-        && mutation.isUnconditionalOverwrite()
-        && result.version() == null) {
-      order.recordOverwrite(mutation, getRequests(mutation).senders);
     }
     if (mutation instanceof Mutation.CompleteUpload && status == MutationStatus.OK) {
       simulator.countPath(RarePath.UPLOAD_COMPLETED);

@@ -28,6 +28,11 @@ public interface ClientConnection {
         }
 
         @Override
+        public long getHeldNanos() {
+          return 0;
+        }
+
+        @Override
         public long solicitFin() {
           return 0;
         }
@@ -41,6 +46,9 @@ public interface ClientConnection {
    * disconnect that has reached this machine, the result is {@link #DISCONNECTED}.
    */
   long pollArrivalNanos();
+
+  /** See {@link Exchange#getHeldNanos}. */
+  long getHeldNanos();
 
   /** See {@link Exchange#getEarliestSendNanos}. */
   long getEarliestSendNanos();

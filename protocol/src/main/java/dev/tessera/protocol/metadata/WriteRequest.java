@@ -63,6 +63,7 @@ public record WriteRequest(
    * @param processingMillis how long the gateway then worked on it before its deadline started, as
    *     for a copy. The group need not remember the writes of that time.
    * @param isCheckOnly whether the mutation is compared with other writes, but fences none
+   * @param heldNanos how much earlier it may have arrived if the gateway had kept reading its body
    */
   public record Arrival(
       int leaderId,
@@ -71,7 +72,8 @@ public record WriteRequest(
       long earlierVersion,
       long laterVersion,
       int processingMillis,
-      boolean isCheckOnly) {
+      boolean isCheckOnly,
+      long heldNanos) {
     public static final int WIRE_VERSION = WireVersions.VERSION_4;
 
     /**

@@ -61,6 +61,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   private @Nullable Exchange exchange;
   private @Nullable ScheduledFuture<?> timeoutCheck;
   private long wireLength;
+  private long readStopNanos;
   private boolean reading = true;
 
   private boolean writing;
@@ -248,6 +249,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     boolean shouldRead = !suspended && (exchange == null || !exchange.getBody().isQueueFull());
     if (shouldRead != reading) {
       reading = shouldRead;
+      if (!shouldRead) {
+        readStopNanos = System.nanoTime();
+      } else if (exchange != null && !exchange.getBody().isReceived()) {
+        exchange.recordHold(System.nanoTime() - readStopNanos);
+      }
       channel.config().setAutoRead(shouldRead);
     }
   }
@@ -484,6 +490,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     }
     if (current.getRequest().mayWrite()) {
       current.readNanos = System.nanoTime();
+      current.bodyBytes += content.readableBytes();
+      current.recordHold(loop.stalls.getRecentStallNanos(current.readNanos));
     }
     body.addContent(content, isLast);
     if (body.isReceived() && current.responseWritten) {

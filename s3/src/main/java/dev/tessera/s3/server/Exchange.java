@@ -12,6 +12,9 @@ public final class Exchange {
   /** Precedes any time. */
   public static final long UNKNOWN_TIME = Long.MIN_VALUE / 2;
 
+  /** Below the first receive window of a connection, which is 64 KiB on Linux. */
+  private static final long MAX_BUFFERED_BODY_BYTES = 32 << 10;
+
   private final Connection connection;
   private final RequestHead request;
   private final RequestBody body;
@@ -19,6 +22,8 @@ public final class Exchange {
   private final boolean reusesConnection;
 
   long readNanos;
+  long bodyBytes;
+  private long heldNanos;
   boolean responseStarted;
   boolean responseWritten;
   boolean keepAlive;
@@ -80,6 +85,18 @@ public final class Exchange {
     return !responseStarted && isConnected()
         ? connection.getSocket().pollArrivalNanos()
         : DISCONNECTED;
+  }
+
+  /**
+   * Returns by how much the gateway itself may have delayed that arrival: the longest time for which
+   * it has not read a body that a socket's buffer may not hold.
+   */
+  public long getHeldNanos() {
+    return bodyBytes > MAX_BUFFERED_BODY_BYTES ? heldNanos : 0;
+  }
+
+  void recordHold(long nanos) {
+    heldNanos = Math.max(heldNanos, nanos);
   }
 
   /**

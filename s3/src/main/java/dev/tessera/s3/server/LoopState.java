@@ -1,5 +1,6 @@
 package dev.tessera.s3.server;
 
+import java.util.concurrent.TimeUnit;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
@@ -18,6 +19,7 @@ final class LoopState {
   final int index;
   final LongSupplier busyNanos;
   final ResponseEncoder encoder = new ResponseEncoder();
+  final LoopStalls stalls = new LoopStalls(System.nanoTime());
   private final AtomicLong requestCount = new AtomicLong();
   private final AtomicLong servedConnectionCount = new AtomicLong();
   private final long firstRequestId = new SecureRandom().nextLong();
@@ -28,6 +30,11 @@ final class LoopState {
     this.eventLoop = eventLoop;
     this.index = index;
     this.handler = handler;
+    eventLoop.scheduleWithFixedDelay(
+        () -> stalls.recordTick(System.nanoTime()),
+        LoopStalls.TICK_MILLIS,
+        LoopStalls.TICK_MILLIS,
+        TimeUnit.MILLISECONDS);
   }
 
   String createRequestId() {

@@ -32,17 +32,19 @@ enum LateWriteRule implements Rule {
   PART_FENCES_ITS_UPLOAD(
       replaceValue("WriteHasher", "hashPart(put.uploadId(), ANY_PART)", "partHash")),
   PENDING_BATCH_FENCES(
-      skipStatement("WriteFence", "table.addWrite(hash, firstVersion, arrivalNanos);")),
+      skipStatement("WriteFence", "recentWrites.getTable().addWrite(")),
   FOLLOWERS_REMEMBER_WRITES(
       new Patch(
           "RecentWrites", "|| !origin.fencesOthers()", "$0 || ($OFF && record.term() != ledTerm)")),
   STAMP_FOLLOWS_ADOPTION(
-      new Patch("RecentWrites", "new Gap(owned.range(), version", "$0 * ($OFF ? 0 : 1)")),
-  ADOPTION_BRINGS_ARRIVALS(skipStatement("RecentWrites", "table.addWrite(moved.hashes()[index]")),
+      new Patch("RecentWrites", "adopted.getEvictedBounds().raiseBounds(version", "$0 * ($OFF ? 0 : 1)"),
+      new Patch("RecentWrites", "[index], version", "[index], $OFF ? 1 : version")),
+  ADOPTION_BRINGS_ARRIVALS(replaceValue("RecentWrites", "index >= 0", "false")),
   MOVE_EXPORTS_ARRIVALS(
       replaceValue("RangeMover", "recentWrites.exportWrites(move.range())", "null")),
   OVERTAKEN_WRITE_REFUSED(replaceValue("WriteFence", "laterNanos > maxArrivalNanos", "false")),
   ARRIVAL_FROM_KERNEL(replaceValue("WriteOrder", "Math.min(polledNanos, readNanos)", "readNanos")),
+  ARRIVAL_OF_HELD_BODY(replaceValue("WriteOrder", "connection.getHeldNanos()", "0L")),
   ARRIVAL_ON_LEADERS_CLOCK(replaceValue("WriteFence", "arrival.leaderId() != leaderId", "false")),
   OVERWRITE_IS_CONCURRENT(
       new Patch(
@@ -75,6 +77,7 @@ enum LateWriteRule implements Rule {
               new Mutant(MOVE_EXPORTS_ARRIVALS, DELAYED_WRITES, NO_FALSE_CONFLICT),
               new Mutant(OVERTAKEN_WRITE_REFUSED, DELAYED_WRITES, DELAYED_WRITE_ORDER),
               new Mutant(ARRIVAL_FROM_KERNEL, DELAYED_WRITES, DELAYED_WRITE_ORDER),
+              new Mutant(ARRIVAL_OF_HELD_BODY, DELAYED_WRITES, DELAYED_WRITE_ORDER),
               new Mutant(ARRIVAL_ON_LEADERS_CLOCK, DELAYED_WRITES, DELAYED_WRITE_ORDER),
               new Mutant(OVERWRITE_IS_CONCURRENT, PAUSES, P1_DURABILITY),
               new Mutant(OVERWRITE_IS_UNCONDITIONAL, DELAYED_WRITES, P1_DURABILITY),

@@ -41,6 +41,7 @@ final class WriteOrder {
   private boolean hasTimes;
   private long readNanos;
   private long arrivalNanos;
+  private long heldNanos;
   private int overtakenCount;
 
   /** Whether the network may have delayed the request, and a FIN behind it may be on its way. */
@@ -81,12 +82,13 @@ final class WriteOrder {
       hasTimes = true;
       readNanos = Math.min(connection.getReadNanos(), nowNanos);
       arrivalNanos = Math.min(polledNanos, readNanos);
+      heldNanos = connection.getHeldNanos();
       mayPrecedeFin = connection.getEarliestSendNanos() < arrivalNanos - Arrival.TOLERANCE_NANOS;
     }
     boolean allowsArrival = directory.allowsWireVersion(Arrival.WIRE_VERSION);
     arrival = allowsArrival ? createArrival(directory, calls.getRecord(groupId).leader()) : null;
     // Without an arrival time, the stamp must exclude every write that arrived too much later.
-    long maxStampNanos = arrivalNanos + Arrival.TOLERANCE_NANOS;
+    long maxStampNanos = arrivalNanos - heldNanos + Arrival.TOLERANCE_NANOS;
     hasFinalStamp = arrival == null && nowNanos > maxStampNanos;
     if (hasFinalStamp) {
       stamp = Math.min(stamp, versions.getVersionBefore(groupId, maxStampNanos));
@@ -140,9 +142,10 @@ final class WriteOrder {
         leader.id(),
         leaderNanos,
         readNanos - arrivalNanos,
-        wasRejected ? versions.getVersionBefore(groupId, arrivalNanos) : 0,
+        wasRejected ? versions.getVersionBefore(groupId, arrivalNanos - heldNanos) : 0,
         wasRejected ? versions.getVersionAfter(groupId, readNanos) : 0,
         Math.clamp(processingMillis, 0, Integer.MAX_VALUE),
-        source.isCheckOnly());
+        source.isCheckOnly(),
+        heldNanos);
   }
 }

@@ -120,6 +120,11 @@ public final class Request implements Requester, ClientConnection, Caller {
   }
 
   @Override
+  public long getHeldNanos() {
+    return exchange.getHeldNanos();
+  }
+
+  @Override
   public long solicitFin() {
     return exchange.solicitFin();
   }

@@ -166,6 +166,11 @@ class RoutedWritesTest extends MockGroup implements ClientConnection {
   }
 
   @Override
+  public long getHeldNanos() {
+    return 0;
+  }
+
+  @Override
   public long solicitFin() {
     if (hasFinInTransit) {
       finNanos = scheduler.getNanos() + ROUND_TRIP_MILLIS * MILLISECOND;

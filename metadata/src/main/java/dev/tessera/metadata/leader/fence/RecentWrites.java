@@ -1,5 +1,6 @@
 package dev.tessera.metadata.leader.fence;
 
+import static java.util.Objects.requireNonNull;
 import dev.tessera.metadata.leader.fence.WriteTable.Bounds;
 import dev.tessera.metadata.leader.fence.WriteTable.Overwrite;
 import dev.tessera.metadata.state.ApplyResult;
@@ -32,10 +33,10 @@ import java.util.stream.LongStream;
  * object's monitor while it uses the package's methods.
  */
 public final class RecentWrites {
-  /** About 25,000 writes, in 270 KB of the adoption's log entry. */
-  private static final int MAX_MOVED_SEGMENT_COUNT = 16;
+  /** About 18,000 writes, in 200 KB of the adoption's log entry. */
+  private static final int MAX_MOVED_SEGMENT_COUNT = 12;
 
-  private static final int MAX_GAP_COUNT = 64;
+  private static final int MAX_ADOPTION_COUNT = 16;
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   /** The rates of two monotonic clocks differ by at most one part in this many. */
@@ -49,13 +50,16 @@ public final class RecentWrites {
           MutationStatus.BATCH_FULL,
           MutationStatus.WRONG_RANGE);
 
-  /** Writes of {@code range} up to these bounds may be missing from the table. */
-  private record Gap(KeyRange range, long firstVersion, long arrivalNanos) {}
+  /**
+   * The writes of {@code range} before it arrived here. They are kept apart, because their table also
+   * has the previous owner's other keys.
+   */
+  private record Adoption(KeyRange range, long timeNanos, WriteTable table) {}
 
   private final LongSupplier nanoClock;
   private final WriteTable table = new WriteTable();
   private final WriteHasher hasher = new WriteHasher();
-  private final List<Gap> gaps = new ArrayList<>();
+  private final List<Adoption> adoptions = new ArrayList<>();
 
   /** The last term that this process has led, whose times therefore need no conversion. */
   private long ledTerm = -1;
@@ -85,11 +89,10 @@ public final class RecentWrites {
       recordOpen(open, result.state().record(), result.state().version(), nowNanos);
     }
     table.evictOldSegments(nowNanos);
-    while (gaps.size() > MAX_GAP_COUNT
-        || (!gaps.isEmpty()
-            && gaps.getFirst().arrivalNanos() < nowNanos - 2 * WriteTable.RETENTION_NANOS)) {
-      Gap oldest = gaps.removeFirst();
-      table.getEvictedBounds().raiseBounds(oldest.firstVersion(), oldest.arrivalNanos());
+    while (adoptions.size() > MAX_ADOPTION_COUNT
+        || (!adoptions.isEmpty()
+            && adoptions.getFirst().timeNanos() < nowNanos - WriteTable.RETENTION_NANOS)) {
+      table.getEvictedBounds().raiseBounds(adoptions.removeFirst().table().getBounds());
     }
   }
 
@@ -98,17 +101,20 @@ public final class RecentWrites {
     long nowNanos = nanoClock.getAsLong();
     LongStream.Builder hashes = LongStream.builder();
     IntStream.Builder ages = IntStream.builder();
-    long omittedNanos =
-        table.visitNewestEntries(
-            MAX_MOVED_SEGMENT_COUNT,
-            nowNanos - WriteTable.RETENTION_NANOS,
-            (hash, arrivalNanos) -> {
-              hashes.add(hash);
-              ages.add(computeAgeMillis(arrivalNanos, nowNanos));
-            });
-    for (Gap gap : gaps) {
-      if (gap.range().overlaps(range)) {
-        omittedNanos = Math.max(omittedNanos, gap.arrivalNanos());
+    WriteTable.EntryVisitor visitor =
+        (hash, arrivalNanos) -> {
+          hashes.add(hash);
+          ages.add(computeAgeMillis(arrivalNanos, nowNanos));
+        };
+    long minNanos = nowNanos - WriteTable.RETENTION_NANOS;
+    long omittedNanos = table.visitNewestEntries(MAX_MOVED_SEGMENT_COUNT, minNanos, visitor);
+    int segmentCount = MAX_MOVED_SEGMENT_COUNT;
+    for (Adoption adoption : adoptions.reversed()) {
+      if (adoption.range().overlaps(range)) {
+        omittedNanos =
+            Math.max(
+                omittedNanos, adoption.table().visitNewestEntries(segmentCount, minNanos, visitor));
+        segmentCount -= adoption.table().getSegmentCount();
       }
     }
     return new MovedWrites(
@@ -131,16 +137,20 @@ public final class RecentWrites {
     return hasher;
   }
 
-  /** Returns the bounds of the writes of {@code key} that the table may lack. */
-  Bounds findUnknownWrites(ObjectKey key) {
-    Bounds bounds = new Bounds();
-    bounds.raiseBounds(table.getEvictedBounds());
-    for (Gap gap : gaps) {
-      if (gap.range().contains(key)) {
-        bounds.raiseBounds(gap.firstVersion(), gap.arrivalNanos());
+  /**
+   * Raises {@code later} by the writes of {@code hashes} that exceed {@code stamp} or {@code
+   * arrivalNanos}, and {@code unknown} by all writes of {@code key} that are not remembered.
+   */
+  void findLaterWrites(
+      ObjectKey key, long[] hashes, long stamp, long arrivalNanos, Bounds later, Bounds unknown) {
+    table.findLaterWrites(hashes, stamp, arrivalNanos, later);
+    unknown.raiseBounds(table.getEvictedBounds());
+    for (Adoption adoption : adoptions) {
+      if (adoption.range().contains(key)) {
+        adoption.table().findLaterWrites(hashes, stamp, arrivalNanos, later);
+        unknown.raiseBounds(adoption.table().getEvictedBounds());
       }
     }
-    return bounds;
   }
 
   private void recordBatch(GroupCommand.Batch batch, ApplyResult result, long nowNanos) {
@@ -175,7 +185,7 @@ public final class RecentWrites {
               && record.term() == ledTerm
               && Arrays.binarySearch(result.overwriteIndexes(), batchIndex) >= 0) {
             long minVersion = Math.clamp(origin.stamp(), 1, firstVersion);
-            table.markOverwrite(hash, new Overwrite(minVersion, arrivalNanos, nowNanos));
+            table.markOverwrite(hash, new Overwrite(minVersion, arrivalNanos - requireNonNull(arrival).heldNanos(), nowNanos));
           }
         }
       }
@@ -183,22 +193,26 @@ public final class RecentWrites {
   }
 
   private void recordOpen(GroupCommand.Open open, EpochRecord record, long version, long nowNanos) {
+    if (!(open.rangeChange() instanceof RangeChange.Adopt
+        || open.rangeChange() instanceof RangeChange.Replace)) {
+      return;
+    }
+    WriteTable adopted = new WriteTable();
     long unknownNanos = nowNanos;
     if (open.rangeChange() instanceof RangeChange.Adopt adopt && adopt.recentWrites() != null) {
       MovedWrites moved = adopt.recentWrites();
       long receivedNanos = convertLeaderTime(moved.receivedNanos(), record.term(), nowNanos);
-      for (int index = 0; index < moved.hashes().length; index++) {
+      // The oldest come last, and the next export takes the segments that were filled last.
+      for (int index = moved.hashes().length - 1; index >= 0; index--) {
         long arrivalNanos = receivedNanos - NANOS_PER_MILLI * moved.agesMillis()[index];
-        table.addWrite(moved.hashes()[index], version, arrivalNanos);
+        adopted.addWrite(moved.hashes()[index], version, arrivalNanos);
       }
       unknownNanos = receivedNanos - NANOS_PER_MILLI * moved.omittedAgeMillis();
     }
-    if (open.rangeChange() instanceof RangeChange.Adopt
-        || open.rangeChange() instanceof RangeChange.Replace) {
-      for (OwnedRange owned : record.ranges()) {
-        if (owned.arrivalVersion() == version) {
-          gaps.add(new Gap(owned.range(), version, unknownNanos));
-        }
+    adopted.getEvictedBounds().raiseBounds(version, unknownNanos);
+    for (OwnedRange owned : record.ranges()) {
+      if (owned.arrivalVersion() == version) {
+        adoptions.add(new Adoption(owned.range(), nowNanos, adopted));
       }
     }
   }

@@ -112,13 +112,14 @@ public final class WriteFence {
     long firstVersion = origin.getFirstVersion(version);
     // The gateway of a write without an arrival time limits its stamp instead.
     long arrivalNanos = arrival == null ? nowNanos : Math.min(arrival.nanos(), nowNanos);
+    // A write whose body was held recognizes its own entry by this time.
+    long recordedNanos = arrival != null && arrival.heldNanos() != 0 ? arrival.nanos() : arrivalNanos;
+    long minArrivalNanos = arrival == null ? nowNanos : arrivalNanos - arrival.heldNanos();
     long holder = arrival == null ? request.id().clientId() + firstVersion : arrival.nanos();
-    WriteTable table = recentWrites.getTable();
     Bounds later = new Bounds();
-    for (long hash : hashes.checked()) {
-      table.findLaterWrites(hash, origin.stamp(), arrivalNanos, later);
-    }
-    Bounds unknown = recentWrites.findUnknownWrites(mutation.key());
+    Bounds unknown = new Bounds();
+    recentWrites.findLaterWrites(
+        mutation.key(), hashes.checked(), origin.stamp(), minArrivalNanos, later, unknown);
     Decision decision =
         arrival == null
             ? Decision.PASS
@@ -136,7 +137,7 @@ public final class WriteFence {
           hashes.checked(),
           holder,
           isStale ? version : Math.max(origin.stamp(), firstVersion),
-          arrival == null ? Long.MAX_VALUE : arrivalNanos + Arrival.TOLERANCE_NANOS,
+          arrival == null ? Long.MAX_VALUE : Math.max(arrivalNanos, minArrivalNanos + Arrival.TOLERANCE_NANOS),
           nowNanos);
       reservedWritesByVersion
           .computeIfAbsent(version, _ -> new ArrayList<>())
@@ -146,7 +147,7 @@ public final class WriteFence {
     reservations.releaseKeys(hashes.checked(), holder);
     if (decision != Decision.OVERTAKEN && origin.fencesOthers()) {
       for (long hash : hashes.raised()) {
-        table.addWrite(hash, firstVersion, arrivalNanos);
+        recentWrites.getTable().addWrite(hash, firstVersion, recordedNanos);
       }
     }
     return decision;
@@ -173,12 +174,14 @@ public final class WriteFence {
         && overwrite.minVersion() >= arrival.laterVersion()) {
       return Decision.OVERWRITTEN;
     }
-    long maxArrivalNanos = arrivalNanos + Arrival.TOLERANCE_NANOS;
+    long maxArrivalNanos = arrivalNanos - arrival.heldNanos() + Arrival.TOLERANCE_NANOS;
     boolean wasOverwrittenUnread =
         overwrite != null && overwrite.commitNanos() < arrivalNanos + arrival.unreadNanos();
     // A time in the future was converted before this machine was restarted or frozen.
-    boolean isInFuture = arrival.nanos() > maxArrivalNanos;
-    return laterNanos > maxArrivalNanos
+    boolean isInFuture = arrival.nanos() > arrivalNanos + Arrival.TOLERANCE_NANOS;
+    // That is the entry of an attempt that did not commit, or of another mutation of the request.
+    boolean isOwnEntry = laterNanos == arrival.nanos();
+    return (laterNanos > maxArrivalNanos && !isOwnEntry)
             || unknownNanos > maxArrivalNanos + 1_000_000L * arrival.processingMillis()
             || isInFuture
             || wasOverwrittenUnread

@@ -52,6 +52,7 @@ final class WriteTable {
    * A committed write that has replaced its key's content whatever that was.
    *
    * @param minVersion the lower of its stamp and its first version
+   * @param arrivalNanos the earliest arrival, if its gateway has held its body
    */
   record Overwrite(long minVersion, long arrivalNanos, long commitNanos) {}
 
@@ -88,6 +89,20 @@ final class WriteTable {
     return evicted;
   }
 
+  /** Returns the bounds of all writes that the table has ever had. */
+  Bounds getBounds() {
+    Bounds bounds = new Bounds();
+    bounds.raiseBounds(evicted);
+    if (!segments.isEmpty()) {
+      bounds.raiseBounds(segments.getFirst().bounds);
+    }
+    return bounds;
+  }
+
+  int getSegmentCount() {
+    return segments.size();
+  }
+
   void addWrite(long hash, long firstVersion, long arrivalNanos) {
     Segment segment = segments.peekFirst();
     if (segment == null || segment.entryCount == MAX_ENTRIES_PER_SEGMENT) {
@@ -120,17 +135,19 @@ final class WriteTable {
   }
 
   /**
-   * Raises {@code result} by each entry of {@code hash} that exceeds {@code stamp} or {@code
+   * Raises {@code result} by each entry of {@code hashes} that exceeds {@code stamp} or {@code
    * arrivalNanos}, and possibly by others.
    */
-  void findLaterWrites(long hash, long stamp, long arrivalNanos, Bounds result) {
+  void findLaterWrites(long[] hashes, long stamp, long arrivalNanos, Bounds result) {
     for (Segment segment : segments) {
       if (segment.bounds.firstVersion <= stamp && segment.bounds.arrivalNanos <= arrivalNanos) {
         return;
       }
-      int slot = segment.findSlot(hash);
-      if (segment.hashes[slot] == hash) {
-        result.raiseBounds(segment.firstVersions[slot], segment.arrivals[slot]);
+      for (long hash : hashes) {
+        int slot = segment.findSlot(hash);
+        if (segment.hashes[slot] == hash) {
+          result.raiseBounds(segment.firstVersions[slot], segment.arrivals[slot]);
+        }
       }
     }
   }

@@ -55,6 +55,7 @@ class ArrivalOrderTest {
     long stamp = -1;
     long firstVersion;
     long unreadNanos;
+    long heldNanos;
     long earlierVersion;
     int leaderId = LEADER_ID;
     int processingMillis;
@@ -78,8 +79,7 @@ class ArrivalOrderTest {
               unreadNanos,
               earlierVersion,
               firstVersion,
-              processingMillis,
-              isCheckOnly);
+              processingMillis, isCheckOnly, heldNanos);
       List<WriteRequest> requests =
           List.of(
               new WriteRequest(
@@ -151,6 +151,34 @@ class ArrivalOrderTest {
     delayed.unreadNanos = 15 * MILLISECOND;
 
     assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+  }
+
+  @Test
+  void comparesAHeldBodyByItsEarliestArrivalAndFencesByItsLatest() {
+    Write delayed = new Write("delayed");
+    advanceClock(500);
+    Write later = new Write("later");
+    later.heldNanos = 1_000 * MILLISECOND;
+    assertThat(later.send()).isEqualTo(OK);
+    advanceClock(500);
+    Write held = new Write("held");
+    held.heldNanos = 1_000 * MILLISECOND;
+
+    assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+    assertThat(held.send()).isEqualTo(OVERTAKEN);
+  }
+
+  @Test
+  void passesEachMutationOfARequestWhoseBodyWasHeld() {
+    Write first = new Write("first");
+    first.heldNanos = 1_000 * MILLISECOND;
+    first.arrivalNanos += MILLISECOND / 2;
+    Write second = new Write("second");
+    second.heldNanos = first.heldNanos;
+    second.arrivalNanos = first.arrivalNanos;
+
+    assertThat(first.send()).isEqualTo(OK);
+    assertThat(second.send()).isEqualTo(OK);
   }
 
   @Test
