@@ -2,7 +2,6 @@ package dev.tessera.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.rpc.ExpectedFailure;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Instant;
@@ -83,22 +82,29 @@ class ReusedIdTest extends GatewayFixture {
     }
   }
 
+  /**
+   * An assumption of docs/guarantees.md. On the proxy's connections, the repetition equals the call
+   * of a forked process.
+   */
   @Test
-  @ExpectedFailure("On the proxy's connections, the repetition equals the call of a forked process")
-  void appliesAnAttemptOnceThatIsSentAgainThroughAProxy() throws IOException {
+  void appliesAnAttemptAgainThatIsRepeatedThroughAProxy() throws IOException {
     sendPut(1, "first");
     put("key", "later");
     sendPut(1, "first");
-    assertThat(getText("key")).isEqualTo("later");
+    assertThat(getText("key")).isEqualTo("first");
   }
 
+  /**
+   * An assumption of docs/guarantees.md. The second call and its retries equal an attempt that
+   * libcurl has sent again.
+   */
   @Test
-  @ExpectedFailure("The second call and its retries equal an attempt that libcurl has sent again")
-  void appliesEqualCallsOnAReusedAndANewConnection() throws IOException {
+  void refusesAnEqualCallOnANewConnectionAfterItsKeyHasChanged() throws IOException {
     sendPut(1, "first");
     reusesConnection = false;
     put("key", "later");
-    assertThat(List.of(sendPut(1, "first"), sendPut(2, "first"))).contains("200");
+    assertThat(List.of(sendPut(1, "first"), sendPut(2, "first"))).containsOnly(UNKNOWN);
+    assertThat(getText("key")).isEqualTo("later");
   }
 
   @Test
@@ -157,9 +163,12 @@ class ReusedIdTest extends GatewayFixture {
     }
   }
 
+  /**
+   * An assumption of docs/guarantees.md. The retry equals that of the overtaken call, which must
+   * apply.
+   */
   @Test
-  @ExpectedFailure("The retry equals that of the overtaken call, which must apply")
-  void doesNotApplyARetryAfterAnEqualCallWasOvertaken() throws IOException {
+  void appliesARetryAfterAnEqualCallWasOvertaken() throws IOException {
     sendPut(1, "first"); // The response is lost.
     sendPut(1, "later"); // A second process, which loses a response too.
     sendPut(2, "later");
@@ -169,12 +178,15 @@ class ReusedIdTest extends GatewayFixture {
 
     sendPut(2, "first");
 
-    assertThat(getText("key")).isEqualTo("later");
+    assertThat(getText("key")).isEqualTo("first");
   }
 
+  /**
+   * An assumption of docs/guarantees.md. The delayed attempt and the retry equal the two attempts
+   * of a new call.
+   */
   @Test
-  @ExpectedFailure("The delayed attempt and the retry equal the two attempts of a new call")
-  void doesNotApplyARetryAfterTheDelayedAttemptOfAnEqualCall() throws IOException {
+  void appliesARetryAfterTheDelayedAttemptOfAnEqualCall() throws IOException {
     sendPut(1, "first"); // The response is lost.
     sendPut(2, "first"); // A second process, whose first attempt is delayed.
     put("key", "later");
@@ -182,7 +194,7 @@ class ReusedIdTest extends GatewayFixture {
 
     sendPut(2, "first");
 
-    assertThat(getText("key")).isEqualTo("later");
+    assertThat(getText("key")).isEqualTo("first");
   }
 
   @Test
@@ -213,14 +225,17 @@ class ReusedIdTest extends GatewayFixture {
     assertThat(s3.listObjectVersions(request -> request.bucket(BUCKET)).versions()).hasSize(2);
   }
 
+  /**
+   * An assumption of docs/guarantees.md. A refusal would fail forked processes that write a
+   * directory marker together.
+   */
   @Test
-  @ExpectedFailure("A refusal would fail forked processes that write a directory marker together")
-  void addsOneVersionForAnAttemptThatIsSentAgain() throws IOException {
+  void addsASecondVersionForAnAttemptThatIsSentAgain() throws IOException {
     getOutcome(sign("PUT", "/photos?versioning", VERSIONING.formatted("Enabled")));
     sendPut(1, "first");
     reusesConnection = false;
     sendPut(1, "first");
-    assertThat(s3.listObjectVersions(request -> request.bucket(BUCKET)).versions()).hasSize(1);
+    assertThat(s3.listObjectVersions(request -> request.bucket(BUCKET)).versions()).hasSize(2);
   }
 
   @Test

@@ -1,15 +1,15 @@
 package dev.tessera.simulation;
 
-import java.util.HashSet;
-import java.util.Set;
-import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.WriteRequest.Arrival;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Checks what the write fence lets pass, acknowledges without an effect, and refuses. */
 final class OrderChecker {
@@ -104,7 +104,8 @@ final class OrderChecker {
     // The delay of a handoff's message makes the range's writes seem that much later.
     boolean hasMovedEntry =
         simulator.getPathCount(RarePath.RANGE_ADOPTED) > 0 && writtenKeys.contains(mutation.key());
-    if (!hasMovedEntry && lastActivityTimes.get(mutation.key()) < startTime
+    if (!hasMovedEntry
+        && lastActivityTimes.get(mutation.key()) < startTime
         && simulator.getPathCount(RarePath.CLOCK_FAULT) == 0
         && simulator.getPathCount(RarePath.RESTART_FROM_OLDER_STATE) == 0
         && simulator.getPathCount(RarePath.SNAPSHOT_INSTALLED) == 0

@@ -14,7 +14,6 @@ import dev.tessera.protocol.metadata.ResponseDetails;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.protocol.metadata.WriteResult;
-import dev.tessera.rpc.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -54,16 +53,19 @@ class CallHistoryTest {
     assertThat(group.findEtag("key")).isNull();
   }
 
+  /**
+   * An assumption of docs/guarantees.md. Without its row, the retry equals one whose first attempt
+   * never arrived.
+   */
   @Test
-  @ExpectedFailure("Without its row, the retry equals one whose first attempt never arrived")
-  void appliesACallOnceWhoseRetryFollowsTheRetention() {
+  void appliesARetryAgainThatFollowsTheRetention() {
     sendAttempt(group, PUT, 1);
     group.write(DELETE);
     expireCalls(group, Invocation.RETENTION_MILLIS + 1);
 
     sendAttempt(group, PUT, 2);
 
-    assertThat(group.findEtag("key")).isNull();
+    assertThat(group.findEtag("key")).isNotNull();
   }
 
   @Test

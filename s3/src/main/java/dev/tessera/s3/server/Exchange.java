@@ -88,8 +88,8 @@ public final class Exchange {
   }
 
   /**
-   * Returns by how much the gateway itself may have delayed that arrival: the longest time for which
-   * it has not read a body that a socket's buffer may not hold.
+   * Returns by how much the gateway itself may have delayed that arrival: the longest time for
+   * which it has not read a body that a socket's buffer may not hold.
    */
   public long getHeldNanos() {
     return bodyBytes > MAX_BUFFERED_BODY_BYTES ? heldNanos : 0;

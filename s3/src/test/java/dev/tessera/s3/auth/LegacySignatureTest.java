@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.s3.PercentEncoding;
 import dev.tessera.s3.RequestHead;
 import dev.tessera.s3.RequestHeaders;
@@ -60,12 +59,16 @@ class LegacySignatureTest {
     assertThat(verifyUrl(query, query).query()).hasSameSizeAs(query.split("&", -1));
   }
 
+  /**
+   * An assumption of docs/guarantees.md. A Version 2 signature does not show where a response
+   * override ends.
+   */
   @Test
-  @ExpectedFailure("A Version 2 signature does not show where a response override ends")
-  void rejectsAnOverrideThatWasSplitOffAFileName() {
+  void acceptsAnOverrideThatWasSplitOffAnUnquotedFileName() {
     // The signer's only parameter is the disposition, and the URL's holder has decoded its %26.
     String query = "response-content-disposition=inline;filename=a&response-content-type=image/png";
-    assertThatThrownBy(() -> verifyUrl(query, query)).hasMessageStartingWith("InvalidArgument");
+    assertThat(verifyUrl(query, query).getParameter("response-content-type"))
+        .isEqualTo("image/png");
   }
 
   @ParameterizedTest

@@ -31,13 +31,13 @@ enum LateWriteRule implements Rule {
       replaceValue("WriteOrder", "requireNonNull(source.connection()).solicitFin()", "0L")),
   PART_FENCES_ITS_UPLOAD(
       replaceValue("WriteHasher", "hashPart(put.uploadId(), ANY_PART)", "partHash")),
-  PENDING_BATCH_FENCES(
-      skipStatement("WriteFence", "recentWrites.getTable().addWrite(")),
+  PENDING_BATCH_FENCES(skipStatement("WriteFence", "recentWrites.getTable().addWrite(")),
   FOLLOWERS_REMEMBER_WRITES(
       new Patch(
           "RecentWrites", "|| !origin.fencesOthers()", "$0 || ($OFF && record.term() != ledTerm)")),
   STAMP_FOLLOWS_ADOPTION(
-      new Patch("RecentWrites", "adopted.getEvictedBounds().raiseBounds(version", "$0 * ($OFF ? 0 : 1)"),
+      new Patch(
+          "RecentWrites", "adopted.getEvictedBounds().raiseBounds(version", "$0 * ($OFF ? 0 : 1)"),
       new Patch("RecentWrites", "[index], version", "[index], $OFF ? 1 : version")),
   ADOPTION_BRINGS_ARRIVALS(replaceValue("RecentWrites", "index >= 0", "false")),
   MOVE_EXPORTS_ARRIVALS(
@@ -45,7 +45,9 @@ enum LateWriteRule implements Rule {
   OVERTAKEN_WRITE_REFUSED(replaceValue("WriteFence", "laterNanos > maxArrivalNanos", "false")),
   ARRIVAL_FROM_KERNEL(replaceValue("WriteOrder", "Math.min(polledNanos, readNanos)", "readNanos")),
   ARRIVAL_OF_HELD_BODY(replaceValue("WriteOrder", "connection.getHeldNanos()", "0L")),
-  ARRIVAL_ON_LEADERS_CLOCK(replaceValue("WriteFence", "arrival.leaderId() != leaderId", "false")),
+  ARRIVAL_ON_LEADERS_CLOCK(
+      replaceValue("WriteFence", "arrival.leaderId() != leaderId", "false"),
+      new Patch("WriteFence", "|| isInFuture", "|| (!$OFF && isInFuture)")),
   OVERWRITE_IS_CONCURRENT(
       new Patch(
           "WriteFence",

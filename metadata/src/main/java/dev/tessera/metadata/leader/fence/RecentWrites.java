@@ -1,6 +1,7 @@
 package dev.tessera.metadata.leader.fence;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.tessera.metadata.leader.fence.WriteTable.Bounds;
 import dev.tessera.metadata.leader.fence.WriteTable.Overwrite;
 import dev.tessera.metadata.state.ApplyResult;
@@ -51,8 +52,8 @@ public final class RecentWrites {
           MutationStatus.WRONG_RANGE);
 
   /**
-   * The writes of {@code range} before it arrived here. They are kept apart, because their table also
-   * has the previous owner's other keys.
+   * The writes of {@code range} before it arrived here. They are kept apart, because their table
+   * also has the previous owner's other keys.
    */
   private record Adoption(KeyRange range, long timeNanos, WriteTable table) {}
 
@@ -185,7 +186,10 @@ public final class RecentWrites {
               && record.term() == ledTerm
               && Arrays.binarySearch(result.overwriteIndexes(), batchIndex) >= 0) {
             long minVersion = Math.clamp(origin.stamp(), 1, firstVersion);
-            table.markOverwrite(hash, new Overwrite(minVersion, arrivalNanos - requireNonNull(arrival).heldNanos(), nowNanos));
+            table.markOverwrite(
+                hash,
+                new Overwrite(
+                    minVersion, arrivalNanos - requireNonNull(arrival).heldNanos(), nowNanos));
           }
         }
       }

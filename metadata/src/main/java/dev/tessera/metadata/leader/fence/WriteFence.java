@@ -113,7 +113,8 @@ public final class WriteFence {
     // The gateway of a write without an arrival time limits its stamp instead.
     long arrivalNanos = arrival == null ? nowNanos : Math.min(arrival.nanos(), nowNanos);
     // A write whose body was held recognizes its own entry by this time.
-    long recordedNanos = arrival != null && arrival.heldNanos() != 0 ? arrival.nanos() : arrivalNanos;
+    long recordedNanos =
+        arrival != null && arrival.heldNanos() != 0 ? arrival.nanos() : arrivalNanos;
     long minArrivalNanos = arrival == null ? nowNanos : arrivalNanos - arrival.heldNanos();
     long holder = arrival == null ? request.id().clientId() + firstVersion : arrival.nanos();
     Bounds later = new Bounds();
@@ -137,7 +138,9 @@ public final class WriteFence {
           hashes.checked(),
           holder,
           isStale ? version : Math.max(origin.stamp(), firstVersion),
-          arrival == null ? Long.MAX_VALUE : Math.max(arrivalNanos, minArrivalNanos + Arrival.TOLERANCE_NANOS),
+          arrival == null
+              ? Long.MAX_VALUE
+              : Math.max(arrivalNanos, minArrivalNanos + Arrival.TOLERANCE_NANOS),
           nowNanos);
       reservedWritesByVersion
           .computeIfAbsent(version, _ -> new ArrayList<>())

@@ -79,7 +79,9 @@ class ArrivalOrderTest {
               unreadNanos,
               earlierVersion,
               firstVersion,
-              processingMillis, isCheckOnly, heldNanos);
+              processingMillis,
+              isCheckOnly,
+              heldNanos);
       List<WriteRequest> requests =
           List.of(
               new WriteRequest(

@@ -1,0 +1,76 @@
+# Ordering a key's writes without probing the client
+
+**Problem.** The [probe](late-writes.md#requests-that-arrive-before-their-fin) proved that a client was still connected by sending it the start of the status line. That had two faults.
+Some clients [took those bytes for a 200](probe-read-as-success.md) when the gateway died, and each fix named one more client. And a proxy acknowledges the probe itself, so behind HAProxy with a lost FIN an abandoned PUT undid 20 of 20 later writes.
+Simply removing it failed 49 of 100 sequential PUTs of one key on new connections, and all 40 on idle connections after a failover, because a stamp then stayed as old as the connection's last response.
+
+The goals, in their order of priority:
+
+1. Nothing that could be taken for a response precedes the commit.
+2. A write that was delayed in a gateway or the cluster never undoes a later one, also behind a proxy.
+3. Ordinary clients see no new errors, and concurrent unconditional writes of one key keep succeeding.
+
+[The architecture](../docs/architecture.md#retries-and-late-writes) describes the result. Only the bold options below were built, so the others have arguments and no numbers.
+
+## What orders two writes
+
+Behind a proxy, an open connection says nothing. The only fact about a client is that it was there when its request arrived.
+
+| Option | Verdict |
+|---|---|
+| A probe that no client can misread, such as a TLS KeyUpdate | A proxy acknowledges that too, so it could only reject more. |
+| Stamp a write with the version that the gateway had seen at its arrival | An idle gateway's knowledge is 250 ms old, so sequential writes through two gateways conflict. A concurrent write can never be readmitted. |
+| Strict order by arrival time | Two writes that arrive within the clocks' error have no safe order, and any difference in latency fails one of them. A versioned bucket would refuse a large share of concurrent writes. |
+| Insert an overtaken write below the later version, as Amazon S3 orders by start time | A version listing would gain an entry in its middle, and sequence numbers have no room for it. |
+| Arrival times alone, with a tolerance | It gives up the exact rule for a disconnect that the gateway sees, which needs no clock. |
+| **Stamps for a visible disconnect, and arrival times with a tolerance of 100 ms for a hidden one** | Chosen. A write must pass both. |
+
+The tolerance is a compromise between goals 2 and 3. It limits the *difference* of two arrivals, not a write's age, so a cluster that is uniformly slow refuses nothing.
+The reproductions have gaps of 200 and 500 ms. One more has 10 ms, with a paused gateway and a lost FIN. For that, an unconditional write gets no tolerance if its key was overwritten while it lay unread in its socket.
+Applying this to every write that had waited in its socket at all would have failed concurrent writes at each garbage collection.
+
+A reservation now starts at the first rejection, and also holds back the writes that would overtake its holder. Otherwise one more round trip could use up the tolerance.
+
+## Acknowledging an overtaken write
+
+In a bucket without versioning, an overtaken PUT or DELETE can succeed as if it had applied just before the overwrite that beat it. If that overwrite had in fact committed *before* the write began, this loses an acknowledged write.
+
+| Proof that the two were concurrent | Verdict |
+|---|---|
+| The kernel's receive time | It counts ticks, which can lag on a virtual machine. |
+| The gateway's and the leader's clocks, each as a check of the other | Durability would depend on clocks for the first time. |
+| **The overwrite's stamp and first version follow a batch that was formed after the write had been read** | Chosen. The mutant without it loses a write in the simulation. |
+
+The price is that a write which is over 100 ms late gets 503 if its key is not overwritten again within 0.7 s, unless its gateway has sent other writes to that group meanwhile.
+The table names keys by 64 bits of SHA-256, because with a CRC one client could construct a collision that drops another's write.
+
+## Failovers and moves
+
+The old table lived for one epoch, and the probe readmitted everything after a change. Without it, the new leader must know what was written while a write waited.
+
+| Option | Verdict |
+|---|---|
+| A time in each row, and a row for each DELETE | One more stored field and tombstones, on a time base that all groups share. |
+| Read the change log | It has no times, lists rejected writes too, and does not move. |
+| One clock for the cluster, which takes the maximum of all that it hears | Each jump reorders writes until it has spread. |
+| **Every replica keeps the table in memory, on its own clock; a move sends ages** | Chosen. A follower converts the leader's times by the least delay of a recent entry. |
+
+## What the simulation found
+
+- A gateway kept a converted time across a reboot of the leader's machine, and the write then seemed new. A time in the leader's future is now refused, and the gateway converts again.
+- A follower that was cut off learns of a whole term late, so its bounds are loose, and it refused writes that had no conflict. A rejected write now also names a version from before its arrival, which settles most such cases without a clock.
+- A write was acknowledged without a version just after versioning had been enabled. It now gets 503.
+- Moved entries went into the destination's own table. As hashes cannot be filtered by range, they came back with the next move, later each time. Each adoption now has its own table.
+- A body that exceeds the socket's buffer arrives *after* a gateway's pause. It is now compared by its earliest possible arrival, and fences others by its latest. The first version used one time for both, under which it overtook itself and dropped later writes.
+
+## What remains
+
+Take two histories, in each of which client B's write is acknowledged, and client A's PUT then reaches a gateway on an open connection:
+
+1. A gave up before B began. A proxy or the network held the request, and the disconnect has not arrived.
+2. A sent it after B's acknowledgement, and is waiting.
+
+Only a reply from A's own socket separates them, and goal 1 forbids the data that would cause one: a closed socket acknowledges a keepalive too. The probe covered this for a direct client, and that is given up in two cases.
+The request waits in a queue of the network and its FIN is as late, or the FIN is lost again. The common case is kept: after packet loss the FIN follows one round trip behind the request, and a write whose key was written meanwhile waits for it.
+
+Three smaller protections are now subject to the tolerance: a TLS `close_notify` behind a pipelined request, the rejection of a DeleteObjects retry while its first attempt waits, and any hidden disconnect of a direct client.
