@@ -36,11 +36,12 @@ public final class AwsChunkedDecoder {
   private final @Nullable ChunkVerifier verifier;
   private final boolean hasTrailer;
   private final MessageDigest sha256 = Digests.create("SHA-256");
-  private final StringBuilder line = new StringBuilder();
+  
   private final Map<String, String> trailers = new LinkedHashMap<>();
   private State state = State.CHUNK_HEADER;
   private long remainingChunkBytes;
   private String chunkSignature = "";
+  private String partialLine = "";
   private int trailerLineCount;
 
   public AwsChunkedDecoder(PayloadSigning signing) {
@@ -51,12 +52,17 @@ public final class AwsChunkedDecoder {
   /** Consumes {@code input} up to and including the next run of data, and returns that slice. */
   public ByteBuf decode(ByteBuf input, int maxBytes) {
     while (input.isReadable() && state != State.DATA) {
-      char character = (char) input.readUnsignedByte();
-      if (character == '\n') {
-        processLine(line.toString().trim());
-        line.setLength(0);
-      } else if (line.append(character).length() > MAX_LINE_LENGTH) {
+      int searchedLength = Math.min(input.readableBytes(), MAX_LINE_LENGTH + 1 - partialLine.length());
+      int lineLength = input.bytesBefore(searchedLength, (byte) '\n');
+      String text =
+          input.readCharSequence(lineLength < 0 ? searchedLength : lineLength, ISO_8859_1).toString();
+      partialLine = partialLine.isEmpty() ? text : partialLine + text;
+      if (partialLine.length() > MAX_LINE_LENGTH) {
         throw S3Error.INCOMPLETE_BODY.withMessage("An aws-chunked line is too long.");
+      } else if (lineLength >= 0) {
+        input.skipBytes(1);
+        processLine(partialLine.trim());
+        partialLine = "";
       }
     }
     ByteBuf data =
@@ -77,7 +83,7 @@ public final class AwsChunkedDecoder {
 
   /** Validates the end of the body, and returns its trailing headers by lowercase name. */
   public Map<String, String> validateEnd() {
-    if (state != State.TRAILER || !line.isEmpty()) {
+    if (state != State.TRAILER || !partialLine.isEmpty()) {
       throw S3Error.INCOMPLETE_BODY.withMessage("The body ended before its final chunk.");
     }
     String signature = trailers.remove(TRAILER_SIGNATURE);

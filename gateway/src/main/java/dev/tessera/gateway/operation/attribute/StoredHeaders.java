@@ -36,6 +36,7 @@ public final class StoredHeaders {
           HttpHeaderNames.EXPIRES);
   private static final Pattern ENCODED_WORD =
       Pattern.compile("=\\?UTF-8\\?B\\?([A-Za-z0-9+/]++)={0,2}\\?=");
+  private static final String AWS_CHUNKED = "aws-chunked";
   private static final int MAX_USER_METADATA_BYTES = 2048;
   private static final int MAX_CONTENT_HEADER_BYTES = 8192;
   private static final AsciiString DEFAULT_CONTENT_TYPE = AsciiString.cached("binary/octet-stream");
@@ -47,7 +48,8 @@ public final class StoredHeaders {
     int contentHeaderBytes = 0;
     for (AsciiString name : CONTENT_HEADERS) {
       if (request.headers().contains(name)) {
-        String value = String.join(",", request.headers().getAll(name));
+        List<String> values = request.headers().getAll(name);
+ String value = values.size() == 1 ? values.getFirst() : String.join(",", values);
         value = name.equals(HttpHeaderNames.CONTENT_ENCODING) ? removeAwsChunked(value) : value;
         contentHeaderBytes += value.length();
         if (!value.isEmpty()) {
@@ -120,8 +122,11 @@ public final class StoredHeaders {
   }
 
   private static String removeAwsChunked(String encodings) {
+    if (encodings.equals(AWS_CHUNKED)) {
+      return "";
+    }
     return Stream.of(encodings.split(",", -1))
-        .filter(encoding -> !encoding.trim().equalsIgnoreCase("aws-chunked"))
+        .filter(encoding -> !encoding.trim().equalsIgnoreCase(AWS_CHUNKED))
         .collect(Collectors.joining(","))
         .trim();
   }
