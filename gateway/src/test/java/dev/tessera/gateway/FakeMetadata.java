@@ -56,6 +56,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -81,6 +82,10 @@ final class FakeMetadata {
   final List<String> orderChecks = new CopyOnWriteArrayList<>();
   volatile boolean overtakesOrderChecks;
   volatile boolean admitting = true;
+
+ /** Unless it is null, every request is deferred, and passed to this in a later task. */
+ volatile Consumer<Admission.Deferred> deferredAction;
+
   volatile ObjectKey lastAdmittedKey;
   volatile boolean clocksAgree = true;
 
@@ -386,6 +391,16 @@ final class FakeMetadata {
   Admission createAdmission(EventLoop loop) {
     return new Admission(
         new NettyScheduler(loop), () -> 0, new Admission.GatewayLoad(), new SimpleMeterRegistry()) {
+      @Override
+      public boolean mustWait(Caller caller) {
+        return deferredAction != null;
+      }
+
+      @Override
+      public void deferRequest(Caller caller, Deferred request) {
+        loop.execute(() -> deferredAction.accept(request));
+      }
+
       @Override
       public Permit admitWrite(Caller caller, ObjectKey key, int cost) {
         lastAdmittedKey = key;

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Users below their fair share have the higher priority, so the heaviest are shed first. Among
  * equals, it rises with each rejection, so no request starves.
+ *
+ * <p>If the loop itself is the limit, {@link UserQueues} delays its heaviest users instead.
  */
 public class Admission {
   /** The cost of a listing, as a multiple of a point read. */
@@ -55,6 +57,13 @@ public class Admission {
     private final RejectionCounts rejections = new RejectionCounts();
   }
 
+  /** A request that waits for its user's turn. One method is called, and neither throws. */
+  public interface Deferred {
+    void start();
+
+    void shed();
+  }
+
   /** The loop's reads, or its writes. */
   private record LoopScope(
       QueueLimit limit, LongAdder gatewayWaitingCount, UserCosts users, Counter shedRequests) {
@@ -77,6 +86,7 @@ public class Admission {
   private final RejectionCounts rejections;
   private final LoopScope reads;
   private final LoopScope writes;
+ private final UserQueues userQueues;
 
   /** The prefixes that have had a waiting write in this window, or whose limit is lowered. */
   private final Map<Integer, QueueLimit> limitsByPrefixHash = new HashMap<>();
@@ -103,7 +113,17 @@ public class Admission {
             WRITE_TARGET_MILLIS,
             gatewayLoad.waitingWriteCount,
             metrics.counter("tessera.writes.shed"));
+    userQueues = new UserQueues(scheduler, reads.users, writes.users, metrics.counter("tessera.requests.deferred"));
     windowStartMillis = scheduler.getMillis();
+  }
+
+  /** Returns whether a new request must go to {@link #deferRequest} instead of starting now. */
+  public boolean mustWait(Caller caller) {
+    return userQueues.mustWait(caller.hashUser(), advanceWindow());
+  }
+
+  public void deferRequest(Caller caller, Deferred request) {
+    userQueues.addWaiter(caller.hashUser(), request);
   }
 
   /**
@@ -177,7 +197,8 @@ public class Admission {
       limitsByPrefixHash.values().forEach(QueueLimit::startWindow);
       limitsByPrefixHash.values().removeIf(QueueLimit::isIdle);
       saturation.startWindow(nowMillis - windowStartMillis);
-      windowStartMillis = nowMillis;
+      userQueues.startPeriod(saturation.wasWindowFull(), nowMillis);
+ windowStartMillis = nowMillis;
     }
     return nowMillis;
   }
@@ -238,6 +259,7 @@ public class Admission {
       }
       long latencyMillis = scheduler.getMillis() - waitStartMillis;
       scope.users.addCost(userHash, -cost);
+ userQueues.scheduleStart();
       if (prefixLimit == null || prefixLimit.getWaitingCount() <= QueueLimit.MIN_LIMIT) {
         scope.addWaitingRequests(-1);
       }

@@ -19,6 +19,7 @@ final class LoopSaturation {
   private final LongSupplier busyClock;
   private long windowStartBusyNanos;
   private double utilization;
+ private double windowUtilization;
   private long unsaturatedWindowCount;
 
   /** {@code busyClock} returns the nanoseconds in which the event loop has had work. */
@@ -31,6 +32,11 @@ final class LoopSaturation {
     return utilization >= SATURATED_UTILIZATION;
   }
 
+  /** Returns whether the loop had almost no idle time in the last window. */
+  boolean wasWindowFull() {
+    return windowUtilization > FULL_WINDOW_UTILIZATION;
+  }
+
   /** Ends a window of {@code elapsedMillis}. */
   void startWindow(long elapsedMillis) {
     long busyNanos = busyClock.getAsLong() - windowStartBusyNanos;
@@ -38,10 +44,10 @@ final class LoopSaturation {
     double busyMillis = busyNanos / 1e6;
     utilization =
         (utilization * SMOOTHING_MILLIS + busyMillis) / (SMOOTHING_MILLIS + (double) elapsedMillis);
-    double windowUtilization = busyMillis / elapsedMillis;
+    windowUtilization = busyMillis / elapsedMillis;
     unsaturatedWindowCount =
         windowUtilization < SATURATED_UTILIZATION ? unsaturatedWindowCount + 1 : 0;
-    if (windowUtilization > FULL_WINDOW_UTILIZATION) {
+    if (wasWindowFull()) {
       utilization = Math.max(utilization, SATURATED_UTILIZATION);
     } else if (unsaturatedWindowCount >= RECOVERY_WINDOW_COUNT && isSaturated()) {
       utilization = windowUtilization;

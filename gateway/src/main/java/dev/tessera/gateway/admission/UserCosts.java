@@ -17,9 +17,17 @@ final class UserCosts {
     userCount += Integer.signum(previousCost + cost) - Integer.signum(previousCost);
   }
 
+  int getCost(int userHash) {
+    return costsBySlot[selectSlot(userHash)];
+  }
+
+  long getTotalCost() {
+    return totalCost;
+  }
+
   /** Returns whether the user has less than an equal share among those with waiting requests. */
   boolean isBelowFairShare(int userHash) {
-    return (long) costsBySlot[selectSlot(userHash)] * userCount < totalCost;
+    return (long) getCost(userHash) * userCount < totalCost;
   }
 
   private static int selectSlot(int userHash) {

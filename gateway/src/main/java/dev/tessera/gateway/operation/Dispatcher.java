@@ -27,6 +27,7 @@ import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.RetryDeduplicator;
 import dev.tessera.gateway.operation.request.Store;
 import dev.tessera.gateway.session.SessionTokens;
+import dev.tessera.gateway.trace.Stage;
 import dev.tessera.gateway.transfer.TransferResources;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.s3.Operation;
@@ -184,7 +185,33 @@ public final class Dispatcher implements RequestHandler {
     if (request.exchange.getRequest().mayWrite()) {
       store.retries().startAttempt(request);
     }
-    startOperation(request, operation);
+    if (store.admission().mustWait(request)) {
+      deferOperation(request, operation);
+    } else {
+      startOperation(request, operation);
+    }
+  }
+
+  private void deferOperation(Request request, Operation operation) {
+    request.trace.enterStage(Stage.ADMISSION);
+    Admission.Deferred deferred =
+        new Admission.Deferred() {
+          @Override
+          public void start() {
+            try {
+              request.trace.enterStage(Stage.PROCESSING);
+              startOperation(request, operation);
+            } catch (RuntimeException | Error failure) {
+              request.sendError(failure);
+            }
+          }
+
+          @Override
+          public void shed() {
+            request.sendError(Failures.createSlowDown());
+          }
+        };
+    store.admission().deferRequest(request, deferred);
   }
 
   private static Operation routeRequest(Request request) {

@@ -132,7 +132,7 @@ public final class Failures {
         "The upload does not exist. It may be aborted, expired or completed.");
   }
 
-  static S3Exception createSlowDown() {
+  public static S3Exception createSlowDown() {
     return S3Error.SLOW_DOWN.withMessage("Reduce the request rate.");
   }
 
