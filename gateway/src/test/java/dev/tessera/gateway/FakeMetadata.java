@@ -83,8 +83,8 @@ final class FakeMetadata {
   volatile boolean overtakesOrderChecks;
   volatile boolean admitting = true;
 
- /** Unless it is null, every request is deferred, and passed to this in a later task. */
- volatile Consumer<Admission.Deferred> deferredAction;
+  /** Unless it is null, every request is deferred, and passed to this in a later task. */
+  volatile Consumer<Admission.Deferred> deferredAction;
 
   volatile ObjectKey lastAdmittedKey;
   volatile boolean clocksAgree = true;

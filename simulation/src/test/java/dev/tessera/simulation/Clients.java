@@ -163,12 +163,15 @@ final class Clients {
 
   /**
    * Every other retry is of an SDK that does not count its attempts. Some deletions are of one that
-   * reuses its IDs.
+   * reuses its IDs, or whose IDs are unverified.
    */
   private static WriteRequest.Invocation createRetry(Mutation mutation, long callHash) {
     if (mutation instanceof Mutation.DeleteObject && callHash % 4 == 0) {
       return new WriteRequest.Invocation(
           callHash, 2, callHash, WriteRequest.Invocation.Kind.WRITE, false, null, 0, true);
+    } else if (mutation instanceof Mutation.DeleteObject && callHash % 4 == 1) {
+      return new WriteRequest.Invocation(
+          callHash, 0, callHash, WriteRequest.Invocation.Kind.WRITE, true, null, 0, true);
     }
     return callHash % 2 == 0
         ? createAttempt(callHash, 2)

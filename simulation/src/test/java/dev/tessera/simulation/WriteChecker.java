@@ -268,6 +268,11 @@ final class WriteChecker implements SimulatedGroup.Observer {
       simulator.reportViolation(
           Invariant.EXACTLY_ONCE, "The retry of " + mutation + " succeeded after a later write");
     }
+    if (result.version() != null && !result.version().id().isNull()) {
+      simulator.reportViolation(
+          Invariant.EXACTLY_ONCE,
+          "The retry of " + mutation + " added version=" + result.version());
+    }
     // With suspended versioning, it replaces its own delete marker.
     checkResult(group, diskFull, mutation, result);
     order.recordResult(mutation, result, new OrderChecker.Senders());

@@ -86,7 +86,7 @@ public class Admission {
   private final RejectionCounts rejections;
   private final LoopScope reads;
   private final LoopScope writes;
- private final UserQueues userQueues;
+  private final UserQueues userQueues;
 
   /** The prefixes that have had a waiting write in this window, or whose limit is lowered. */
   private final Map<Integer, QueueLimit> limitsByPrefixHash = new HashMap<>();
@@ -113,7 +113,9 @@ public class Admission {
             WRITE_TARGET_MILLIS,
             gatewayLoad.waitingWriteCount,
             metrics.counter("tessera.writes.shed"));
-    userQueues = new UserQueues(scheduler, reads.users, writes.users, metrics.counter("tessera.requests.deferred"));
+    userQueues =
+        new UserQueues(
+            scheduler, reads.users, writes.users, metrics.counter("tessera.requests.deferred"));
     windowStartMillis = scheduler.getMillis();
   }
 
@@ -198,7 +200,7 @@ public class Admission {
       limitsByPrefixHash.values().removeIf(QueueLimit::isIdle);
       saturation.startWindow(nowMillis - windowStartMillis);
       userQueues.startPeriod(saturation.wasWindowFull(), nowMillis);
- windowStartMillis = nowMillis;
+      windowStartMillis = nowMillis;
     }
     return nowMillis;
   }
@@ -259,7 +261,7 @@ public class Admission {
       }
       long latencyMillis = scheduler.getMillis() - waitStartMillis;
       scope.users.addCost(userHash, -cost);
- userQueues.scheduleStart();
+      userQueues.scheduleStart();
       if (prefixLimit == null || prefixLimit.getWaitingCount() <= QueueLimit.MIN_LIMIT) {
         scope.addWaitingRequests(-1);
       }

@@ -19,7 +19,7 @@ final class LoopSaturation {
   private final LongSupplier busyClock;
   private long windowStartBusyNanos;
   private double utilization;
- private double windowUtilization;
+  private double windowUtilization;
   private long unsaturatedWindowCount;
 
   /** {@code busyClock} returns the nanoseconds in which the event loop has had work. */

@@ -85,7 +85,9 @@ final class UserQueues {
     }
   }
 
-  /** Adjusts the window after a period in which the loop had idle time or, if {@code isFull}, none. */
+  /**
+   * Adjusts the window after a period in which the loop had idle time or, if {@code isFull}, none.
+   */
   void startPeriod(boolean isFull, long nowMillis) {
     if (nowMillis >= sharedUntilMillis) {
       windowCost = UNLIMITED_COST;

@@ -47,6 +47,9 @@ import org.jspecify.annotations.Nullable;
  * Takes each request of one event loop through authentication and authorization to its operation.
  */
 public final class Dispatcher implements RequestHandler {
+  /** A connection reads this much by itself, so a wait does not postpone the write's deadline. */
+  private static final int MAX_DEFERRED_BODY_BYTES = 32 << 10;
+
   private final @Nullable String domain;
   private final RequestFinisher finisher;
   private final Store store;
@@ -185,7 +188,10 @@ public final class Dispatcher implements RequestHandler {
     if (request.exchange.getRequest().mayWrite()) {
       store.retries().startAttempt(request);
     }
-    if (store.admission().mustWait(request)) {
+    long bodyLength = request.exchange.getBody().getLength();
+    if (bodyLength >= 0
+        && bodyLength <= MAX_DEFERRED_BODY_BYTES
+        && store.admission().mustWait(request)) {
       deferOperation(request, operation);
     } else {
       startOperation(request, operation);

@@ -8,6 +8,8 @@ public enum Stage {
   PROCESSING,
   /** Waits for the client's body. */
   CLIENT_BODY,
+  /** Waits in the gateway for the turn of its user. */
+  ADMISSION,
   /** Waits for the validation of cached metadata, or for metadata from a storage node. */
   METADATA_READ,
   BLOB_READ,

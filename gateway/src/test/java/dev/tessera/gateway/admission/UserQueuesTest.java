@@ -9,7 +9,9 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
-/** An event loop finishes ten requests per millisecond in the order of their start, in virtual time. */
+/**
+ * An event loop finishes ten requests per millisecond in the order of their start, in virtual time.
+ */
 class UserQueuesTest {
   private static final int CAPACITY_PER_MILLI = 10;
   private static final int HEAVY_USER = 0;
@@ -20,7 +22,8 @@ class UserQueuesTest {
   private final Queue<Started> started = new ArrayDeque<>();
   private long busyNanos;
   private final Admission admission =
-      new Admission(scheduler, () -> busyNanos, new Admission.GatewayLoad(), new SimpleMeterRegistry());
+      new Admission(
+          scheduler, () -> busyNanos, new Admission.GatewayLoad(), new SimpleMeterRegistry());
   private long roundTripMillis = 1;
   private boolean hasOtherUser = true;
   private int heavyCount;
@@ -103,7 +106,8 @@ class UserQueuesTest {
     if (request.user == HEAVY_USER) {
       heavyCount--;
     } else {
-      longestQuietMillis = Math.max(longestQuietMillis, scheduler.getMillis() - request.arrivalMillis);
+      longestQuietMillis =
+          Math.max(longestQuietMillis, scheduler.getMillis() - request.arrivalMillis);
     }
   }
 
@@ -115,7 +119,8 @@ class UserQueuesTest {
           @Override
           public void start() {
             Permit permit = requireNonNull(admission.admitRead(caller, 1));
-            started.add(new Started(permit, user, arrivalMillis, scheduler.getMillis() + roundTripMillis));
+            started.add(
+                new Started(permit, user, arrivalMillis, scheduler.getMillis() + roundTripMillis));
           }
 
           @Override

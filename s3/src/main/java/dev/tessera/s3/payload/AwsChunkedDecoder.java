@@ -36,7 +36,7 @@ public final class AwsChunkedDecoder {
   private final @Nullable ChunkVerifier verifier;
   private final boolean hasTrailer;
   private final MessageDigest sha256 = Digests.create("SHA-256");
-  
+
   private final Map<String, String> trailers = new LinkedHashMap<>();
   private State state = State.CHUNK_HEADER;
   private long remainingChunkBytes;
@@ -52,10 +52,13 @@ public final class AwsChunkedDecoder {
   /** Consumes {@code input} up to and including the next run of data, and returns that slice. */
   public ByteBuf decode(ByteBuf input, int maxBytes) {
     while (input.isReadable() && state != State.DATA) {
-      int searchedLength = Math.min(input.readableBytes(), MAX_LINE_LENGTH + 1 - partialLine.length());
+      int searchedLength =
+          Math.min(input.readableBytes(), MAX_LINE_LENGTH + 1 - partialLine.length());
       int lineLength = input.bytesBefore(searchedLength, (byte) '\n');
       String text =
-          input.readCharSequence(lineLength < 0 ? searchedLength : lineLength, ISO_8859_1).toString();
+          input
+              .readCharSequence(lineLength < 0 ? searchedLength : lineLength, ISO_8859_1)
+              .toString();
       partialLine = partialLine.isEmpty() ? text : partialLine + text;
       if (partialLine.length() > MAX_LINE_LENGTH) {
         throw S3Error.INCOMPLETE_BODY.withMessage("An aws-chunked line is too long.");

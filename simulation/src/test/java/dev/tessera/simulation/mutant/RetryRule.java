@@ -8,6 +8,8 @@ import static dev.tessera.simulation.Scenario.MOVES;
 import static dev.tessera.simulation.mutant.Patch.replaceValue;
 import static dev.tessera.simulation.mutant.Patch.skipStatement;
 
+import dev.tessera.simulation.mutant.Rule.Area;
+import dev.tessera.simulation.mutant.Rule.Mutant;
 import java.util.List;
 
 /** The rules of repeated requests and SDK calls. */
@@ -28,6 +30,8 @@ enum RetryRule implements Rule {
   UNIQUE_ID_PROVES_RETRY(
       new Patch("CallHistory", "return invocation.hasUniqueId()", "$0 && !$OFF")),
   REUSED_ID_CHANGES_NOTHING(replaceValue("ReusedIdRules", "effect.get()", "MutationEffect.NONE")),
+  UNVERIFIED_ID_ADDS_NO_VERSION(
+      new Patch("ReusedIdRules", "invocation.hasUniqueId()", "($0 && !$OFF)")),
   EARLIER_PERIODS_SEARCHED(
       new Patch("CallTable", "index >= 0;", "index >= ($OFF ? periods.periods().size() - 1 : 0);")),
   STORED_CALLS_FILTERED(skipStatement("PeriodFilter", "loadedRows.addHash(")),
@@ -51,6 +55,7 @@ enum RetryRule implements Rule {
               new Mutant(EXPIRY_QUEUE_RESTORED, LAGGING_REPLICAS, IDENTICAL_ROWS),
               new Mutant(UNIQUE_ID_PROVES_RETRY, MOVES, EXACTLY_ONCE),
               new Mutant(REUSED_ID_CHANGES_NOTHING, MOVES, EXACTLY_ONCE),
+              new Mutant(UNVERIFIED_ID_ADDS_NO_VERSION, MOVES, EXACTLY_ONCE),
               new Mutant(EARLIER_PERIODS_SEARCHED, CALL_PERIODS, EXACTLY_ONCE),
               new Mutant(STORED_CALLS_FILTERED, CALL_PERIODS, EXACTLY_ONCE),
               new Mutant(ALL_PERIODS_MOVE, CALL_PERIODS, EXACTLY_ONCE),

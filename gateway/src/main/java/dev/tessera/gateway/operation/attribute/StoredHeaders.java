@@ -49,7 +49,7 @@ public final class StoredHeaders {
     for (AsciiString name : CONTENT_HEADERS) {
       if (request.headers().contains(name)) {
         List<String> values = request.headers().getAll(name);
- String value = values.size() == 1 ? values.getFirst() : String.join(",", values);
+        String value = values.size() == 1 ? values.getFirst() : String.join(",", values);
         value = name.equals(HttpHeaderNames.CONTENT_ENCODING) ? removeAwsChunked(value) : value;
         contentHeaderBytes += value.length();
         if (!value.isEmpty()) {

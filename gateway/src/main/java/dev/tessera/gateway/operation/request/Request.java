@@ -205,7 +205,12 @@ public final class Request implements Requester, ClientConnection, Caller {
 
   @Override
   public int hashUser() {
-    return 31 * getAccessKey().id().hashCode() + (session == null ? 0 : session.name().hashCode());
+    int keyHash = getAccessKey().id().hashCode();
+    // An application may give all of its sessions one name.
+    return session == null
+        ? keyHash
+        : 31 * (31 * keyHash + session.name().hashCode())
+            + Long.hashCode(session.expirationSeconds());
   }
 
   private void checkSessionExpiration() {

@@ -309,10 +309,11 @@ public final class RetryDeduplicator {
     return Futures.startOperation(
             () -> bodies.readRejectedXml(request, XmlElement.MAX_DOCUMENT_BYTES, "Delete"))
         .thenApply(document -> BatchEntries.listTargets(BatchEntries.parseEntries(document)))
-        // An invalid request has deleted nothing.
+        // An invalid request has deleted nothing, but one that timed out may be valid.
         .exceptionallyCompose(failure ->
             Futures.unwrap(failure) instanceof S3Exception invalid
                     && invalid.getError().getStatus() < 500
+                    && invalid.getError() != S3Error.REQUEST_TIMEOUT
                 ? completedFuture(List.of())
                 : failedFuture(failure))
         .thenCompose(
