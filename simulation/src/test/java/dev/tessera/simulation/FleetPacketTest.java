@@ -8,10 +8,13 @@ import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.witness.WitnessRpc;
+import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.batch.FixedBatchPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +27,7 @@ class FleetPacketTest {
   private static final int GROUP_COUNT = 24;
   private static final int WITNESS_COUNT = 6;
   private static final int DELAY_MILLIS = 4;
+  private static final int MEASURED_MILLIS = 40;
 
   /** Four requests for each peer and flush. */
   private static final int REQUESTS_PER_MILLISECOND =
@@ -32,8 +36,9 @@ class FleetPacketTest {
   /** Together they exceed a gateway's cache, and fit the caches of the storage nodes. */
   private static final int KEYS_PER_GROUP = 48;
 
+  private int witnessCallCount;
   private final Simulator simulator = new Simulator(1, false);
-  private final SimulatedNetwork network = new SimulatedNetwork(simulator, (_, _, _) -> _ -> {});
+  private final SimulatedNetwork network = new SimulatedNetwork(simulator, this::observeRequest);
   private final Cluster cluster = new Cluster(simulator, network);
   private final PacketCounter packets = new PacketCounter(simulator);
 
@@ -50,16 +55,27 @@ class FleetPacketTest {
     List<CompletableFuture<?>> results = new ArrayList<>();
     sendRequests(20, results);
     int warmUpCount = results.size();
+    witnessCallCount = 0;
     long startCount = countGatewayPackets();
 
-    sendRequests(40, results);
+    sendRequests(MEASURED_MILLIS, results);
 
     double packetsPerRequest =
         (double) (countGatewayPackets() - startCount) / (results.size() - warmUpCount);
+    assertThat(witnessCallCount)
+        .isBetween(1, GATEWAY_COUNT * WITNESS_COUNT * MEASURED_MILLIS / DELAY_MILLIS);
     simulator.runFor(500);
     System.out.println("packetsPerRequest=" + packetsPerRequest);
     assertThat(results).allMatch(result -> result.isDone() && !result.isCompletedExceptionally());
     assertThat(packetsPerRequest).isBetween(0.4, 0.55);
+  }
+
+  private Consumer<Object> observeRequest(Node server, RpcMethod<?, ?> method, Object request) {
+    if (request instanceof WitnessRpc.ValidateRequest
+        || request instanceof WitnessRpc.GroupRequests) {
+      witnessCallCount++;
+    }
+    return _ -> {};
   }
 
   private long countGatewayPackets() {

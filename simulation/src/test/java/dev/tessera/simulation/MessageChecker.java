@@ -116,6 +116,10 @@ final class MessageChecker implements SimulatedNetwork.Observer, SimulatedGroup.
       case WitnessRpc.ValidateResponse _ ->
           simulator.countPathIf(
               method.id() == WitnessRpc.RELAY_VALIDATE.id(), RarePath.VALIDATION_RELAYED);
+      case WitnessRpc.GroupMarkers(var results) ->
+          simulator.countPathIf(
+              results.stream().map(result -> result.response() == null).distinct().count() == 2,
+              RarePath.GROUP_MARKERS_PARTLY_SERVED);
       case WitnessRpc.AdvanceResponse advance ->
           simulator.countPathIf(!advance.confirming(), RarePath.WITNESS_WITHOUT_CONFIRMATIONS);
       case MetadataRpc.ConfirmResponse confirmation ->

@@ -26,6 +26,7 @@ public final class Simulation {
           WitnessRpc.ADVANCE,
           WitnessRpc.VALIDATE,
           WitnessRpc.READ_MARKERS,
+          WitnessRpc.READ_GROUP_MARKERS,
           MetadataRpc.CONFIRM,
           MetadataRpc.FENCE,
           MetadataRpc.READ,

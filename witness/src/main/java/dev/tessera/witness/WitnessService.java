@@ -9,6 +9,9 @@ import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.protocol.witness.WitnessRpc.AdvanceRequest;
 import dev.tessera.protocol.witness.WitnessRpc.AdvanceResponse;
 import dev.tessera.protocol.witness.WitnessRpc.GrantRequest;
+import dev.tessera.protocol.witness.WitnessRpc.GroupMarkers;
+import dev.tessera.protocol.witness.WitnessRpc.GroupRequests;
+import dev.tessera.protocol.witness.WitnessRpc.MarkerResult;
 import dev.tessera.protocol.witness.WitnessRpc.PrepareRequest;
 import dev.tessera.protocol.witness.WitnessRpc.PrepareResponse;
 import dev.tessera.protocol.witness.WitnessRpc.StandbyState;
@@ -24,6 +27,7 @@ import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -132,6 +136,10 @@ public final class WitnessService {
         WitnessRpc.ADVANCE, scheduler, request -> completedFuture(advanceShard(request)));
     server.register(WitnessRpc.VALIDATE, scheduler, this::validateReads);
     server.register(WitnessRpc.READ_MARKERS, scheduler, this::readMarkers);
+    server.register(
+        WitnessRpc.READ_GROUP_MARKERS,
+        scheduler,
+        request -> completedFuture(readGroupMarkers(request)));
     scheduler.scheduleRepeating(EXPIRY_PERIOD_MILLIS, this::expireState);
   }
 
@@ -264,6 +272,20 @@ public final class WitnessService {
     int readCount = request.hashes().length / ValidateRequest.HASHES_PER_READ;
     validations.increment(readCount);
     return shard.readMarkers(request.hashes());
+  }
+
+  /** Neither a cold shard nor a failed one delays the other groups. */
+  private GroupMarkers readGroupMarkers(GroupRequests groupRequests) {
+    List<MarkerResult> results = new ArrayList<>(groupRequests.requests().size());
+    for (ValidateRequest request : groupRequests.requests()) {
+      try {
+        boolean isWarm = getShard(request.groupId(), request.epoch()).isWarm();
+        results.add(new MarkerResult(isWarm ? readMarkers(request).resultNow() : null));
+      } catch (RpcException _) {
+        results.add(new MarkerResult(null));
+      }
+    }
+    return new GroupMarkers(results);
   }
 
   private WitnessShard getShard(int groupId, int epoch) {

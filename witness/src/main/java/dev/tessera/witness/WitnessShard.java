@@ -54,6 +54,11 @@ final class WitnessShard {
     return lastAdvanceMillis;
   }
 
+  /** Returns whether {@link #readMarkers} completes at once. */
+  boolean isWarm() {
+    return warm.isDone();
+  }
+
   boolean isCorrupt() {
     return table.isCorrupt() || highWatermark.isCorrupt() || appliedVersion.isCorrupt();
   }

@@ -20,10 +20,16 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link BlobClient} of one event loop. It uses the cache and holds the leases itself. Small
- * blobs go through the shared queues while those delay them, and large blobs never do.
+ * The {@link BlobClient} of one event loop. It uses the cache and holds the leases itself. The
+ * shortest blobs go through the shared queues while those delay them.
  */
 public final class ReplicatedBlobClient implements BlobClient {
+  /**
+   * A longer blob would save no packet on a shared connection, but delay the calls behind it and
+   * occupy the shared loop.
+   */
+  private static final int MAX_SHARED_BLOB_LENGTH = 32 << 10;
+
   private final BlobQueues local;
   private final BlobQueues shared;
   private final Scheduler scheduler;
@@ -110,8 +116,8 @@ public final class ReplicatedBlobClient implements BlobClient {
     return generations.beginUpload();
   }
 
-  private BlobQueues selectSmallQueues() {
-    return shared.loop.isDelaying() ? shared : local;
+  private BlobQueues selectQueues(int blobLength) {
+    return blobLength <= MAX_SHARED_BLOB_LENGTH && shared.loop.isDelaying() ? shared : local;
   }
 
   /** Passes a part of the bytes to {@code listener}. */
@@ -136,12 +142,13 @@ public final class ReplicatedBlobClient implements BlobClient {
   /** Its queue calls it on the queue's loop. */
   private final class SmallRead implements BlobReadListener {
     private final BlobRef blob;
-    private final BlobQueues queues = selectSmallQueues();
+    private final BlobQueues queues;
     private final List<Slice> slices = new ArrayList<>(1);
     private @Nullable RequestTrace trace;
 
     SmallRead(BlobRef blob) {
       this.blob = blob;
+      this.queues = selectQueues(blob.length());
     }
 
     void start() {
@@ -195,7 +202,7 @@ public final class ReplicatedBlobClient implements BlobClient {
       this.data = data;
       this.listener = listener;
       this.isSmall = data.readableBytes() <= BlobRef.MAX_SMALL_LENGTH;
-      this.queues = isSmall ? selectSmallQueues() : local;
+      this.queues = selectQueues(data.readableBytes());
     }
 
     void start() {

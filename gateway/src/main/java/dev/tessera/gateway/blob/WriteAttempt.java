@@ -117,7 +117,7 @@ final class WriteAttempt {
             batchId,
             lengths,
             payload,
-            small && context.loop().isDelaying());
+            small && context.loop().getPolicy().getDelayNanos() > 0);
     var method = small ? BlobRpc.WRITE_SMALL_BLOBS : BlobRpc.WRITE_LARGE_BLOBS;
     CompletableFuture<WriteResult> call =
         context.client().call(node.address(), method, request, timeoutMillis);

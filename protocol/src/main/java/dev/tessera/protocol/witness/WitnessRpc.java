@@ -5,6 +5,8 @@ import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcMethod;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The procedures of a witness. */
 public final class WitnessRpc {
@@ -27,6 +29,10 @@ public final class WitnessRpc {
   /** Like {@link #VALIDATE}, but the caller must have the fence set confirm the epoch. */
   public static final RpcMethod<ValidateRequest, ValidateResponse> READ_MARKERS =
       RpcMethod.of(29, "readMarkers", ValidateRequest.class, ValidateResponse.class);
+
+  /** {@link #READ_MARKERS} for several groups. Needs wire version 4. */
+  public static final RpcMethod<GroupRequests, GroupMarkers> READ_GROUP_MARKERS =
+      RpcMethod.of(30, "readGroupMarkers", GroupRequests.class, GroupMarkers.class);
 
   private WitnessRpc() {}
 
@@ -89,4 +95,13 @@ public final class WitnessRpc {
    */
   public record ValidateResponse(
       long highWatermark, long[] markers, long floor, long appliedVersion) {}
+
+  /** Requests to one witness. */
+  public record GroupRequests(List<ValidateRequest> requests) {}
+
+  /** One result for each request. */
+  public record GroupMarkers(List<MarkerResult> results) {}
+
+  /** Has no response if its request would wait or fail. The caller then sends that alone. */
+  public record MarkerResult(@Nullable ValidateResponse response) {}
 }

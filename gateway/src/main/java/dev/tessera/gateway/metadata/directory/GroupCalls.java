@@ -111,9 +111,10 @@ public final class GroupCalls {
     return rpc.call(node.address(), method, request, timeoutMillis);
   }
 
-  /** Treats {@code result} like that of {@link #callInEpoch}. */
-  public void failAfterEpoch(int groupId, int epoch, CompletableFuture<?> result) {
-    watchCall(groupId, null, latest -> latest.epoch() == epoch, result);
+  /** Treats {@code result} like that of {@link #callInEpoch}, to {@code node} or to several. */
+  public void failAfterEpoch(
+      int groupId, int epoch, @Nullable NodeRef node, CompletableFuture<?> result) {
+    watchCall(groupId, node, latest -> latest.epoch() == epoch, result);
   }
 
   /** Calls {@code node} with a request that is obsolete once {@code epoch} has a successor. */

@@ -47,6 +47,7 @@ final class EpochChannel {
   private final GroupCalls calls;
   private final BatchLoop loop;
   private final EpochConfirmations confirmations;
+  private final MarkerReads markerReads;
   private final MetadataCache cache;
 
   /** The leader, then the followers. */
@@ -71,12 +72,14 @@ final class EpochChannel {
       EpochRecord record,
       GroupCalls calls,
       EpochConfirmations confirmations,
+      MarkerReads markerReads,
       MetadataCache cache) {
     this.groupId = groupId;
     this.record = record;
     this.calls = calls;
     this.loop = calls.getLoop();
     this.confirmations = confirmations;
+    this.markerReads = markerReads;
     this.cache = cache;
     this.committedVersion = new AtomicLong(Versions.getOpenVersion(record.epoch()));
     this.replicas = new ArrayList<>(record.getReplicasLeaderFirst());
@@ -207,8 +210,7 @@ final class EpochChannel {
     if (!confirmations.shouldConfirm(record)) {
       return callForValidation(node, WitnessRpc.VALIDATE, request);
     }
-    CompletableFuture<ValidateResponse> markers =
-        callForValidation(node, WitnessRpc.READ_MARKERS, request);
+    CompletableFuture<ValidateResponse> markers = markerReads.readMarkers(node, request);
     return confirmations.joinRound(groupId, record).getResult().thenCompose(_ -> markers);
   }
 

@@ -117,7 +117,7 @@ final class EpochConfirmations {
       }
     }
     round.failIfImpossible();
-    calls.failAfterEpoch(groupId, record.epoch(), round.result);
+    calls.failAfterEpoch(groupId, record.epoch(), /* node= */ null, round.result);
     return round;
   }
 

@@ -10,12 +10,14 @@ public final class ReadQueues {
   private final GroupCalls calls;
   private final MetadataCache cache;
   private final EpochConfirmations confirmations;
+  private final MarkerReads markerReads;
   private final Map<Integer, EpochChannel> channels = new ConcurrentHashMap<>();
 
   public ReadQueues(GroupCalls calls, MetadataCache cache) {
     this.calls = calls;
     this.cache = cache;
     this.confirmations = new EpochConfirmations(calls);
+    this.markerReads = new MarkerReads(calls);
   }
 
   GroupCalls getCalls() {
@@ -30,7 +32,9 @@ public final class ReadQueues {
   EpochChannel getChannel(Route route) {
     EpochChannel channel = channels.get(route.groupId());
     if (channel == null || channel.getEpoch() != route.record().epoch()) {
-      channel = new EpochChannel(route.groupId(), route.record(), calls, confirmations, cache);
+      channel =
+          new EpochChannel(
+              route.groupId(), route.record(), calls, confirmations, markerReads, cache);
       channels.put(route.groupId(), channel);
     }
     return channel;

@@ -3,6 +3,7 @@ package dev.tessera.gateway.metadata.write;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.metadata.BucketClosedException;
+import dev.tessera.gateway.metadata.ClientConnection;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.WriteListener;
 import dev.tessera.gateway.metadata.WriteSource;
@@ -24,6 +25,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The write path of one event loop. A write goes to the owner of its key. It is sent again, to the
@@ -45,6 +47,9 @@ public final class RoutedWrites {
   private final Counter repeatedWrites;
   private final Counter overtakenWrites;
   private int pendingCount;
+
+  /** The many writes of one request, such as DeleteObjects, must not count as many clients. */
+  private @Nullable ClientConnection lastMeteredConnection;
 
   /** Writes use {@code sharedQueues} while those delay them, and {@code localQueues} otherwise. */
   public RoutedWrites(
@@ -89,16 +94,12 @@ public final class RoutedWrites {
             : completedFuture(status));
   }
 
-  private void recordWriteEnd() {
-    pendingCount--;
-    meter.recordEnd();
-  }
-
   /** A write from its first attempt to its outcome. */
   private class RoutedWrite implements PendingWrite.Listener {
     private final WriteDeadline deadline;
     private final WriteOrder order;
     private final WriteListener listener;
+    private final boolean isMetered;
     private Mutation mutation;
     private int groupId;
     private boolean wasSent;
@@ -109,7 +110,20 @@ public final class RoutedWrites {
       this.order = new WriteOrder(source);
       this.listener = listener;
       pendingCount++;
-      meter.recordStart();
+      ClientConnection connection = source.connection();
+      isMetered = connection != null && !connection.equals(lastMeteredConnection);
+      if (isMetered) {
+        lastMeteredConnection = connection;
+        meter.recordStart();
+      }
+    }
+
+    private void recordWriteEnd() {
+      pendingCount--;
+      if (isMetered) {
+        lastMeteredConnection = null;
+        meter.recordEnd();
+      }
     }
 
     Mutation selectMutation(Route route) {

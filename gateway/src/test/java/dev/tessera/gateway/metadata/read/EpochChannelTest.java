@@ -23,6 +23,7 @@ class EpochChannelTest extends MockGroup {
           RECORD,
           calls,
           new EpochConfirmations(calls),
+          new MarkerReads(calls),
           new MetadataCache(1 << 20, Arena.ofAuto(), new SimpleMeterRegistry()));
   private long replicaLatencyMillis;
   private int refillCount;
