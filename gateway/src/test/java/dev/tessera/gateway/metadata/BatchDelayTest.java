@@ -72,6 +72,11 @@ class BatchDelayTest extends MockGroup {
     }
 
     @Override
+    public long getHeldNanos() {
+      return 0;
+    }
+
+    @Override
     public long solicitFin() {
       return 0;
     }

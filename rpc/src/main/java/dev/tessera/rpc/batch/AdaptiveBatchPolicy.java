@@ -36,11 +36,18 @@ public final class AdaptiveBatchPolicy implements BatchPolicy {
 
   /**
    * A flush collects at most this share of the concurrent requests beyond those. By Little's law,
-   * that bounds the delay's share of the latency, and so the loss of a closed loop. The property is
-   * for experiments.
+   * that bounds the delay's share of the latency, and so the loss of a closed loop.
    */
-  private static final double MAX_PENDING_SHARE =
-      Integer.getInteger("tessera.batch.pendingPercent", 16) / 100.0;
+  private static final double MAX_PENDING_SHARE = 0.16;
+
+  /**
+   * This share applies until a flush has {@link #SCARCE_REQUESTS_PER_PEER}, because the packets of
+   * smaller ones congest the network for longer than the delay. The property is for experiments.
+   */
+  private static final double MAX_SCARCE_PENDING_SHARE =
+      Integer.getInteger("tessera.batch.pendingPercent", 40) / 100.0;
+
+  private static final int SCARCE_REQUESTS_PER_PEER = 4;
 
   private static final int POLLS_PER_DELAY = 2;
   private static final long MAX_POLL_PERIOD_NANOS = 1_000_000;
@@ -111,8 +118,13 @@ public final class AdaptiveBatchPolicy implements BatchPolicy {
   static long computeDelayNanos(double requestsPerSecond, int peerCount, double pendingCount) {
     double nanosPerRequest = 1e9 / Math.max(1, requestsPerSecond);
     double optimalNanos = BASE_DELAY_NANOS * Math.sqrt(peerCount * nanosPerRequest / 1e6);
-    double closedLoopLimitNanos =
-        MAX_PENDING_SHARE * (pendingCount - UNDELAYED_PENDING_COUNT) * nanosPerRequest;
+    double delayableCount = pendingCount - UNDELAYED_PENDING_COUNT;
+    double maxRequestsPerFlush =
+        Math.min(
+            MAX_SCARCE_PENDING_SHARE * delayableCount,
+            Math.max(
+                MAX_PENDING_SHARE * delayableCount, SCARCE_REQUESTS_PER_PEER * (double) peerCount));
+    double closedLoopLimitNanos = maxRequestsPerFlush * nanosPerRequest;
     long nanos =
         Math.min(
             Math.round(Math.min(optimalNanos, closedLoopLimitNanos)),

@@ -42,10 +42,18 @@ class AdaptiveBatchPolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20000, 128", "100000, 512", "30000, 768"})
-  void limitsTheDelayToASixthOfAClosedLoopsLatency(int rate, int connectionCount) {
+  @CsvSource({"20000, 5, 128", "100000, 5, 512", "30000, 30, 768"})
+  void limitsTheDelayToASixthOfAClosedLoopsLatency(int rate, int peerCount, int connectionCount) {
     double latencyNanos = 1e9 * connectionCount / rate;
-    assertThat(computeDelayNanos(rate, 30, connectionCount) / latencyNanos).isLessThan(1 / 6.0);
+    assertThat(computeDelayNanos(rate, peerCount, connectionCount) / latencyNanos)
+        .isLessThan(1 / 6.0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6000, 200", "4000, 130"})
+  void delaysALightlyLoadedFleetGatewayByUpToAThirdOfItsLatency(int rate, int pendingCount) {
+    assertThat(computeDelayNanos(rate, 30, pendingCount))
+        .isBetween(6_000_000L, 1_000_000_000L * pendingCount / rate / 3);
   }
 
   @Test
