@@ -21,11 +21,15 @@ import org.slf4j.LoggerFactory;
 final class WriteTargets {
   private static final Logger LOG = LoggerFactory.getLogger(WriteTargets.class);
 
+  /** In an overloaded cluster, many nodes are overdue in turns. */
+  private static final long OVERDUE_LOG_PERIOD_MILLIS = 30_000;
+
   private final Scheduler scheduler;
   private final RpcClient client;
   private final VolumeDirectory directory;
   private final HedgePolicy policy;
   private final Map<Integer, PeerState> rejections = new HashMap<>();
+  private long nextOverdueLogMillis = Long.MIN_VALUE;
 
   WriteTargets(Scheduler scheduler, RpcClient client, VolumeDirectory directory) {
     this.scheduler = scheduler;
@@ -51,7 +55,8 @@ final class WriteTargets {
   }
 
   void reportOverdue(NodeRef node, CompletableFuture<?> call) {
-    if (getState(node) == PeerState.HEALTHY) {
+    if (getState(node) == PeerState.HEALTHY && scheduler.getMillis() >= nextOverdueLogMillis) {
+      nextOverdueLogMillis = scheduler.getMillis() + OVERDUE_LOG_PERIOD_MILLIS;
       LOG.warn("Avoiding storage node={} for blob writes: state={}", node, PeerState.OVERDUE);
     }
     policy.markOverdue(node, call);

@@ -12,6 +12,7 @@ import java.util.function.IntSupplier;
  *
  * <p>With P peers, r requests/s and a delay t, a request costs up to 2P / (r t) packets and waits
  * in proportion to t. The sum of both costs is lowest if t grows with the square root of P / r.
+ * Packets also congest the network, so t does not fall below a share of the measured latency.
  */
 public final class AdaptiveBatchPolicy implements BatchPolicy {
   private static final long SAMPLE_PERIOD_MILLIS = 50;
@@ -20,10 +21,14 @@ public final class AdaptiveBatchPolicy implements BatchPolicy {
   private static final double BASE_DELAY_NANOS =
       1_000.0 * Integer.getInteger("tessera.batch.baseDelayMicros", 4_500);
 
-  /** A read can wait for three flushes, so a small cluster with short round trips needs this. */
-  private static final long MAX_DELAY_NANOS_PER_PEER = 300_000;
+  /** The delay is at least this share of the mean latency. The property is for experiments. */
+  private static final double MIN_LATENCY_SHARE =
+      Integer.getInteger("tessera.batch.latencyPercent", 25) / 100.0;
 
-  private static final long MAX_DELAY_NANOS = 8_000_000;
+  /** A read can wait for three flushes, so a small cluster with short round trips needs this. */
+  private static final long MAX_DELAY_NANOS_PER_PEER = 350_000;
+
+  private static final long MAX_DELAY_NANOS = 12_000_000;
 
   /** A shorter delay saves less than the hand-off to a shared loop costs. */
   private static final long MIN_DELAY_NANOS = 200_000;
@@ -47,18 +52,19 @@ public final class AdaptiveBatchPolicy implements BatchPolicy {
   private static final double MAX_SCARCE_PENDING_SHARE =
       Integer.getInteger("tessera.batch.pendingPercent", 40) / 100.0;
 
-  private static final int SCARCE_REQUESTS_PER_PEER = 4;
+  private static final int SCARCE_REQUESTS_PER_PEER = 6;
 
   private static final int POLLS_PER_DELAY = 2;
   private static final long MAX_POLL_PERIOD_NANOS = 1_000_000;
   private static final double PEAK_HALF_LIFE_MILLIS = 2_000;
-  private static final double RATE_HALF_LIFE_MILLIS = 100;
+  private static final double MEAN_HALF_LIFE_MILLIS = 100;
   private static final double MAX_IDLE_REQUESTS_PER_SECOND = 1_000;
 
   private final List<RequestMeter> meters = new CopyOnWriteArrayList<>();
   private long lastStartCount;
   private long lastSampleMillis;
   private double requestsPerSecond;
+  private double meanPendingCount;
   private double peakPendingCount;
   private volatile long delayNanos;
   private volatile boolean isIdle = true;
@@ -96,29 +102,36 @@ public final class AdaptiveBatchPolicy implements BatchPolicy {
   private void sampleLoad(long nowMillis, int peerCount) {
     long startCount = 0;
     int pendingCount = 0;
+    int peakCount = 0;
     for (RequestMeter meter : meters) {
       startCount += meter.getStartCount();
-      pendingCount += meter.takePeakPendingCount();
+      pendingCount += meter.getPendingCount();
+      peakCount += meter.takePeakPendingCount();
     }
     long elapsedMillis = Math.max(1, nowMillis - lastSampleMillis);
     double sampledRate = 1_000.0 * (startCount - lastStartCount) / elapsedMillis;
     lastStartCount = startCount;
     lastSampleMillis = nowMillis;
-    requestsPerSecond =
-        sampledRate
-            + (requestsPerSecond - sampledRate)
-                * Math.pow(0.5, elapsedMillis / RATE_HALF_LIFE_MILLIS);
+    double sampleWeight = 1 - Math.pow(0.5, elapsedMillis / MEAN_HALF_LIFE_MILLIS);
+    requestsPerSecond += sampleWeight * (sampledRate - requestsPerSecond);
+    meanPendingCount += sampleWeight * (pendingCount - meanPendingCount);
     peakPendingCount =
         Math.max(
-            pendingCount, peakPendingCount * Math.pow(0.5, elapsedMillis / PEAK_HALF_LIFE_MILLIS));
+            peakCount, peakPendingCount * Math.pow(0.5, elapsedMillis / PEAK_HALF_LIFE_MILLIS));
     isIdle = requestsPerSecond < MAX_IDLE_REQUESTS_PER_SECOND;
-    delayNanos = computeDelayNanos(requestsPerSecond, Math.max(1, peerCount), peakPendingCount);
+    delayNanos =
+        computeDelayNanos(
+            requestsPerSecond, Math.max(1, peerCount), meanPendingCount, peakPendingCount);
   }
 
-  static long computeDelayNanos(double requestsPerSecond, int peerCount, double pendingCount) {
+  static long computeDelayNanos(
+      double requestsPerSecond, int peerCount, double meanPendingCount, double peakPendingCount) {
     double nanosPerRequest = 1e9 / Math.max(1, requestsPerSecond);
-    double optimalNanos = BASE_DELAY_NANOS * Math.sqrt(peerCount * nanosPerRequest / 1e6);
-    double delayableCount = pendingCount - UNDELAYED_PENDING_COUNT;
+    double optimalNanos =
+        Math.max(
+            BASE_DELAY_NANOS * Math.sqrt(peerCount * nanosPerRequest / 1e6),
+            MIN_LATENCY_SHARE * meanPendingCount * nanosPerRequest);
+    double delayableCount = peakPendingCount - UNDELAYED_PENDING_COUNT;
     double maxRequestsPerFlush =
         Math.min(
             MAX_SCARCE_PENDING_SHARE * delayableCount,

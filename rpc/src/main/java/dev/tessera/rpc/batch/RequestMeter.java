@@ -32,6 +32,10 @@ public final class RequestMeter {
     return startCount.getOpaque();
   }
 
+  int getPendingCount() {
+    return pendingCount.getOpaque();
+  }
+
   /** Returns the highest number of pending requests since the previous call. */
   int takePeakPendingCount() {
     return peakPendingCount.getAndSet(pendingCount.getOpaque());

@@ -25,35 +25,41 @@ class AdaptiveBatchPolicyTest {
   @ParameterizedTest
   @CsvSource({"5000, 5, 1", "70000, 5, 64", "20000, 30, 64", "500, 30, 5000"})
   void hasNoDelayForFewClientsOrFewRequests(int rate, int peerCount, int pendingCount) {
-    assertThat(computeDelayNanos(rate, peerCount, pendingCount)).isZero();
+    assertThat(computeDelayNanos(rate, peerCount, pendingCount, pendingCount)).isZero();
   }
 
   @Test
   void growsWithThePeersAndFallsWithTheRate() {
-    long delayNanos = computeDelayNanos(100_000, 10, 10_000);
-    assertThat(computeDelayNanos(100_000, 40, 10_000) / 2).isBetween(delayNanos - 1, delayNanos);
-    assertThat(computeDelayNanos(400_000, 10, 10_000) * 2)
+    long delayNanos = computeDelayNanos(100_000, 10, 0, 10_000);
+    assertThat(computeDelayNanos(100_000, 40, 0, 10_000) / 2).isBetween(delayNanos - 1, delayNanos);
+    assertThat(computeDelayNanos(400_000, 10, 0, 10_000) * 2)
         .isBetween(delayNanos - 1, delayNanos + 1);
   }
 
   @Test
   void collectsFourRequestsForEachPeerOfABusyFleetGateway() {
-    assertThat(computeDelayNanos(30_000, 30, 1_000) / 1e9 * 30_000 / 30).isBetween(4.0, 5.0);
+    assertThat(computeDelayNanos(30_000, 30, 0, 1_000) / 1e9 * 30_000 / 30).isBetween(4.0, 5.0);
   }
 
   @ParameterizedTest
-  @CsvSource({"20000, 5, 128", "100000, 5, 512", "30000, 30, 768"})
+  @CsvSource({"40000, 5, 256", "100000, 5, 512", "30000, 30, 2000"})
   void limitsTheDelayToASixthOfAClosedLoopsLatency(int rate, int peerCount, int connectionCount) {
     double latencyNanos = 1e9 * connectionCount / rate;
-    assertThat(computeDelayNanos(rate, peerCount, connectionCount) / latencyNanos)
+    assertThat(computeDelayNanos(rate, peerCount, connectionCount, connectionCount) / latencyNanos)
         .isLessThan(1 / 6.0);
   }
 
   @ParameterizedTest
   @CsvSource({"6000, 200", "4000, 130"})
   void delaysALightlyLoadedFleetGatewayByUpToAThirdOfItsLatency(int rate, int pendingCount) {
-    assertThat(computeDelayNanos(rate, 30, pendingCount))
+    assertThat(computeDelayNanos(rate, 30, pendingCount, pendingCount))
         .isBetween(6_000_000L, 1_000_000_000L * pendingCount / rate / 3);
+  }
+
+  @Test
+  void growsWithTheLatencyOfACongestedNetwork() {
+    assertThat(computeDelayNanos(20_000, 30, 200, 800)).isBetween(5_000_000L, 6_000_000L);
+    assertThat(computeDelayNanos(20_000, 30, 700, 800)).isEqualTo(35_000_000L / 4);
   }
 
   @Test

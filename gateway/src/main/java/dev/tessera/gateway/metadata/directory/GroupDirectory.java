@@ -31,6 +31,9 @@ public final class GroupDirectory {
   private static final long POLL_PERIOD_MILLIS = 250;
   private static final long MIN_REFRESH_PERIOD_MILLIS = 10;
 
+  /** A refresh of all groups takes one such period for each this many nodes. */
+  private static final int POLLS_PER_REFRESH_PERIOD = 6;
+
   /** Without a response from any storage node for this long, another gateway should serve. */
   private static final long STORAGE_TIMEOUT_MILLIS = 5_000;
 
@@ -68,6 +71,7 @@ public final class GroupDirectory {
   private long lastCompleteTableMillis;
   private volatile boolean hadRecentRoutes;
   private int nextPollIndex;
+  private long nextFullRefreshMillis = Long.MIN_VALUE;
 
   /** Stands for every group in {@link #requestRefresh}. */
   public static final int ALL_GROUPS = 0;
@@ -172,8 +176,17 @@ public final class GroupDirectory {
 
   private void refreshGroups() {
     Set<Integer> groupIds = new HashSet<>(groupsToRefresh);
+    long nowMillis = scheduler.getMillis();
+    if (nowMillis < nextFullRefreshMillis) {
+      groupIds.remove(ALL_GROUPS); // It stays requested.
+    }
     groupsToRefresh.removeAll(groupIds);
-    listAddresses(groupIds).forEach(this::pollNode);
+    List<String> addresses = listAddresses(groupIds);
+    if (groupIds.contains(ALL_GROUPS)) {
+      nextFullRefreshMillis =
+          nowMillis + MIN_REFRESH_PERIOD_MILLIS * addresses.size() / POLLS_PER_REFRESH_PERIOD;
+    }
+    addresses.forEach(this::pollNode);
     scheduler.schedule(
         MIN_REFRESH_PERIOD_MILLIS,
         () -> {

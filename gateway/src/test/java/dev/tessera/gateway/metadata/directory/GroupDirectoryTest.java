@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,6 +29,46 @@ class GroupDirectoryTest implements RpcClient {
   @ParameterizedTest
   @CsvSource({"3, 48", "6, 32", "12, 16", "24, 8", "96, 8"})
   void pollsLargerClustersLessOftenButEveryGroupEachSecond(int nodeCount, int expectedPollCount) {
+    ClusterMap map = createMap(nodeCount);
+    new GroupDirectory(scheduler, this, () -> map, () -> completedFuture(Empty.INSTANCE)).start();
+    scheduler.advanceClock(100);
+    assertThat(pollTimes).hasSize(nodeCount);
+
+    pollTimes.clear();
+    scheduler.advanceClock(12_000);
+
+    assertThat(pollTimes.values())
+        .hasSize(nodeCount)
+        .allMatch(times -> times.size() == expectedPollCount);
+    for (GroupPlacement group : map.groups()) {
+      List<Long> times =
+          group.replicas().stream()
+              .flatMap(replica -> pollTimes.get(replica.address()).stream())
+              .sorted()
+              .toList();
+      for (int index = 1; index < times.size(); index++) {
+        assertThat(times.get(index) - times.get(index - 1)).isLessThanOrEqualTo(1_000);
+      }
+    }
+  }
+
+  /** A gap in the routes during a move makes every waiting request ask for all groups. */
+  @Test
+  void limitsThePollsOfAllGroupsButNotThoseOfOne() {
+    ClusterMap map = createMap(24);
+    GroupDirectory directory =
+        new GroupDirectory(scheduler, this, () -> map, () -> completedFuture(Empty.INSTANCE));
+    for (int count = 0; count < 100; count++) {
+      directory.requestRefresh(GroupDirectory.ALL_GROUPS);
+      directory.requestRefresh(1);
+      scheduler.advanceClock(10);
+    }
+
+    assertThat(pollTimes.get("node0")).hasSizeBetween(99, 101);
+    assertThat(pollTimes.get("node23")).hasSizeBetween(25, 26);
+  }
+
+  private static ClusterMap createMap(int nodeCount) {
     List<NodeInfo> nodes =
         IntStream.range(0, nodeCount)
             .mapToObj(id ->
@@ -46,27 +87,7 @@ class GroupDirectoryTest implements RpcClient {
           nodes.subList(firstId, firstId + 3).stream().map(NodeInfo::ref).toList();
       groups.add(new GroupPlacement(firstId + 1, replicas, List.of(), replicas, 0));
     }
-    ClusterMap map = new ClusterMap(1, nodes, groups, List.of());
-    new GroupDirectory(scheduler, this, () -> map, () -> completedFuture(Empty.INSTANCE)).start();
-    scheduler.advanceClock(100);
-    assertThat(pollTimes).hasSize(nodeCount);
-
-    pollTimes.clear();
-    scheduler.advanceClock(12_000);
-
-    assertThat(pollTimes.values())
-        .hasSize(nodeCount)
-        .allMatch(times -> times.size() == expectedPollCount);
-    for (GroupPlacement group : groups) {
-      List<Long> times =
-          group.replicas().stream()
-              .flatMap(replica -> pollTimes.get(replica.address()).stream())
-              .sorted()
-              .toList();
-      for (int index = 1; index < times.size(); index++) {
-        assertThat(times.get(index) - times.get(index - 1)).isLessThanOrEqualTo(1_000);
-      }
-    }
+    return new ClusterMap(1, nodes, groups, List.of());
   }
 
   @Override
