@@ -11,8 +11,9 @@ so it drops `tier`, `content-type`, `cache-control` and `md5chksum`, and rewrite
 A comparison with the AWS CLI would start two programs for every object.
 A model that tested this check found that rclone exits with 0 after a failed HEAD, and that virtual hosts shifted the keys. It now fails on a logged error, except the 404 for a key that rclone cannot copy. It reads the addressing style from the listing's request, because some providers ignore `--s3-force-path-style`.
 
-**Open.** No option of rclone 1.60 that we know separates those names, so such objects need a copy by hand. The check skips `btime`: rclone sets it anew in every copy, so each backup of a migrated object would fail.
+No option of rclone 1.60 that we know separates those names. So the recipe restores the metadata of the objects that differ with the AWS CLI, by a copy onto the same key, which transfers no bytes between the stores.
+That includes `btime`, which rclone sets anew in every copy. A source that rclone has written has it on every object, so the manual says how to leave it out.
 
-**Tests.** `MigrationIT.repeatedBackupCopiesMetadataThatChangedDaysAgo` and `checkNamesMetadataThatRcloneDropped`, and an expected failure for the copy of those names.
+**Tests.** `MigrationIT.repeatedBackupCopiesMetadataThatChangedDaysAgo`, `checkNamesMetadataThatRcloneDropped` and `copiesMetadataWhoseNameRcloneReserves`.
 
 **Cost.** The check sends one HEAD at a time for every object, to each end. A backup copies every object again that was written since the day before the previous one.

@@ -13,6 +13,7 @@ A latest `null` version has nothing above it to repeat, and keeps the marker `nu
 
 ## What remains
 
-A client may ignore `NextVersionIdMarker`, and send the last entry's ID, `null`. Its next page still repeats entries, and `continuesFromTheIdOfARemovedNullVersion` is an expected failure.
-If a key has had two `null` versions, the requests of clients that saw the first and the second are equal, but need different pages. So storing a removed version's position would not be exact either, and could omit entries.
+A client may ignore `NextVersionIdMarker`, and send the last entry's ID, `null`. From wire version 4, the row that indexes a noncurrent `null` version outlives its removal, until the key has no versions, and gives that page its position.
+An expiring row was the alternative, but a page would then change without a write. The case that remains is a replacement.
+If a key has had two `null` versions, the requests of clients that saw the first and the second are equal, but need different pages. So the page continues from the newer one, which can repeat entries but omits none.
 A refusal would stop each such client that deletes what it lists, although its page is right once it has deleted the newer versions too.

@@ -22,6 +22,12 @@ public final class LoadBalancer implements AutoCloseable {
 
   /** Starts the proxy, and waits until it listens. Concurrent proxies differ in {@code index}. */
   public LoadBalancer(Path directory, List<NodeRow> gateways, int index) throws IOException {
+    this(directory, gateways, index, /* hidesDisconnects= */ false);
+  }
+
+  /** With {@code hidesDisconnects}, the proxy lacks the manual's {@code option abortonclose}. */
+  public LoadBalancer(Path directory, List<NodeRow> gateways, int index, boolean hidesDisconnects)
+      throws IOException {
     Programs.assumeWorking("haproxy", "-v");
     port = PortRange.getFirstPort() + PORT_OFFSET + index;
     String manual = Files.readString(Path.of("../docs/operations.md"));
@@ -29,6 +35,7 @@ public final class LoadBalancer implements AutoCloseable {
         manual
                 .split("```haproxy\n", -1)[1]
                 .split("```", -1)[0]
+                .replace("option abortonclose", hidesDisconnects ? "" : "option abortonclose")
                 .replaceAll("bind \\S+", "bind " + getEndpoint())
                 .replaceAll("(?m)^ +server .*\n", "")
             + gateways.stream().map(LoadBalancer::formatServer).collect(Collectors.joining());

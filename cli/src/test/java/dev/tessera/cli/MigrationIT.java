@@ -1,8 +1,8 @@
 package dev.tessera.cli;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.rpc.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
@@ -89,33 +90,47 @@ class MigrationIT {
 
   @Test
   void checkNamesMetadataThatRcloneDropped() {
-    Map<String, String> metadata = Map.of("tier", "gold", "owner", "ana");
     putSource("trip", "ana");
     client.putObject(
-        request -> request.bucket("source").key("trip/a b.jpg").metadata(metadata),
+        request ->
+            request
+                .bucket("source")
+                .key("trip/a b.jpg")
+                .metadata(Map.of("tier", "gold", "owner", "ana")),
         RequestBody.fromString("content"));
 
-    Launcher.Result incomplete = runStep(String.join("", steps));
+    Launcher.Result incomplete =
+        runStep(steps.stream().filter(step -> !step.contains("copy-object")).collect(joining()));
+
     assertThat(incomplete.exitStatus()).isNotZero();
     assertThat(incomplete.output().lines())
         .containsExactly("missing: trip/a%20b.jpg X-Amz-Meta-Tier: gold");
-
-    client.putObject(
-        request -> request.bucket("photos").key("trip/a b.jpg").metadata(metadata),
-        RequestBody.fromString("content"));
-    runStep(String.join("", steps.subList(2, steps.size()))).requireSuccess();
   }
 
   @Test
-  @ExpectedFailure("rclone takes this name for the storage class")
   void copiesMetadataWhoseNameRcloneReserves() {
+    String key = "trip/caf\u00e9 a+b%20\\n.jpg";
+    Map<String, String> metadata =
+        Map.of(
+            "tier",
+            "gold",
+            "mtime",
+            "noon",
+            "btime",
+            "dawn",
+            "content-type",
+            "photo",
+            "owner",
+            "ana");
     client.putObject(
-        request -> request.bucket("source").key("a.jpg").metadata(Map.of("tier", "gold")),
+        request -> request.bucket("source").key(key).metadata(metadata).contentType("image/jpeg"),
         RequestBody.fromString("content"));
-    runStep(steps.getFirst());
 
-    assertThat(client.headObject(request -> request.bucket("photos").key("a.jpg")).metadata())
-        .containsEntry("tier", "gold");
+    runStep(String.join("", steps)).requireSuccess();
+
+    HeadObjectResponse copy = client.headObject(request -> request.bucket("photos").key(key));
+    assertThat(copy.metadata()).isEqualTo(metadata);
+    assertThat(copy.contentType()).isEqualTo("image/jpeg");
   }
 
   private void putCopy(String key, String content) {

@@ -332,7 +332,11 @@ final class FakeMetadata {
                 System.currentTimeMillis() + clockOffsetMillis,
                 0,
                 true,
-                true));
+                true,
+                0,
+                new int[0],
+                new int[0],
+                wireVersion >= WireVersions.VERSION_4));
     currentObjects.compute(
         mutation.key(),
         (key, known) ->

@@ -2,7 +2,6 @@ package dev.tessera.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,11 +45,48 @@ class NullVersionMarkerTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedFailure("The marker null does not say which null version the client has listed")
   void continuesFromTheIdOfARemovedNullVersion() {
     List<String> expectedIds = createVersions(2, 2);
     removeNullVersion();
     assertThat(listIdsAfter("null")).isEqualTo(expectedIds);
+  }
+
+  @Test
+  void forgetsARemovedNullVersionAfterALaterOne() {
+    createVersions(2, 2);
+    removeNullVersion();
+    List<String> expectedIds =
+        listFirstPage(100).versions().stream().map(ObjectVersion::versionId).toList();
+    setVersioning("Suspended");
+    put(KEY, "second null version");
+    removeNullVersion();
+
+    assertThat(listIdsAfter("null")).isEqualTo(expectedIds);
+  }
+
+  @Test
+  void deletesABucketWhoseNullVersionWasRemovedFirst() {
+    createVersions(2, 2);
+    removeNullVersion();
+    for (ObjectVersion version : listFirstPage(100).versions()) {
+      s3.deleteObject(
+          request -> request.bucket(BUCKET).key(version.key()).versionId(version.versionId()));
+    }
+
+    assertThat(s3.deleteBucket(request -> request.bucket(BUCKET)).sdkHttpResponse().statusCode())
+        .isEqualTo(204);
+  }
+
+  /** An assumption of docs/guarantees.md. A client that has listed the new one sends the same. */
+  @Test
+  void continuesFromTheNullVersionThatHasReplacedTheListedOne() {
+    List<String> olderIds = createVersions(2, 2);
+    setVersioning("Suspended");
+    put(KEY, "replacement");
+
+    assertThat(listIdsAfter("null"))
+        .hasSize(2 + olderIds.size())
+        .endsWith(olderIds.toArray(String[]::new));
   }
 
   @Test

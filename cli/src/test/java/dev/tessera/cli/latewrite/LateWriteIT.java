@@ -61,6 +61,7 @@ class LateWriteIT {
   @AutoClose LocalCluster cluster;
   @AutoClose SingleAttemptClient client;
   @AutoClose LoadBalancer firstAttemptProxy;
+  @AutoClose LoadBalancer hidingProxy;
   @AutoClose LoadBalancer retryProxy;
   @AutoClose final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final Random random = new Random(1);
@@ -77,6 +78,8 @@ class LateWriteIT {
     gateways = List.of(cluster.getNode("gateway-1"), cluster.getNode("gateway-2"));
     // With both gateways, leastconn would send almost no first attempt to the failed one.
     firstAttemptProxy = new LoadBalancer(directory, gateways.subList(0, 1), 0);
+    hidingProxy =
+        new LoadBalancer(directory, gateways.subList(0, 1), 2, /* hidesDisconnects= */ true);
     retryProxy = new LoadBalancer(directory, gateways, 1);
     client = new SingleAttemptClient(cluster.readEnvironment());
     try (var sdkClient = cluster.createClient(0)) {
@@ -104,6 +107,8 @@ class LateWriteIT {
     for (int roundIndex = 0; ; roundIndex++) {
       List<Route> routes =
           Stream.of(Route.values())
+              // These clients give up within 100 ms, which the assumptions exclude for that route.
+              .filter(route -> route != Route.HIDING_PROXY || fault != NodeFault.PAUSE_WITNESS)
               .filter(route ->
                   filterSequences(sequences, route, WriteSequence::wasInterrupted).count()
                       < SEQUENCE_COUNT)
@@ -147,12 +152,17 @@ class LateWriteIT {
     for (int index = 0; index < ROUND_SIZE; index++) {
       SequenceVariant variant =
           SequenceVariant.drawVariant(routes.get(index % routes.size()), random);
-      sequences.add(
-          variant.route() == Route.PROXY
-              ? new WriteSequence(
-                  client, variant, firstAttemptProxy.getEndpoint(), retryProxy.getEndpoint())
-              : new WriteSequence(
-                  client, variant, gateways.getFirst().endpoint(), gateways.getLast().endpoint()));
+      String firstEndpoint =
+          switch (variant.route()) {
+            case DIRECT -> gateways.getFirst().endpoint();
+            case PROXY -> firstAttemptProxy.getEndpoint();
+            case HIDING_PROXY -> hidingProxy.getEndpoint();
+          };
+      String retryEndpoint =
+          variant.route() == Route.DIRECT
+              ? gateways.getLast().endpoint()
+              : retryProxy.getEndpoint();
+      sequences.add(new WriteSequence(client, variant, firstEndpoint, retryEndpoint));
     }
     return sequences;
   }

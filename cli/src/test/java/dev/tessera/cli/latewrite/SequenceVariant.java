@@ -60,7 +60,9 @@ record SequenceVariant(
 
   enum Route {
     DIRECT,
-    PROXY
+    PROXY,
+    /** The gateway never learns that the client has given up. */
+    HIDING_PROXY
   }
 
   /** Draws a variant in which a late first write would change the result. */

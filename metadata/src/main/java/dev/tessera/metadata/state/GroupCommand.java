@@ -33,6 +33,8 @@ public sealed interface GroupCommand {
    * @param overtakenIndexes like {@code staleIndexes}, the mutations that get {@code OVERTAKEN}
    * @param overwrittenIndexes those that succeed without an effect, because a concurrent write has
    *     replaced their key's content
+   * @param keepsNullIndex whether a key remembers the position of its removed null version; needs
+   *     wire version 4
    */
   @Tag(1)
   record Batch(
@@ -48,7 +50,8 @@ public sealed interface GroupCommand {
       boolean deletesWhenFull,
       long leaderNanos,
       int[] overtakenIndexes,
-      int[] overwrittenIndexes)
+      int[] overwrittenIndexes,
+      boolean keepsNullIndex)
       implements GroupCommand {
     /** Creates a batch whose writes have no arrival times. */
     public Batch(
@@ -75,7 +78,8 @@ public sealed interface GroupCommand {
           deletesWhenFull,
           0,
           new int[0],
-          new int[0]);
+          new int[0],
+          false);
     }
 
     /** Creates a batch without a read limit. */

@@ -248,6 +248,14 @@ final class VersionChanges {
         version.getVersion().isLatest() && version.version() != null
             ? rows.findPredecessor(mutation.key(), version)
             : null;
+    VersionInfo removed = version.getVersion();
+    if (removed.id().isNull() && !removed.isLatest() && batch.keepsNullIndex()) {
+      rows.putNullIndex(mutation.key(), removed.id());
+    } else if (version.version() != null
+        && removed.isLatest()
+        && (removed.id().isNull() || predecessor == null)) {
+      rows.deleteNullIndex(mutation.key());
+    }
     if (predecessor != null) {
       unlinkVersion(mutation, predecessor);
       updateVersion(

@@ -149,7 +149,7 @@ public final class WritePipeline {
     long version = lastVersion + 1;
     long nowNanos = term.getNode().scheduler().getNanos();
     WriteFence.Decisions decisions = fence.decideBatch(requests, version, nowNanos);
-    boolean logsTime =
+    boolean isFinalized =
         term.getNode().clusterMap().get().allowsWireVersion(WriteRequest.Arrival.WIRE_VERSION);
     lastBatchMillis = term.getMillis();
     batchesInFlight++;
@@ -169,9 +169,10 @@ public final class WritePipeline {
                     term.getNode().readLimits().batchBytes(),
                     /* ordersTimes= */ true,
                     /* deletesWhenFull= */ true,
-                    logsTime ? nowNanos : 0,
+                    isFinalized ? nowNanos : 0,
                     decisions.overtakenIndexes(),
-                    decisions.overwrittenIndexes()),
+                    decisions.overwrittenIndexes(),
+                    /* keepsNullIndex= */ isFinalized),
                 writes),
         () ->
             WriteQueue.failWrites(

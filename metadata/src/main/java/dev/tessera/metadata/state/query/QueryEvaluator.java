@@ -161,12 +161,16 @@ public final class QueryEvaluator {
     return entries;
   }
 
-  /** The position of a removed null version is unknown, so its key is listed again in full. */
+  /** Without the position of a removed null version, its key is listed again in full. */
   private long findSequenceLimit(Query.ListVersions query) {
     VersionId after = query.afterVersion();
     if (after != null && after.isNull()) {
       ObjectRecord version = findVersion(query.getStart(), after);
-      after = version == null ? null : version.getVersion().id();
+      after =
+          version == null
+              ? new VersionRows(view, ValueBuffer.createWithoutSpilling())
+                  .findNullIndex(query.getStart())
+              : version.getVersion().id();
     }
     return after == null ? VersionCursor.NO_LIMIT : after.sequence();
   }

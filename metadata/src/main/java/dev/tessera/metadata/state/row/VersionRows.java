@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * The versions that are not in an object row. A key's latest version is in its object row, or in
  * its marker row if that version is a delete marker. A key with neither row has no versions, so a
  * write needs only point lookups.
+ *
+ * <p>The <em>null index</em> has the sequence of a noncurrent null version. It outlives that
+ * version, for a listing that continues from it, until the key has no versions.
  */
 public final class VersionRows {
   private static final Codec<VersionId> ID_CODEC = Codec.of(VersionId.class);
@@ -39,11 +42,11 @@ public final class VersionRows {
     }
     long sequence = id.sequence();
     if (id.isNull()) {
-      byte[] indexed = rows.readRow(RowKeys.getNullVersionRow(key));
+      VersionId indexed = findNullIndex(key);
       if (indexed == null) {
         return null;
       }
-      sequence = ID_CODEC.decode(indexed).sequence();
+      sequence = indexed.sequence();
     }
     ObjectRecord version = decodeVersion(rows.readRow(RowKeys.getNoncurrentRow(key, sequence)));
     return version != null && version.getVersion().id().matches(id) ? version : null;
@@ -69,15 +72,28 @@ public final class VersionRows {
     VersionInfo info = version.getVersion();
     rows.putRow(getRow(key, info), ObjectRecord.CODEC.encode(version));
     if (info.id().isNull() && !info.isLatest()) {
-      rows.putRow(RowKeys.getNullVersionRow(key), ID_CODEC.encode(info.id()));
+      putNullIndex(key, info.id());
     }
   }
 
   public void removeVersion(ObjectKey key, VersionInfo info) {
     rows.deleteRow(getRow(key, info));
     if (info.id().isNull() && !info.isLatest()) {
-      rows.deleteRow(RowKeys.getNullVersionRow(key));
+      deleteNullIndex(key);
     }
+  }
+
+  public @Nullable VersionId findNullIndex(ObjectKey key) {
+    byte[] value = rows.readRow(RowKeys.getNullVersionRow(key));
+    return value == null ? null : ID_CODEC.decode(value);
+  }
+
+  public void putNullIndex(ObjectKey key, VersionId id) {
+    rows.putRow(RowKeys.getNullVersionRow(key), ID_CODEC.encode(id));
+  }
+
+  public void deleteNullIndex(ObjectKey key) {
+    rows.deleteRow(RowKeys.getNullVersionRow(key));
   }
 
   public void saveTo(WriteSet changes) {

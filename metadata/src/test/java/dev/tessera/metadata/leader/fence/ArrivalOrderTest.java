@@ -107,7 +107,8 @@ class ArrivalOrderTest {
               true,
               nowNanos,
               decisions.overtakenIndexes(),
-              decisions.overwrittenIndexes());
+              decisions.overwrittenIndexes(),
+              true);
       advanceClock(1);
       List<WriteResult> results = applyCommand(batch).writeResults();
       fence.finishBatch(version, results);
