@@ -35,6 +35,9 @@ public final class BackReferences {
   /** Bounds the rows of owners that one entry reads. It is part of the log format. */
   private static final int MAX_PRUNE_READ_BYTES = 8 << 20;
 
+  /** The largest object has 262,144 blobs or more, and the row of each can have a key of 1 KiB. */
+  private static final long MAX_BUFFERED_VALUE_BYTES = 16 << 20;
+
   private BackReferences() {}
 
   static byte[] encodeRowKey(BlobRef blob) {
@@ -58,6 +61,7 @@ public final class BackReferences {
 
   /** Adds the rows of {@code blobs}, which {@code owner} references. It reads nothing. */
   static void addRows(ObjectKey owner, List<BlobRef> blobs, WriteSet changes) {
+    boolean isSpilled = (long) blobs.size() * owner.bytes().length > MAX_BUFFERED_VALUE_BYTES;
     byte[] value = null;
     int length = 0;
     for (BlobRef blob : blobs) {
@@ -70,7 +74,12 @@ public final class BackReferences {
                 .put(owner.bytes())
                 .array();
       }
-      changes.put(encodeRowKey(blob), value);
+      if (isSpilled) {
+        // The store then writes a table file, instead of copying all values to memory.
+        changes.putSpilled(encodeRowKey(blob), value::clone);
+      } else {
+        changes.put(encodeRowKey(blob), value);
+      }
     }
   }
 

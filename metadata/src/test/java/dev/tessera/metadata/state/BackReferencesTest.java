@@ -7,6 +7,7 @@ import static dev.tessera.metadata.state.TestGroup.createPut;
 import static dev.tessera.metadata.state.TestGroup.createUpload;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.disk.WriteSet;
 import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.blob.BlobRef;
@@ -87,6 +88,17 @@ class BackReferencesTest {
     assertThat(group.countRows(RowKeys.BACK_REFERENCES)).isEqualTo(2);
     assertThat(findIds(1, 2, 3, 4)).containsExactly(1L, 4L);
     assertThat(group.getState().references().prunedReleaseCount()).isOne();
+  }
+
+  @Test
+  void spillsTheRowsOfALargeObjectWithALongKey() {
+    List<BlobRef> blobs = createBlobs(LongStream.range(0, 20_000).toArray());
+    WriteSet changes = new WriteSet();
+
+    BackReferences.addRows(createKey("key"), blobs, changes);
+    assertThat(changes.hasSpilledValues()).isFalse();
+    BackReferences.addRows(createKey("k".repeat(1_024)), blobs, changes);
+    assertThat(changes.hasSpilledValues()).isTrue();
   }
 
   @Test

@@ -75,6 +75,16 @@ enum SmallHeapScenario {
     }
   },
 
+  BACK_REFERENCES_OF_THE_LARGEST_OBJECT {
+    @Override
+    void run(TestGroup group, KeyValueStore store) {
+      long[] blobIds = LongStream.range(0, 1 << 18).toArray();
+      group.write(createPut(LONG_NAME, "etag", blobIds));
+      group.apply(new GroupCommand.BuildReferences());
+      assertThat(countRows(store, 'R')).isEqualTo(blobIds.length);
+    }
+  },
+
   DELETION_OF_LARGE_OBJECTS {
     @Override
     void run(TestGroup group, KeyValueStore store) {
