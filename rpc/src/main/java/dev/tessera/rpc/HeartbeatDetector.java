@@ -76,7 +76,7 @@ public final class HeartbeatDetector implements FailureDetector {
 
   private long lastTickMillis;
   private double localDelayMillis;
-  private double meanLatenessMillis;
+  private volatile double meanLatenessMillis;
 
   /** {@code heartbeatClient} belongs to {@code scheduler}, which should have little other work. */
   public HeartbeatDetector(Scheduler scheduler, RpcClient heartbeatClient) {
@@ -123,6 +123,11 @@ public final class HeartbeatDetector implements FailureDetector {
   }
 
   @Override
+  public long getMeanLatenessMicros() {
+    return Math.round(1_000 * meanLatenessMillis);
+  }
+
+  @Override
   public List<String> listSuspectedAddresses(long minSilenceMillis) {
     return peers.values().stream()
         .filter(peer -> peer.isSuspected && peer.silenceMillis >= minSilenceMillis)
@@ -164,8 +169,10 @@ public final class HeartbeatDetector implements FailureDetector {
     long nowMillis = scheduler.getMillis();
     long latenessMillis = nowMillis - lastTickMillis - TICK_MILLIS;
     localDelayMillis = updateDelay(localDelayMillis, latenessMillis);
-    meanLatenessMillis +=
-        LATENESS_SMOOTHING * (Math.min(latenessMillis, TICK_MILLIS) - meanLatenessMillis);
+    double previousMeanMillis = meanLatenessMillis;
+    meanLatenessMillis =
+        previousMeanMillis
+            + LATENESS_SMOOTHING * (Math.min(latenessMillis, TICK_MILLIS) - previousMeanMillis);
     starvationMillis =
         Math.clamp(
             Math.max(
@@ -325,7 +332,7 @@ public final class HeartbeatDetector implements FailureDetector {
             suspected,
             silenceMillis,
             wasDisconnected,
-            Math.round(1_000 * meanLatenessMillis));
+            getMeanLatenessMicros());
       }
     }
   }

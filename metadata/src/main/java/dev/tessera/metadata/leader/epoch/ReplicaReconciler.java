@@ -3,6 +3,8 @@ package dev.tessera.metadata.leader.epoch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.leader.term.ReplicaRpc;
 import dev.tessera.protocol.cluster.GroupPlacement;
@@ -19,19 +21,22 @@ import java.util.stream.Stream;
  * Moves a group's replicas toward the coordinator's placement, one step at a time: add a voter,
  * open an epoch whose fence set is the target, and only then remove the old voter. The addition
  * itself removes a voter that has failed. That replica keeps its files while it is in the fence
- * set.
+ * set. It then keeps the leadership on the preferred replica, unless that has a slow machine.
  */
 public final class ReplicaReconciler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaReconciler.class);
   private static final long NEW_GROUP_MILLIS = 5_000;
 
   private final LeaderTerm term;
   private final EpochSupervisor epochs;
   private final HandoverBackoff handovers;
+  private final LatenessComparison lateness;
 
   public ReplicaReconciler(LeaderTerm term, EpochSupervisor epochs, HandoverBackoff handovers) {
     this.term = term;
     this.epochs = epochs;
     this.handovers = handovers;
+    this.lateness = new LatenessComparison(term);
     handovers.startTerm(term.getMillis());
   }
 
@@ -73,9 +78,12 @@ public final class ReplicaReconciler {
     }
     if (!target.contains(self)) {
       term.getLog().resignLeadership(target);
-    } else if (!target.getFirst().equals(self)
-        && (isNewGroup() || tryStartHandover(target.getFirst()))) {
+    } else if (target.getFirst().equals(self)) {
+      return leaveIfSlow(target.subList(1, target.size()));
+    } else if (isNewGroup()) {
       term.getLog().transferLeadership(target.getFirst());
+    } else {
+      return returnLeadership(target.getFirst());
     }
     return completedFuture(Empty.INSTANCE);
   }
@@ -95,10 +103,31 @@ public final class ReplicaReconciler {
                         "node=" + node + " may be a replica of groupId=" + term.getGroupId())));
   }
 
-  private boolean tryStartHandover(NodeRef preferred) {
-    return handovers.tryStartHandover(
-        term.getNode().rpc().getFailureDetector().isSuspected(preferred.address()),
-        term.getMillis());
+  private CompletableFuture<?> leaveIfSlow(List<NodeRef> followers) {
+    return lateness
+        .findFasterFollower(followers)
+        .thenAccept(faster -> {
+          if (term.isActive() && handovers.tryLeave(faster.isPresent(), term.getMillis())) {
+            LOGGER.info(
+                "The leader of groupId={} hands over to node={}, because its own machine is slow",
+                term.getGroupId(),
+                faster.orElseThrow());
+            term.getLog().transferLeadership(faster.orElseThrow());
+          }
+        });
+  }
+
+  private CompletableFuture<?> returnLeadership(NodeRef preferred) {
+    return lateness
+        .isSlower(preferred)
+        .thenAccept(isSlower -> {
+          boolean isSuspected =
+              term.getNode().rpc().getFailureDetector().isSuspected(preferred.address());
+          if (term.isActive()
+              && handovers.tryStartHandover(isSlower || isSuspected, term.getMillis())) {
+            term.getLog().transferLeadership(preferred);
+          }
+        });
   }
 
   private boolean isFormerReplica(NodeRef node, boolean ignoresPlacement) {

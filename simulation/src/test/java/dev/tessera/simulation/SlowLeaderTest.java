@@ -1,0 +1,87 @@
+package dev.tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.rpc.NodeRef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The leadership of a group whose preferred replica waits for cores. */
+class SlowLeaderTest {
+  private static final int SLOW_TASK_MICROS = 16_000;
+  private static final int FAST_TASK_MICROS = 100;
+
+  private Simulator simulator;
+  private Cluster cluster;
+  private SimulatedGroup group;
+  private StorageNode preferred;
+
+  static LongStream generateSeeds() {
+    return LongStream.range(0, 10);
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void leavesASlowMachineAndReturnsOnlyAfterItHasRecovered(long seed) {
+    startCluster(seed);
+
+    preferred.getProcess().setMaxTaskDelay(SLOW_TASK_MICROS);
+    runThroughFailedTransfers(10_000, 50_000);
+    assertThat(group.getLeader().getSelf()).isNotEqualTo(preferred.getSelf());
+
+    List<NodeRef> leaders = recordLeaders();
+    simulator.runFor(60_000);
+    assertThat(leaders).doesNotContain(preferred.getSelf());
+
+    preferred.getProcess().setMaxTaskDelay(FAST_TASK_MICROS);
+    runThroughFailedTransfers(30_000, 45_000);
+    assertThat(group.getLeader().getSelf()).isEqualTo(preferred.getSelf());
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void staysWhileAllMachinesAreEquallySlow(long seed) {
+    startCluster(seed);
+    List<NodeRef> leaders = recordLeaders();
+
+    cluster.getStorageNodes().forEach(node -> node.getProcess().setMaxTaskDelay(SLOW_TASK_MICROS));
+    simulator.runFor(30_000);
+
+    assertThat(leaders).allMatch(preferred.getSelf()::equals);
+    assertThat(group.getLeader().getSelf()).isEqualTo(preferred.getSelf());
+  }
+
+  /** A fifth of the simulated transfers fail, and each failure adds a backoff. */
+  private void runThroughFailedTransfers(int millis, int backoffMillis) {
+    long failureCount = simulator.getPathCount(RarePath.LEADER_RESTARTED_IN_TERM);
+    simulator.runFor(millis);
+    while (failureCount++ < simulator.getPathCount(RarePath.LEADER_RESTARTED_IN_TERM)) {
+      simulator.runFor(backoffMillis);
+    }
+  }
+
+  private List<NodeRef> recordLeaders() {
+    List<NodeRef> leaders = new ArrayList<>();
+    group.addObserver((_, command, _, _) -> {
+      if (command instanceof GroupCommand.Open open) {
+        leaders.add(open.leader());
+      }
+    });
+    return leaders;
+  }
+
+  private void startCluster(long seed) {
+    simulator = new Simulator(seed, false);
+    cluster = new Cluster(simulator, new SimulatedNetwork(simulator, (_, _, _) -> _ -> {}));
+    cluster.start();
+    cluster.getStorageNodes().forEach(node -> node.getProcess().setMaxTaskDelay(FAST_TASK_MICROS));
+    simulator.runFor(8_000);
+    group = cluster.getGroup(1);
+    preferred = group.getLeader().getNode();
+    assertThat(preferred.getSelf()).isEqualTo(cluster.getPlacement(group).replicas().getFirst());
+  }
+}
