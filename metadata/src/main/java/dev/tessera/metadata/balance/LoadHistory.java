@@ -97,8 +97,23 @@ final class LoadHistory {
         : OptionalDouble.of(2 * Math.abs(shares[0] - shares[1]) / (shares[0] + shares[1]));
   }
 
-  int getSampleCount() {
-    return samples.size();
+  boolean isMeasured() {
+    return !samples.isEmpty();
+  }
+
+  /**
+   * Returns the number of equally weighted samples that would be as precise as {@link #getShare}.
+   * It is about 1 just after an idle period, whose reports have no weight.
+   */
+  double getEffectiveSampleCount() {
+    double sum = 0;
+    double squareSum = 0;
+    for (Sample sample : samples) {
+      double weight = sample.clusterRates.getLeaderCost();
+      sum += weight;
+      squareSum += weight * weight;
+    }
+    return squareSum == 0 ? samples.size() : sum * sum / squareSum;
   }
 
   Load getShare() {

@@ -24,8 +24,11 @@ import java.util.function.ToDoubleFunction;
  * instead of waiting for their reports. So the groups of a hot bucket double with each move.
  */
 public final class MovePlanner {
-  /** Added to the margin for a share from one report, and less for more reports. */
-  private static final double NOISE_MARGIN = 0.3;
+  /**
+   * Added to the margin for a share from one report, and less for more reports. So one report
+   * starts a move only from three times the mean, and clients that start a second apart cause none.
+   */
+  private static final double NOISE_MARGIN = 2;
 
   /**
    * The margin for a share that is only predicted. It also applies to all groups while one above it
@@ -72,10 +75,6 @@ public final class MovePlanner {
   private static final int EMPTY_RANGE_ROUND_COUNT = 30;
 
   private record Group(GroupPlacement placement, GroupStatus status, LoadHistory history) {
-    boolean isMeasured() {
-      return history.getSampleCount() > 0;
-    }
-
     boolean hasTooManyRanges() {
       return status.record().ranges().size() > MAX_RANGE_COUNT;
     }
@@ -94,6 +93,10 @@ public final class MovePlanner {
 
   private final Map<Integer, LoadHistory> histories = new HashMap<>();
   private final Map<Attempt, Long> retryRounds = new HashMap<>();
+
+  /** For the destinations of failed moves, the first round in which they may receive again. */
+  private final Map<Integer, Long> receivingRounds = new HashMap<>();
+
   private final Map<Integer, Integer> mergeAttemptCounts = new HashMap<>();
   private Survey survey = new Survey(List.of(), Map.of(), Set.of());
 
@@ -109,7 +112,7 @@ public final class MovePlanner {
   private long balancingEndRound;
 
   /**
-   * Returns the moves to start. The caller must pass the outcome of each to {@link #finishMove} or
+   * Returns the moves to start. The caller must pass the outcome of each to {@link #finishMove}, {@link #failMove} or
    * {@link #cancelMove}.
    *
    * @param statuses the reports of the leaders that responded, by group ID
@@ -148,12 +151,23 @@ public final class MovePlanner {
     return new Round().planMovesByLoad();
   }
 
-  /** Records that a move has failed, or that its source has no suitable range. */
+  /** Records that the source of {@code move} has no suitable range. */
   public void cancelMove(PlannedMove move) {
     getHistory(move.sourceGroupId()).cancelMove();
     getHistory(move.destinationGroupId()).cancelMove();
     retryRounds.put(
         new Attempt(move.sourceGroupId(), move.reason()), roundIndex + RETRY_ROUND_COUNT);
+  }
+
+  /** Records a failure. The destination is the likelier cause, so the source first tries another. */
+  public void failMove(PlannedMove move) {
+    Attempt attempt = new Attempt(move.sourceGroupId(), move.reason());
+    boolean isFirstFailure = !retryRounds.containsKey(attempt);
+    cancelMove(move);
+    if (isFirstFailure) {
+      retryRounds.put(attempt, roundIndex);
+    }
+    receivingRounds.put(move.destinationGroupId(), roundIndex + RETRY_ROUND_COUNT);
   }
 
   /** The median ignores the groups whose load has really shifted. */
@@ -220,7 +234,7 @@ public final class MovePlanner {
     List<PlannedMove> planMoves() {
       planMovesByLoad();
       // The other moves are not urgent, and need sizes and loads from after the last move.
-      available.removeIf(group -> !group.isMeasured());
+      available.removeIf(group -> !group.history.isMeasured());
       pairGroups(
           Reason.SIZE, group -> (double) group.status.sizeBytes(), this::findSizeDestination);
       pairGroups(
@@ -333,19 +347,20 @@ public final class MovePlanner {
     }
 
     private boolean acceptsRange(Group group) {
-      return survey.healthyGroupIds.contains(group.placement.id());
+      return survey.healthyGroupIds.contains(group.placement.id())
+ && roundIndex >= receivingRounds.getOrDefault(group.placement.id(), 0L);
     }
 
     private double getMargin(Group group) {
-      int sampleCount = group.history.getSampleCount();
-      if (sampleCount == 0 || isSpreading) {
+      if (!group.history.isMeasured()) {
         return PREDICTION_MARGIN;
       }
+      double sampleCount = group.history.getEffectiveSampleCount();
       // The noise is relative, so an idle group is idle however much the others fluctuate.
       double deviation =
           noise * Math.min(1, loads.getLeaderLoad(group.placement) / TYPICAL_MIN_LOAD);
       double margin =
-          roundIndex < balancingEndRound
+          isSpreading ? PREDICTION_MARGIN : roundIndex < balancingEndRound
               ? MoveEffect.BALANCED_MARGIN
               : MoveEffect.UNBALANCED_MARGIN;
       return Math.max(

@@ -177,6 +177,40 @@ class MovePlannerTest {
   }
 
   @Test
+  void movesNothingIfClientsStartASecondApartAfterAPause() {
+    ModeledGroups cluster = new ModeledGroups(8);
+    cluster.storeObjects(Stream.generate(anyUser).limit(5_000));
+    cluster.runWorkload(mainWorkload, 90);
+    cluster.runWorkload(new Workload(Load.ZERO, anyUser, anyUser), 20);
+    // The users below this number send half of the requests.
+    Supplier<ObjectKey> earlyKeys =
+        () ->
+            Stream.generate(anyUser)
+                .filter(key -> key.isBefore(ObjectKey.of(9, "125000")))
+                .findFirst()
+                .orElseThrow();
+
+    Outcome start =
+        cluster.runWorkload(new Workload(MAIN_MIX.multiply(0.5), earlyKeys, earlyKeys), 1);
+
+    assertThat(start.moveCount() + cluster.runWorkload(mainWorkload, 20).moveCount()).isZero();
+  }
+
+  @Test
+  void triesAnotherDestinationAfterAFailureAndThenBacksOff() {
+    ModeledGroups cluster = new ModeledGroups(2);
+    cluster.groups.getFirst().rates = MAIN_MIX;
+    PlannedMove first = cluster.planMoves().getFirst();
+
+    cluster.planner.failMove(first);
+    PlannedMove second = cluster.planMoves().getFirst();
+    cluster.planner.failMove(second);
+
+    assertThat(second.destinationGroupId()).isNotEqualTo(first.destinationGroupId());
+    assertThat(cluster.planMoves()).isEmpty();
+  }
+
+  @Test
   void givesRangesToAnAddedCellAlthoughNoNodeIsOverloaded() {
     ModeledGroups cluster = new ModeledGroups(8);
     cluster.runWorkload(mainWorkload, 60);

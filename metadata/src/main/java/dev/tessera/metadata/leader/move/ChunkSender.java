@@ -1,5 +1,6 @@
 package dev.tessera.metadata.leader.move;
 
+import dev.tessera.rpc.RpcException;
 import dev.tessera.metadata.leader.term.GroupCaller;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.rpc.Empty;
@@ -13,17 +14,22 @@ import java.util.function.IntSupplier;
 /**
  * Sends the chunks of a move to the destination's log, several at a time. The destination rejects a
  * chunk that has overtaken another. So a failed chunk is sent again once all earlier ones are
- * acknowledged, and the copy fails only if a chunk fails in that position.
+ * acknowledged. In that position it fails the copy if it is rejected, or after a few attempts.
  */
 final class ChunkSender {
   /** The destination commits up to a window of chunks before this one. */
   private static final long CHUNK_TIMEOUT_MILLIS = 5_000;
+
+  // A long copy outlasts a brief suspicion or a failover of the destination's leader.
+  private static final int MAX_FAILURE_COUNT = 8;
+  private static final long RETRY_DELAY_MILLIS = 200;
 
   private static final class Chunk {
     final byte[] entry;
     final CompletableFuture<Empty> acknowledged = new CompletableFuture<>();
     boolean isAcknowledged;
     boolean needsResending;
+    int failureCount;
 
     Chunk(byte[] entry) {
       this.entry = entry;
@@ -80,7 +86,7 @@ final class ChunkSender {
     while (!isStopped
         && !unsent.isEmpty()
         && window.size() < getWindowSize.getAsInt()
-        && window.stream().noneMatch(chunk -> chunk.needsResending)) {
+        && window.stream().noneMatch(chunk -> chunk.needsResending || chunk.failureCount > 0)) {
       window.add(unsent.remove());
       callDestination(window.getLast());
     }
@@ -100,12 +106,20 @@ final class ChunkSender {
           fillWindow();
         },
         failure -> {
-          if (isFirst) {
+          if (!isFirst) {
+            chunk.needsResending = true;
+            fillWindow();
+          } else if (RpcException.hasCode(failure, RpcException.Code.INVALID)
+              || ++chunk.failureCount == MAX_FAILURE_COUNT) {
             stop();
             chunk.acknowledged.completeExceptionally(failure);
           } else {
-            chunk.needsResending = true;
-            fillWindow();
+            term.schedule(
+                RETRY_DELAY_MILLIS,
+                () -> {
+                  chunk.needsResending = true;
+                  fillWindow();
+                });
           }
         });
   }

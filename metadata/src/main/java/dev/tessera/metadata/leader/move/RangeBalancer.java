@@ -128,7 +128,7 @@ public final class RangeBalancer {
           }
         },
         failure -> {
-          planner.cancelMove(move);
+          planner.failMove(move);
           term.logFailure("The range balancing", failure);
         });
   }

@@ -2,6 +2,7 @@ package dev.tessera.metadata.leader.move;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import dev.tessera.metadata.leader.term.GroupCaller;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.leader.term.NodeContext;
@@ -57,6 +58,7 @@ class RangeCopyTest implements RpcClient {
   private int maxPendingCallCount;
   private int rejectedChunkCount;
   private int roundCount;
+  private boolean isDestinationDown;
 
   @Test
   void copiesSeveralMebibytesForEachCommit() {
@@ -88,6 +90,23 @@ class RangeCopyTest implements RpcClient {
 
     assertThat(rejectedChunkCount).isPositive();
     assertRowsMove();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, true", "1000, false"})
+  void outlastsOnlyABriefOutageOfTheDestination(int outageRoundCount, boolean completes) {
+    writeObjects("old/", 20 * OBJECTS_PER_MIB);
+
+    CompletableFuture<Empty> copied =
+        runCopy(
+            /* isUrgent= */ true,
+            round -> isDestinationDown = round >= 2 && round < 2 + outageRoundCount);
+
+    assertThat(copied).isDone();
+    assertThat(copied.isCompletedExceptionally()).isNotEqualTo(completes);
+    if (completes) {
+      assertRowsMove();
+    }
   }
 
   @ParameterizedTest
@@ -205,7 +224,9 @@ class RangeCopyTest implements RpcClient {
         command instanceof GroupCommand.ImportChunk ? drawChunkMillis.getAsInt() : COMMIT_MILLIS,
         () -> {
           pendingCallCount--;
-          if (destination.apply(command).accepted()) {
+          if (isDestinationDown) {
+            response.completeExceptionally(new RpcException(RpcException.Code.UNAVAILABLE, "down"));
+          } else if (destination.apply(command).accepted()) {
             response.complete((R) Empty.INSTANCE);
           } else {
             rejectedChunkCount++;
