@@ -72,10 +72,8 @@ public final class MetadataService {
     server.register(MetadataRpc.CONFIRM, request -> completedFuture(confirmEpochs(request)));
     server.register(MetadataRpc.FENCE, request -> completedFuture(fenceEpoch(request)));
     server.register(
-        ReplicaRpc.READ_LATENESS,
-        _ ->
-            completedFuture(
-                new ReplicaRpc.Lateness(node.rpc().getFailureDetector().getMeanLatenessMicros())));
+        ReplicaRpc.READ_STOLEN_TIME,
+        _ -> completedFuture(new ReplicaRpc.StolenTime(node.stolenCpuPercent().getAsInt())));
     server.register(
         ReplicaRpc.READ_WALL_CLOCK,
         _ -> completedFuture(new ReplicaRpc.ClockReading(node.wallClock().millis())));

@@ -64,7 +64,8 @@ class MetadataServiceTest implements Scheduler, RpcServer, RpcClient {
                 () -> ClusterMap.EMPTY,
                 InstantSource.system(),
                 new Random(1),
-                new SimpleMeterRegistry()));
+                new SimpleMeterRegistry(),
+                () -> 0));
     service.start(this);
     GroupReplica replica = service.addReplica(1);
     machine = replica.getStateMachine();

@@ -197,6 +197,8 @@ public final class StorageNode extends NodeCommand {
         node.shareServerLoop(),
         disk.self(),
         (long) (TABLE_HEAP_SHARE * Runtime.getRuntime().maxMemory()));
+    StolenTimeMeter stolenTime = new StolenTimeMeter();
+    loop.scheduler().execute(() -> stolenTime.startSampling(loop.scheduler()));
     int readThreadCount = computeReadThreadCount();
     MetadataService metadata =
         new MetadataService(
@@ -212,7 +214,8 @@ public final class StorageNode extends NodeCommand {
                 coordinator::getMap,
                 InstantSource.system(),
                 loop.random(),
-                node.getMeters()));
+                node.getMeters(),
+                stolenTime::getPercent));
     metadata.start(node.getServer());
     new RestartService(metadata, disk.raftHost()).start(node.getServer());
     GroupHost groups =

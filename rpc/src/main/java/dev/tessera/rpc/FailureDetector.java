@@ -26,11 +26,6 @@ public interface FailureDetector {
     return 0;
   }
 
-  /** Returns how late this process's timers have run in the last seconds, waiting for a core. */
-  default long getMeanLatenessMicros() {
-    return 0;
-  }
-
   /** Returns the timeout of a call that needs no disk, for a peer that is not suspected. */
   default long getCallTimeoutMillis() {
     return MIN_CALL_TIMEOUT_MILLIS + getStarvationMarginMillis();

@@ -76,7 +76,7 @@ public final class HeartbeatDetector implements FailureDetector {
 
   private long lastTickMillis;
   private double localDelayMillis;
-  private volatile double meanLatenessMillis;
+  private double meanLatenessMillis;
 
   /** {@code heartbeatClient} belongs to {@code scheduler}, which should have little other work. */
   public HeartbeatDetector(Scheduler scheduler, RpcClient heartbeatClient) {
@@ -123,11 +123,6 @@ public final class HeartbeatDetector implements FailureDetector {
   }
 
   @Override
-  public long getMeanLatenessMicros() {
-    return Math.round(1_000 * meanLatenessMillis);
-  }
-
-  @Override
   public List<String> listSuspectedAddresses(long minSilenceMillis) {
     return peers.values().stream()
         .filter(peer -> peer.isSuspected && peer.silenceMillis >= minSilenceMillis)
@@ -169,10 +164,8 @@ public final class HeartbeatDetector implements FailureDetector {
     long nowMillis = scheduler.getMillis();
     long latenessMillis = nowMillis - lastTickMillis - TICK_MILLIS;
     localDelayMillis = updateDelay(localDelayMillis, latenessMillis);
-    double previousMeanMillis = meanLatenessMillis;
-    meanLatenessMillis =
-        previousMeanMillis
-            + LATENESS_SMOOTHING * (Math.min(latenessMillis, TICK_MILLIS) - previousMeanMillis);
+    meanLatenessMillis +=
+        LATENESS_SMOOTHING * (Math.min(latenessMillis, TICK_MILLIS) - meanLatenessMillis);
     starvationMillis =
         Math.clamp(
             Math.max(
@@ -332,7 +325,7 @@ public final class HeartbeatDetector implements FailureDetector {
             suspected,
             silenceMillis,
             wasDisconnected,
-            getMeanLatenessMicros());
+            Math.round(1_000 * meanLatenessMillis));
       }
     }
   }

@@ -19,7 +19,7 @@ final class SimulatedProcess implements RpcServer {
   private static final int LATE_TASK_DELAY_MICROS = 3_000;
 
   private final Simulator simulator;
-  private int maxTaskDelayMicros;
+  private final int maxTaskDelayMicros;
   private final List<SimulatedThread> threads = new ArrayList<>();
   private final List<SimulatedTimer> suspendedTimers = new ArrayList<>();
   private final Map<Integer, Function<?, ?>> handlers = new HashMap<>();
@@ -65,11 +65,6 @@ final class SimulatedProcess implements RpcServer {
 
   boolean runsTasksLate() {
     return maxTaskDelayMicros == LATE_TASK_DELAY_MICROS;
-  }
-
-  /** Lets each task wait up to {@code micros} for a core. */
-  void setMaxTaskDelay(int micros) {
-    maxTaskDelayMicros = micros;
   }
 
   boolean isRunning() {

@@ -10,10 +10,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The leadership of a group whose preferred replica waits for cores. */
+/** The leadership of a group whose preferred replica loses CPU time to its hypervisor. */
 class SlowLeaderTest {
-  private static final int SLOW_TASK_MICROS = 16_000;
-  private static final int FAST_TASK_MICROS = 100;
+  private static final int SLOW_PERCENT = 50;
+  private static final int FAST_PERCENT = 10;
 
   private Simulator simulator;
   private Cluster cluster;
@@ -29,15 +29,16 @@ class SlowLeaderTest {
   void leavesASlowMachineAndReturnsOnlyAfterItHasRecovered(long seed) {
     startCluster(seed);
 
-    preferred.getProcess().setMaxTaskDelay(SLOW_TASK_MICROS);
+    preferred.setStolenCpuPercent(SLOW_PERCENT);
     runThroughFailedTransfers(10_000, 50_000);
     assertThat(group.getLeader().getSelf()).isNotEqualTo(preferred.getSelf());
 
     List<NodeRef> leaders = recordLeaders();
+    preferred.setStolenCpuPercent((SLOW_PERCENT + FAST_PERCENT) / 2);
     simulator.runFor(60_000);
     assertThat(leaders).doesNotContain(preferred.getSelf());
 
-    preferred.getProcess().setMaxTaskDelay(FAST_TASK_MICROS);
+    preferred.setStolenCpuPercent(FAST_PERCENT);
     runThroughFailedTransfers(30_000, 45_000);
     assertThat(group.getLeader().getSelf()).isEqualTo(preferred.getSelf());
   }
@@ -48,7 +49,7 @@ class SlowLeaderTest {
     startCluster(seed);
     List<NodeRef> leaders = recordLeaders();
 
-    cluster.getStorageNodes().forEach(node -> node.getProcess().setMaxTaskDelay(SLOW_TASK_MICROS));
+    cluster.getStorageNodes().forEach(node -> node.setStolenCpuPercent(SLOW_PERCENT));
     simulator.runFor(30_000);
 
     assertThat(leaders).allMatch(preferred.getSelf()::equals);
@@ -78,7 +79,6 @@ class SlowLeaderTest {
     simulator = new Simulator(seed, false);
     cluster = new Cluster(simulator, new SimulatedNetwork(simulator, (_, _, _) -> _ -> {}));
     cluster.start();
-    cluster.getStorageNodes().forEach(node -> node.getProcess().setMaxTaskDelay(FAST_TASK_MICROS));
     simulator.runFor(8_000);
     group = cluster.getGroup(1);
     preferred = group.getLeader().getNode();

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 
 /** A storage node: metadata replicas, the fallback witness, and a recorder of blob deletions. */
 final class StorageNode extends WitnessNode implements RaftHost {
@@ -38,10 +39,16 @@ final class StorageNode extends WitnessNode implements RaftHost {
 
   private MetadataService service;
   private GroupHost groupHost;
+  private int stolenCpuPercent;
 
   StorageNode(Cluster cluster, String address) {
     super(cluster, address);
     nodeId = cluster.allocateNodeId();
+  }
+
+  /** Changes only what the node measures, and not its speed. */
+  void setStolenCpuPercent(int percent) {
+    stolenCpuPercent = percent;
   }
 
   static ObjectRowCache createRowCache() {
@@ -60,19 +67,23 @@ final class StorageNode extends WitnessNode implements RaftHost {
     Scheduler scheduler = process.createThread();
     List<Scheduler> readThreads = List.of(process.createThread(), process.createThread());
     InstantSource wallClock = () -> Instant.ofEpochMilli(scheduler.getMillis());
+    Executor readExecutor = task -> simulator.drawElement(readThreads).execute(task);
     service =
         new MetadataService(
             new NodeContext(
                 getSelf(),
                 scheduler,
                 createClient(scheduler),
-                task -> simulator.drawElement(readThreads).execute(task),
+                readExecutor,
+                readExecutor,
+                readExecutor,
                 createRowCache(),
                 cluster.getReadLimits(),
                 this::getMap,
                 wallClock,
                 simulator.splitRandom(),
-                cluster.getMetrics()));
+                cluster.getMetrics(),
+                () -> stolenCpuPercent));
     service.start(process);
     process.register(BlobRpc.DELETE_BLOBS, _ -> completedFuture(Empty.INSTANCE));
     groupHost = new GroupHost(service, this, process.createThread());

@@ -112,8 +112,8 @@ public final class MovePlanner {
   private long balancingEndRound;
 
   /**
-   * Returns the moves to start. The caller must pass the outcome of each to {@link #finishMove}, {@link #failMove} or
-   * {@link #cancelMove}.
+   * Returns the moves to start. The caller must pass the outcome of each to {@link #finishMove},
+   * {@link #failMove} or {@link #cancelMove}.
    *
    * @param statuses the reports of the leaders that responded, by group ID
    * @param healthyGroupIds the groups that may receive a range
@@ -159,7 +159,9 @@ public final class MovePlanner {
         new Attempt(move.sourceGroupId(), move.reason()), roundIndex + RETRY_ROUND_COUNT);
   }
 
-  /** Records a failure. The destination is the likelier cause, so the source first tries another. */
+  /**
+   * Records a failure. The destination is the likelier cause, so the source first tries another.
+   */
   public void failMove(PlannedMove move) {
     Attempt attempt = new Attempt(move.sourceGroupId(), move.reason());
     boolean isFirstFailure = !retryRounds.containsKey(attempt);
@@ -348,7 +350,7 @@ public final class MovePlanner {
 
     private boolean acceptsRange(Group group) {
       return survey.healthyGroupIds.contains(group.placement.id())
- && roundIndex >= receivingRounds.getOrDefault(group.placement.id(), 0L);
+          && roundIndex >= receivingRounds.getOrDefault(group.placement.id(), 0L);
     }
 
     private double getMargin(Group group) {
@@ -360,9 +362,11 @@ public final class MovePlanner {
       double deviation =
           noise * Math.min(1, loads.getLeaderLoad(group.placement) / TYPICAL_MIN_LOAD);
       double margin =
-          isSpreading ? PREDICTION_MARGIN : roundIndex < balancingEndRound
-              ? MoveEffect.BALANCED_MARGIN
-              : MoveEffect.UNBALANCED_MARGIN;
+          isSpreading
+              ? PREDICTION_MARGIN
+              : roundIndex < balancingEndRound
+                  ? MoveEffect.BALANCED_MARGIN
+                  : MoveEffect.UNBALANCED_MARGIN;
       return Math.max(
           margin + NOISE_MARGIN / (sampleCount * sampleCount),
           MIN_STANDARD_ERROR_COUNT * deviation / Math.sqrt(sampleCount));

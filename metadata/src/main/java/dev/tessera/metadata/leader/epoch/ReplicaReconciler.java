@@ -3,8 +3,6 @@ package dev.tessera.metadata.leader.epoch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.leader.term.ReplicaRpc;
 import dev.tessera.protocol.cluster.GroupPlacement;
@@ -16,6 +14,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves a group's replicas toward the coordinator's placement, one step at a time: add a voter,
@@ -30,13 +30,13 @@ public final class ReplicaReconciler {
   private final LeaderTerm term;
   private final EpochSupervisor epochs;
   private final HandoverBackoff handovers;
-  private final LatenessComparison lateness;
+  private final StolenTimeComparison stolenTimes;
 
   public ReplicaReconciler(LeaderTerm term, EpochSupervisor epochs, HandoverBackoff handovers) {
     this.term = term;
     this.epochs = epochs;
     this.handovers = handovers;
-    this.lateness = new LatenessComparison(term);
+    this.stolenTimes = new StolenTimeComparison(term);
     handovers.startTerm(term.getMillis());
   }
 
@@ -104,21 +104,22 @@ public final class ReplicaReconciler {
   }
 
   private CompletableFuture<?> leaveIfSlow(List<NodeRef> followers) {
-    return lateness
+    return stolenTimes
         .findFasterFollower(followers)
         .thenAccept(faster -> {
           if (term.isActive() && handovers.tryLeave(faster.isPresent(), term.getMillis())) {
             LOGGER.info(
-                "The leader of groupId={} hands over to node={}, because its own machine is slow",
+                "The leader of groupId={} hands over to node={}, because its machine has stolenCpuPercent={}",
                 term.getGroupId(),
-                faster.orElseThrow());
+                faster.orElseThrow(),
+                term.getNode().stolenCpuPercent().getAsInt());
             term.getLog().transferLeadership(faster.orElseThrow());
           }
         });
   }
 
   private CompletableFuture<?> returnLeadership(NodeRef preferred) {
-    return lateness
+    return stolenTimes
         .isSlower(preferred)
         .thenAccept(isSlower -> {
           boolean isSuspected =

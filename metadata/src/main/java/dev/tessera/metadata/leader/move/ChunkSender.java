@@ -1,10 +1,10 @@
 package dev.tessera.metadata.leader.move;
 
-import dev.tessera.rpc.RpcException;
 import dev.tessera.metadata.leader.term.GroupCaller;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;

@@ -13,6 +13,7 @@ import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  *     not wait behind
  * @param wallClock one vote on the time of retention, expiry and the gateways' timestamps
  * @param random used on {@code scheduler} only
+ * @param stolenCpuPercent how much of the CPU time that the machine has recently needed its
+ *     hypervisor has given to others
  */
 public record NodeContext(
     NodeRef self,
@@ -42,12 +45,15 @@ public record NodeContext(
     Supplier<ClusterMap> clusterMap,
     InstantSource wallClock,
     RandomGenerator random,
-    MeterRegistry metrics) {
+    MeterRegistry metrics,
+    IntSupplier stolenCpuPercent) {
   public NodeContext {
     rpc = FailFastClient.wrapClient(scheduler, rpc);
   }
 
-  /** Creates a context whose listings and scans run on {@code readExecutor}. */
+  /**
+   * Creates a context whose listings and scans run on {@code readExecutor}, without stolen time.
+   */
   public NodeContext(
       NodeRef self,
       Scheduler scheduler,
@@ -71,7 +77,8 @@ public record NodeContext(
         clusterMap,
         wallClock,
         random,
-        metrics);
+        metrics,
+        () -> 0);
   }
 
   /**

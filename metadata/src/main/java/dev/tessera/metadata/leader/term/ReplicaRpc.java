@@ -1,6 +1,5 @@
 package dev.tessera.metadata.leader.term;
 
-import dev.tessera.rpc.FailureDetector;
 import dev.tessera.metadata.state.MoveState;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
@@ -23,14 +22,14 @@ public final class ReplicaRpc {
   public static final RpcMethod<DigestRequest, SegmentDigest> READ_SEGMENT_DIGEST =
       RpcMethod.of(160, "readSegmentDigest", DigestRequest.class, SegmentDigest.class);
 
-  /** From a leader that is late, or is not the preferred replica. Needs wire version 4. */
-  public static final RpcMethod<Empty, Lateness> READ_LATENESS =
-      RpcMethod.of(163, "readLateness", Empty.class, Lateness.class);
+  /** From a leader that is slow, or is not the preferred replica. Needs wire version 4. */
+  public static final RpcMethod<Empty, StolenTime> READ_STOLEN_TIME =
+      RpcMethod.of(163, "readStolenTime", Empty.class, StolenTime.class);
 
   private ReplicaRpc() {}
 
-  /** See {@link FailureDetector#getMeanLatenessMicros}. */
-  public record Lateness(long meanMicros) {}
+  /** See {@link NodeContext#stolenCpuPercent}. */
+  public record StolenTime(int percent) {}
 
   /** A segment of the move {@code id}, on the source's replica of {@code nodeId}. */
   public record DigestRequest(int nodeId, MoveState.MoveId id, int segmentIndex) {}

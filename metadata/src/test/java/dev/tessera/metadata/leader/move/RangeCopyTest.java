@@ -2,7 +2,6 @@ package dev.tessera.metadata.leader.move;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import dev.tessera.metadata.leader.term.GroupCaller;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.leader.term.NodeContext;
@@ -35,6 +34,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A range copy between two real state machines, whose commits take virtual time. */
