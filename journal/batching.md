@@ -23,3 +23,62 @@ A fixed r t / P would give 0.2 ms on one machine and 10 ms in a lightly loaded f
 
 The rate alone cannot tell 64 connections in a closed loop from an open loop of the same rate, and a delay only harms the former. The old rule counted idle connections.
 The new one uses the peak of the requests in progress: an open loop exceeds its mean after every pause of the collector, and a closed loop never does.
+
+## Reads, on one machine
+
+The first step shared the queues of reads and small blobs, and let the gateway confirm epochs. Metadata writes still had their old timers. Three alternating runs of d078250b and 83f7d83a on 32 EPYC cores with the generator:
+the main mix with SDK headers, 150,000 objects, three fsynced copies, and steps of 3 to 4 s. The JIT compiler was still at work, so both sides cost more than in a long run.
+
+| | Before | After |
+|---|---|---|
+| Server CPU time at 150,000/s, µs | 113; 120; 116 | 95; 86; 95 |
+| Read p99 there, ms | 45.8; 14.0; 10.4 | 9.8; 8.4; 9.5 |
+| Write p99 there, ms | 81; 36; 42 | 41; 38; 37 |
+| Server CPU time at 60,000/s, µs | 181; 163; 163 | 146; 141; 151 |
+| 2,048 connections, thousand requests/s | 131; 171; 190 | 167; 197; 162 |
+| 512 connections | 117; 112; 146 | 121; 160; 142 |
+| 64 connections | 31; 32; 35 | 36; 41; 29 |
+
+The closed loops overlap, and followed the CPU time that the host withheld. The shared loops took 6 µs a request at 150,000/s, with a delay of about 1 ms.
+With 64 connections, writes took 6.5 to 10 ms, which is half of the loop's time, so 70,000/s is out of reach by faster reads alone.
+
+## Packets
+
+`FleetPacketTest` has 48 gateways, 24 metadata nodes and 6 witnesses at r t / P = 4, without blobs. The floor is 0.5 if every peer is called in every flush.
+
+| Step | A gateway's packets per request |
+|---|--:|
+| Shared queues for reads | 0.83 |
+| + for writes | 0.65 |
+| + one response packet for each request packet | 0.49 |
+| + one call for each witness | 0.49, with a quarter of the witness calls |
+
+Responses from the read pool and of writes each had a packet of their own. The server cannot guess which client will call again soon, and a wrong guess would delay a lone client. So the call ID carries the delay, which older servers ignore.
+
+## The first fleet run
+
+96 machines at 31335ab7, which lacks the last two rows above. One run each.
+
+| | One cluster | Eight independent clusters |
+|---|--:|--:|
+| Peak, requests/s | 423,000 | 865,000 |
+| A gateway's calls; socket writes per request | 1.08; 0.36 | 0.15; 0.074 |
+| Its shared loop, µs per request | 27 | 10 |
+| Hit rates of metadata; blobs | 33%; 27% | 71%; 67% |
+| A generator's TCP segments per request | 8.3 | 4.8 |
+
+**That is 49%, so the gap did not close.** The run led to these changes, none of which was measured by itself:
+
+- At the peak the delay was about 6 ms while reads took 45. The square root ignores that packets congest the network, so the delay is now at least a quarter of the mean latency.
+- At 200,000/s the limit for closed loops halved the delay, and a request needed 1.1 socket writes. With 80 concurrent requests there was no delay at all, and 2 to 3 writes. The limit is now 40% while batches are small.
+- During range moves, polls were 0.57 calls per request: every call was slow, and every gap in the routes polled all nodes every 10 ms.
+
+The generators carry no internal traffic, and still needed 70% more segments. Latencies above the 40 ms of a delayed ACK may explain that; it was not tested.
+I suspected that BBR paces each flush's burst. One connection through a user-space delay of 1 to 5 ms, with a flush every 8 ms, had the same latencies and packets with BBR, CUBIC and Reno.
+
+What remains is the hit rate: two thirds of the reads go to storage, and a blob then needs a second call and flush.
+
+## What the simulation missed
+
+With 12 keys, reads nearly always had an entry, so a mutant that skips a miss's confirmation survived. With evictions it failed at seed 124, and at seed 0 once the isolated gateway's cache is evicted after the write.
+A read that joins a round that was already sent failed at seed 225, and at seed 4 once the fault also holds back the ReadIndex hedges.
