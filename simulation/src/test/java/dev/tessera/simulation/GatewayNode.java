@@ -133,12 +133,6 @@ final class GatewayNode extends Node {
     return listening;
   }
 
-  void restart(boolean busy) {
-    policy = busy ? POLICIES.getLast() : FixedBatchPolicy.IDLE;
-    crash();
-    start();
-  }
-
   OptionalLong correctTime(long localMillis) {
     return loops.getFirst().client().correctTime(localMillis);
   }

@@ -1,6 +1,7 @@
 package dev.tessera.gateway.blob;
 
 import dev.tessera.gateway.hedge.HedgePolicy;
+import dev.tessera.gateway.hedge.PeerLatencies;
 import dev.tessera.gateway.hedge.PeerState;
 import dev.tessera.gateway.trace.RequestTrace;
 import dev.tessera.protocol.blob.BlobRange;
@@ -31,6 +32,7 @@ final class BlobReader {
   private final WriteTargets health;
   private final boolean small;
   private final HedgePolicy policy;
+  private final PeerLatencies latencies;
   private final Counter hedgeCounter;
   private final Map<NodeRef, ReadQueue> queues = new HashMap<>();
   private int pendingCount;
@@ -48,6 +50,7 @@ final class BlobReader {
     this.directory = directory;
     this.health = health;
     this.small = small;
+    latencies = new PeerLatencies(scheduler);
     policy =
         new HedgePolicy(
             scheduler,
@@ -72,7 +75,7 @@ final class BlobReader {
     ReadQueue queue = queues.get(node);
     if (queue == null) {
       var method = small ? BlobRpc.READ_SMALL_BLOBS : BlobRpc.READ_LARGE_BLOBS;
-      queue = new ReadQueue(loop, client, node, method, policy);
+      queue = new ReadQueue(loop, client, node, method, policy, latencies);
       queues.put(node, queue);
     }
     return queue;
@@ -191,7 +194,7 @@ final class BlobReader {
         PeerState state = policy.getState(node);
         int cost =
             (state.acceptsHedges() ? 0 : 2)
-                + (state == PeerState.HEALTHY ? 0 : 1)
+                + (state == PeerState.HEALTHY && !latencies.isSlow(node) ? 0 : 1)
                 + (health.isLagging(node) || directory.isReportedDead(node) ? 1 : 0);
         if (cost < lowestCost && !askedNodes.contains(node)) {
           best = node;

@@ -3,6 +3,7 @@ package dev.tessera.gateway.blob;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.hedge.HedgePolicy;
+import dev.tessera.gateway.hedge.PeerLatencies;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.ReadBlobs;
@@ -13,6 +14,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RawPayload;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.Scheduler;
 import dev.tessera.rpc.batch.BatchLoop;
 import dev.tessera.rpc.batch.BatchQueue;
 import io.netty.buffer.ByteBuf;
@@ -60,6 +62,8 @@ final class ReadQueue {
   private final NodeRef node;
   private final RpcMethod<ReadBlobs, ReadResult> method;
   private final HedgePolicy policy;
+  private final PeerLatencies latencies;
+  private final Scheduler scheduler;
 
   /** Small blobs, which a node returns from its cache even while its disk is stalled. */
   private final BatchQueue<Read> cacheQueue;
@@ -72,7 +76,10 @@ final class ReadQueue {
       RpcClient client,
       NodeRef node,
       RpcMethod<ReadBlobs, ReadResult> method,
-      HedgePolicy policy) {
+      HedgePolicy policy,
+      PeerLatencies latencies) {
+    this.latencies = latencies;
+    this.scheduler = loop.getScheduler();
     this.client = client;
     this.node = node;
     this.method = method;
@@ -100,6 +107,7 @@ final class ReadQueue {
   private final class Batch {
     private final List<Read> reads;
     private final boolean waitsForDisk;
+    private final long startMillis = scheduler.getMillis();
 
     Batch(List<Read> reads, boolean waitsForDisk) {
       this.waitsForDisk = waitsForDisk;
@@ -173,6 +181,9 @@ final class ReadQueue {
     }
 
     private void handleResult(ReadResult result) {
+      if (!waitsForDisk) {
+        latencies.recordLatency(node, scheduler.getMillis() - startMillis);
+      }
       ByteBuf payload = result.payload();
       for (int index = 0; index < reads.size(); index++) {
         Read read = reads.get(index);

@@ -27,6 +27,9 @@ final class VolumeSelector {
   /** Bounds the connections of one event loop in a large cluster. */
   private static final int MAX_TARGET_COUNT = 16;
 
+  /** A target with a slow node is taken only after this many such draws. */
+  private static final int MAX_DRAW_COUNT = 4;
+
   /** After this time other volumes are chosen, so that all of them fill evenly. */
   private static final long ROTATION_MILLIS = 60_000;
 
@@ -96,7 +99,14 @@ final class VolumeSelector {
   }
 
   private @Nullable Target drawTarget() {
-    return targets.isEmpty() ? null : targets.get(random.nextInt(targets.size()));
+    Target target = null;
+    for (int count = 0; count < MAX_DRAW_COUNT && !targets.isEmpty(); count++) {
+      target = targets.get(random.nextInt(targets.size()));
+      if (target.nodes().stream().noneMatch(health.getLatencies()::isSlow)) {
+        break;
+      }
+    }
+    return target;
   }
 
   private boolean hasChangedState(NodeRef node) {

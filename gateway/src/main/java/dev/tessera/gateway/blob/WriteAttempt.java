@@ -146,6 +146,9 @@ final class WriteAttempt {
 
   private void handleAcknowledgement(NodeRef node) {
     waitingNodes.remove(node);
+    if (blobs.getFirst().isSmall()) {
+      context.health().getLatencies().recordLatency(node, getElapsedMillis());
+    }
     if (waitingNodes.isEmpty()) {
       finishAttempt(true);
     } else {

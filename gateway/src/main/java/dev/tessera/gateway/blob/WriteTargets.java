@@ -1,6 +1,7 @@
 package dev.tessera.gateway.blob;
 
 import dev.tessera.gateway.hedge.HedgePolicy;
+import dev.tessera.gateway.hedge.PeerLatencies;
 import dev.tessera.gateway.hedge.PeerState;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.WriteStatus;
@@ -28,6 +29,7 @@ final class WriteTargets {
   private final RpcClient client;
   private final VolumeDirectory directory;
   private final HedgePolicy policy;
+  private final PeerLatencies latencies;
   private final Map<Integer, PeerState> rejections = new HashMap<>();
   private long nextOverdueLogMillis = Long.MIN_VALUE;
 
@@ -35,6 +37,7 @@ final class WriteTargets {
     this.scheduler = scheduler;
     this.client = client;
     this.directory = directory;
+    latencies = new PeerLatencies(scheduler);
     policy =
         new HedgePolicy(scheduler, client.getFailureDetector(), HedgePolicy.WRITE_HEDGE_MILLIS);
   }
@@ -42,6 +45,11 @@ final class WriteTargets {
   PeerState getState(NodeRef node) {
     PeerState rejection = rejections.isEmpty() ? null : rejections.get(node.id());
     return rejection == null ? policy.getState(node) : rejection;
+  }
+
+  /** Returns the latencies of the writes of small blobs. */
+  PeerLatencies getLatencies() {
+    return latencies;
   }
 
   boolean isSuspected(NodeRef node) {
