@@ -60,3 +60,8 @@ One comparison covers the session caches and the balancing: 31335ab7 against the
 
 The CPU time fell, presumably by the caches. **The read p99 did not improve,** and was higher in each pair, although the prototype had lowered it from 9.4 to 8.0 ms.
 One guess is that cheaper, more equal loops get packed onto fewer and busier ones. If longer runs confirm that, lower `TARGET_UTILIZATION` and `MAX_MEAN_UTILIZATION` in `LoopBalancer`.
+
+## Previews
+
+A blob above 256 KiB was never cached, so a popular preview of 300 KiB cost a storage read for each request. Caching every such blob would let one pass over a photo library evict all small objects.
+The first whole read of a blob of up to 896 KiB now leaves an empty entry in the cache, and a read that finds that entry stores the bytes. Concurrent readers share that read. Ranges of larger blobs, such as those of videos, stay uncached.

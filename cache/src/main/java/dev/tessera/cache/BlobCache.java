@@ -4,7 +4,7 @@ import dev.tessera.protocol.blob.BlobRef;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 
-/** A thread-safe cache of small blobs. Blobs are immutable, so nothing is ever invalidated. */
+/** A thread-safe cache of blobs. Blobs are immutable, so nothing is ever invalidated. */
 public final class BlobCache implements AutoCloseable {
   private static final long MIN_CAPACITY_BYTES = 8 << 20;
   private static final int BYTES_PER_INDEX_SLOT = 2048;
@@ -25,7 +25,7 @@ public final class BlobCache implements AutoCloseable {
     entries = new RingCache(capacityBytes, BYTES_PER_INDEX_SLOT, arena);
   }
 
-  /** Stores a copy of the remaining bytes of {@code value} for a small blob. */
+  /** Stores a copy of the remaining bytes of {@code value}. An empty one is a mere marker. */
   public void put(BlobRef blob, ByteBuffer value) {
     entries.put(createKey(blob), value);
   }
@@ -42,6 +42,11 @@ public final class BlobCache implements AutoCloseable {
                     ? null
                     : output.put(output.position(), value, offset, output.remaining()))
         != null;
+  }
+
+  /** Returns whether {@code blob} probably has a value, which may be empty. */
+  public boolean isProbablyPresent(BlobRef blob) {
+    return entries.isProbablyPresent(createKey(blob));
   }
 
   /** See {@link RingCache#getAllocatedBytes}. */

@@ -72,6 +72,22 @@ class SlowClientTest extends GatewayFixture {
   }
 
   @Test
+  void keepsAConnectionWhileTheKernelStillHoldsItsResponse() throws Exception {
+    String content = "x".repeat(40_000);
+    String upload = sign("PUT", "/photos/key", content);
+    String download = sign("GET", "/photos/key", "");
+    try (RawConnection connection = connect(new SlowSocket(1024))) {
+      assertThat(connection.send(upload).receive().status()).isEqualTo(200);
+      connection.send(download);
+
+      Thread.sleep(IDLE_TIMEOUT.multipliedBy(3));
+
+      assertThat(connection.receive().body()).isEqualTo(content);
+      assertThat(connection.send(download).receive().body()).isEqualTo(content);
+    }
+  }
+
+  @Test
   void completesAnUploadWhoseRecordTakesLongerThanTheTimeout() throws Exception {
     String body = "x".repeat(8_000);
     String request = sign("PUT", "/photos/key", body);

@@ -12,6 +12,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,9 @@ public final class ReplicatedBlobClient implements BlobClient {
    */
   private static final int MAX_SHARED_BLOB_LENGTH = 32 << 10;
 
+  /** A download reads a blob of up to this size in one piece. */
+  private static final int MAX_CACHED_LENGTH = 896 << 10;
+
   private final BlobQueues local;
   private final BlobQueues shared;
   private final Scheduler scheduler;
@@ -40,8 +44,8 @@ public final class ReplicatedBlobClient implements BlobClient {
   private final Counter hitCounter;
   private final Counter missCounter;
 
-  /** The small blobs that are being fetched, so that their readers share one request. */
-  private final Map<BlobRef, SmallRead> smallReads = new HashMap<>();
+  /** The blobs that are being fetched for the cache, so that their readers share one request. */
+  private final Map<BlobRef, CachedRead> cachedReads = new HashMap<>();
 
   /**
    * Creates a client that must be used on the scheduler of {@code local}.
@@ -85,7 +89,7 @@ public final class ReplicatedBlobClient implements BlobClient {
       listener.onBlobRead(Unpooled.EMPTY_BUFFER);
       return;
     }
-    if (!blob.isSmall()) {
+    if (!blob.isSmall() && !isPopular(blob, length)) {
       BlobRange range = BlobRange.ofBytes(blob, offset, length);
       local.largeReader.readRange(
           range, new Slice(offset - range.getDataOffset(), length, listener));
@@ -99,7 +103,7 @@ public final class ReplicatedBlobClient implements BlobClient {
     }
     cached.release();
     missCounter.increment();
-    SmallRead read = smallReads.computeIfAbsent(blob, SmallRead::new);
+    CachedRead read = cachedReads.computeIfAbsent(blob, CachedRead::new);
     read.slices.add(new Slice(offset, length, listener));
     if (read.slices.size() == 1) {
       read.start();
@@ -114,6 +118,18 @@ public final class ReplicatedBlobClient implements BlobClient {
   @Override
   public Runnable beginUpload() {
     return generations.beginUpload();
+  }
+
+  /** Counts a read of a large blob. One that is read only once must not evict many small ones. */
+  private boolean isPopular(BlobRef blob, int readLength) {
+    if (blob.length() > MAX_CACHED_LENGTH) {
+      return false;
+    }
+    boolean wasRead = cache.isProbablyPresent(blob);
+    if (!wasRead && readLength == blob.length()) {
+      cache.put(blob, ByteBuffer.allocate(0));
+    }
+    return wasRead;
   }
 
   private BlobQueues selectQueues(int blobLength) {
@@ -140,22 +156,25 @@ public final class ReplicatedBlobClient implements BlobClient {
   }
 
   /** Its queue calls it on the queue's loop. */
-  private final class SmallRead implements BlobReadListener {
+  private final class CachedRead implements BlobReadListener {
     private final BlobRef blob;
     private final BlobQueues queues;
     private final List<Slice> slices = new ArrayList<>(1);
     private @Nullable RequestTrace trace;
 
-    SmallRead(BlobRef blob) {
+    CachedRead(BlobRef blob) {
       this.blob = blob;
       this.queues = selectQueues(blob.length());
     }
 
     void start() {
-      meter.recordStart();
+      if (blob.isSmall()) {
+        meter.recordStart();
+      }
       trace = slices.getFirst().getTrace();
       BlobRange range = BlobRange.ofBlob(blob);
-      queues.loop.submitTask(() -> queues.smallReader.readRange(range, this));
+      BlobReader reader = blob.isSmall() ? queues.smallReader : queues.largeReader;
+      queues.loop.submitTask(() -> reader.readRange(range, this));
     }
 
     @Override
@@ -186,8 +205,10 @@ public final class ReplicatedBlobClient implements BlobClient {
     }
 
     private void finishRead() {
-      meter.recordEnd();
-      smallReads.remove(blob);
+      if (blob.isSmall()) {
+        meter.recordEnd();
+      }
+      cachedReads.remove(blob);
     }
   }
 

@@ -276,7 +276,7 @@ final class BlobCluster implements AutoCloseable {
     /** Writes {@code smallCount} small blobs and a large one. */
     Map<BlobRef, byte[]> writeMix(int smallCount) {
       return writeBlobs(
-          IntStream.concat(random.ints(smallCount, 1, 20_000), IntStream.of(700_000)).toArray());
+          IntStream.concat(random.ints(smallCount, 1, 20_000), IntStream.of(1_000_000)).toArray());
     }
 
     byte[] readBytes(BlobRef blob, int offset, int length) {

@@ -64,6 +64,25 @@ class BlobReplicationTest extends BlobClusterFixture {
   }
 
   @Test
+  void cachesAPreviewFromItsSecondRead() throws IOException {
+    startCluster(3);
+    var preview = client.writeBlobs(300 << 10);
+    var photo = client.writeBlobs(1 << 20);
+    BlobCluster.Client reader = cluster.createClient();
+    for (int readCount = 1; readCount <= 4; readCount++) {
+      reader.assertReadable(preview);
+      reader.assertReadable(photo);
+      assertThat(reader.metrics.counter("tessera.blob.cache.hits").count())
+          .isEqualTo(Math.max(0, readCount - 2));
+    }
+
+    cluster.nodes.forEach(FaultyNode::pause);
+    preview.forEach((blob, content) ->
+        assertThat(reader.readBytes(blob, 70_000, 100))
+            .isEqualTo(Arrays.copyOfRange(content, 70_000, 70_100)));
+  }
+
+  @Test
   void continuesInAnotherVolumeWhenReplicaIsPaused() throws IOException {
     startCluster(4);
     var contents = client.writeMix(30);

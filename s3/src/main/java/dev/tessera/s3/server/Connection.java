@@ -512,8 +512,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     if (!channel.isActive()) {
       return;
     }
-    Wait wait = getWait();
     TcpInfo info = TcpInfo.read(channel);
+    Wait wait = getWait(info != null && info.getUnsentBytes() > 0);
     if (!timeout.checkExpiry(
         wait,
         info == null ? 0 : info.getAcknowledgedBytes(),
@@ -531,11 +531,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     }
   }
 
-  private Wait getWait() {
+  /** The end of a response may still be in the kernel, which gives up soon after a close. */
+  private Wait getWait(boolean hasUnsentBytes) {
     if (writing) {
       return Wait.SENDING;
     } else if (exchange == null || exchange.responseWritten) {
-      return Wait.HEAD;
+      return hasUnsentBytes ? Wait.SENDING : Wait.HEAD;
     }
     return exchange.getBody().isWaitingForClient() ? Wait.BODY : Wait.NONE;
   }

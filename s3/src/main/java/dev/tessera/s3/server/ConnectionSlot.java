@@ -45,7 +45,7 @@ final class ConnectionSlot {
   boolean tryActivate() {
     if (active) {
       return true;
-    } else if (!limiter.tryAcquireActivePermit()) {
+    } else if (isEvicted() || !limiter.tryAcquireActivePermit()) {
       return false;
     }
     synchronized (this) {

@@ -17,6 +17,7 @@ record TcpInfo(ByteBuffer fields) {
   private static final int TOTAL_RETRANS_OFFSET = 100;
   private static final int BYTES_ACKED_OFFSET = 120;
   private static final int BYTES_RECEIVED_OFFSET = 128;
+  private static final int NOTSENT_BYTES_OFFSET = 144;
   private static final int LENGTH = 152;
   private static final RawUnixChannelOption OPTION =
       new RawUnixChannelOption("TESSERA_TCP_INFO", 6, 11, LENGTH);
@@ -46,6 +47,10 @@ record TcpInfo(ByteBuffer fields) {
 
   long getRetransmissionCount() {
     return getUnsignedInt(TOTAL_RETRANS_OFFSET);
+  }
+
+  long getUnsentBytes() {
+    return getUnsignedInt(NOTSENT_BYTES_OFFSET);
   }
 
   long getAcknowledgedBytes() {
