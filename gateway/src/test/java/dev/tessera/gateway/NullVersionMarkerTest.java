@@ -2,7 +2,6 @@ package dev.tessera.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -93,13 +92,6 @@ class NullVersionMarkerTest extends GatewayFixture {
   void returnsTheMarkerNullForALatestVersion() {
     createVersions(2, 0);
     assertThat(listFirstPage(1).nextVersionIdMarker()).isEqualTo("null");
-  }
-
-  @Test
-  void returnsTheMarkerNullWhileAnOlderGatewayMayReceiveIt() {
-    createVersions(2, 2);
-    metadata.wireVersion = WireVersions.VERSION_3 - 1;
-    assertThat(listFirstPage(3).nextVersionIdMarker()).isEqualTo("null");
   }
 
   @Test

@@ -7,7 +7,7 @@ public record WireVersions(int min, int max) {
   /** The version of a cluster whose state names none. */
   public static final int INITIAL_VERSION = 2;
 
-  /** The version whose additions docs/formats.md lists. */
+  /** The version of 0.2.0, which a cluster uses until its upgrade is finalized. */
   public static final int VERSION_3 = 3;
 
   /** The version of 0.3.0, whose additions docs/formats.md lists. */

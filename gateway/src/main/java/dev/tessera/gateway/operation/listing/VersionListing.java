@@ -8,7 +8,6 @@ import dev.tessera.protocol.metadata.VersionEntry;
 import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.protocol.object.VersionInfo;
-import dev.tessera.rpc.WireVersions;
 import dev.tessera.s3.Names;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
@@ -65,11 +64,7 @@ public record VersionListing(Store store) {
                 .writeName(xml, "NextKeyMarker", last.key().getName())
                 .writeElement(
                     "NextVersionIdMarker",
-                    last.summary() == null
-                        ? null
-                        : VersionMarkers.formatMarker(
-                            last.version(),
-                            store.metadata().allowsWireVersion(WireVersions.VERSION_3)));
+                    last.summary() == null ? null : VersionMarkers.formatMarker(last.version()));
           }
           writeEntries(xml, query, page);
           return S3Response.ofXml(xml);

@@ -22,13 +22,9 @@ final class VersionMarkers {
 
   private VersionMarkers() {}
 
-  /**
-   * Returns the marker for the page after {@code version}.
-   *
-   * @param allowsSequence whether every gateway accepts a marker with a null version's sequence
-   */
-  static String formatMarker(VersionInfo version, boolean allowsSequence) {
-    return allowsSequence && version.id().isNull() && !version.isLatest()
+  /** Returns the marker for the page after {@code version}. */
+  static String formatMarker(VersionInfo version) {
+    return version.id().isNull() && !version.isLatest()
         ? NULL_PREFIX + version.id().sequence()
         : version.id().format();
   }

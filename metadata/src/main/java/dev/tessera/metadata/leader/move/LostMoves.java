@@ -12,7 +12,6 @@ import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.raft.AcceptanceTerms;
 import dev.tessera.rpc.Empty;
-import dev.tessera.rpc.WireVersions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,7 +30,7 @@ public final class LostMoves {
   /** Aborts the imports from this group that it does not know, until a survey finds none. */
   public CompletableFuture<?> abortLostImports() {
     ClusterMap map = term.getNode().clusterMap().get();
-    if (importsAborted || !hasRestarted() || !map.allowsWireVersion(WireVersions.VERSION_3)) {
+    if (importsAborted || !hasRestarted()) {
       return completedFuture(Empty.INSTANCE);
     }
     // An import begins after its StartMove has committed, so the ReadIndex makes that visible.
@@ -79,9 +78,7 @@ public final class LostMoves {
 
   private boolean hasRestarted() {
     GroupPlacement placement = term.getNode().findPlacement(term.getGroupId());
-    boolean hasAcceptedDisk =
-        AcceptanceTerms.getAcceptanceNumber(term.getTerm()) > 0
-            && term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_3);
+    boolean hasAcceptedDisk = AcceptanceTerms.getAcceptanceNumber(term.getTerm()) > 0;
     return (hasAcceptedDisk || (placement != null && placement.restart() != null))
         && !term.isRestarting();
   }
