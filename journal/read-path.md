@@ -65,3 +65,5 @@ One guess is that cheaper, more equal loops get packed onto fewer and busier one
 
 A blob above 256 KiB was never cached, so a popular preview of 300 KiB cost a storage read for each request. Caching every such blob would let one pass over a photo library evict all small objects.
 The first whole read of a blob of up to 896 KiB now leaves an empty entry in the cache, and a read that finds that entry stores the bytes. Concurrent readers share that read. Ranges of larger blobs, such as those of videos, stay uncached.
+
+With 60 objects at 800 GET/s over TLS on 4 shared cores, all servers took 1,340 and 1,273 µs for a request of 250 KiB, and 1,295 and 1,469 for one of 300 KiB. That includes the idle cluster's own time.
