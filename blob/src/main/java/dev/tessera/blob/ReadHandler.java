@@ -42,7 +42,7 @@ final class ReadHandler {
   /** Below the time after which a gateway hedges a read. */
   private static final long MAX_DISK_WAIT_MILLIS = 15;
 
-  private final Scheduler scheduler;
+  private final DiskWaitTimer diskWaits;
   private final BlobStore store;
   private final BlobCache cache;
   private final Executor pool;
@@ -56,7 +56,7 @@ final class ReadHandler {
 
   ReadHandler(
       Scheduler scheduler, BlobStore store, BlobCache cache, Executor pool, MeterRegistry metrics) {
-    this.scheduler = scheduler;
+    this.diskWaits = new DiskWaitTimer(scheduler, MAX_DISK_WAIT_MILLIS);
     this.store = store;
     this.cache = cache;
     this.pool = pool;
@@ -78,12 +78,9 @@ final class ReadHandler {
   /** Responds with only the cached ranges if {@code diskRead} is overdue. */
   private CompletableFuture<ReadResult> limitDiskWait(
       ReadBlobs request, CompletableFuture<ReadResult> diskRead) {
-    CompletableFuture<Boolean> timedOut = new CompletableFuture<>();
-    Scheduler.Timer timer = scheduler.schedule(MAX_DISK_WAIT_MILLIS, () -> timedOut.complete(true));
-    diskRead.whenComplete((_, _) -> timedOut.complete(false));
-    return timedOut.thenCompose(overdue -> {
+    return diskWaits.awaitRead(diskRead).thenCompose(overdue -> {
       if (!overdue) {
-        timer.cancel();
+        
         return diskRead;
       }
       overdueCount.incrementAndGet();
