@@ -78,19 +78,21 @@ final class ReadHandler {
   /** Responds with only the cached ranges if {@code diskRead} is overdue. */
   private CompletableFuture<ReadResult> limitDiskWait(
       ReadBlobs request, CompletableFuture<ReadResult> diskRead) {
-    return diskWaits.awaitRead(diskRead).thenCompose(overdue -> {
-      if (!overdue) {
-        
-        return diskRead;
-      }
-      overdueCount.incrementAndGet();
-      diskRead
-          .whenComplete((_, _) -> overdueCount.decrementAndGet())
-          .thenAccept(unused -> unused.payload().release());
-      // The pool still writes to the first payload.
-      List<Miss> misses = new ArrayList<>();
-      return completedFuture(skipMisses(readCache(request, misses), misses));
-    });
+    return diskWaits
+        .awaitRead(diskRead)
+        .thenCompose(overdue -> {
+          if (!overdue) {
+
+            return diskRead;
+          }
+          overdueCount.incrementAndGet();
+          diskRead
+              .whenComplete((_, _) -> overdueCount.decrementAndGet())
+              .thenAccept(unused -> unused.payload().release());
+          // The pool still writes to the first payload.
+          List<Miss> misses = new ArrayList<>();
+          return completedFuture(skipMisses(readCache(request, misses), misses));
+        });
   }
 
   private static ReadResult skipMisses(ReadResult result, List<Miss> misses) {

@@ -20,7 +20,10 @@ public interface KeyValueStore extends KeyValueView {
    */
   Supplier<byte[]> spillValue(byte[] value);
 
-  /** Applies {@code changes} and records {@code logIndex} as applied, atomically. */
+  /**
+   * Applies {@code changes} and records {@code logIndex} as applied, atomically. The caller must
+   * not modify them afterwards.
+   */
   void write(WriteSet changes, long logIndex);
 
   /**

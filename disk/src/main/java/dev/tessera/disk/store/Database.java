@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tessera.disk.CheckedReads;
 import dev.tessera.disk.CorruptDataException;
 import dev.tessera.disk.DurableFiles;
+import dev.tessera.disk.WriteSet;
 import dev.tessera.rpc.RpcException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -35,6 +36,7 @@ final class Database {
   final RocksDB rocks;
   final Consumer<IOException> onFailure;
   final TombstoneCompactor tombstones = new TombstoneCompactor(this);
+  final BackgroundWriter writer = new BackgroundWriter();
   final ReadOptions latestOptions = new ReadOptions();
 
   private final Path directory;
@@ -74,8 +76,9 @@ final class Database {
     references.release();
   }
 
-  /** Returns a retained snapshot that includes every completed write. */
+  /** Returns a retained snapshot that includes every write that the store has accepted. */
   SharedSnapshot retainSnapshot() {
+    writer.awaitWrite();
     SharedSnapshot shared = currentSnapshot;
     if (shared != null && shared.references.tryRetain()) {
       return shared;
@@ -109,6 +112,15 @@ final class Database {
     } catch (RocksDBException failure) {
       throw reportFailure(failure);
     }
+  }
+
+  /** Reads a row as the last write has left it. */
+  byte @Nullable [] getLatest(byte[] key) {
+    WriteSet.Change change = writer.findChange(key);
+    if (change == null) {
+      return get(latestOptions, key);
+    }
+    return change instanceof WriteSet.Put put ? put.value() : null;
   }
 
   /** RocksJava's multiGetAsList returns null for a key in a corrupt block, so it is not used. */

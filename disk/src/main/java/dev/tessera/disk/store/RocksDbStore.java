@@ -85,12 +85,12 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return useDatabase(open -> open.get(open.latestOptions, key));
+    return useDatabase(open -> open.getLatest(key));
   }
 
   @Override
   public List<byte @Nullable []> getAll(List<byte[]> keys) {
-    return useDatabase(open -> open.getAll(open.latestOptions, keys));
+    return keys.stream().<byte @Nullable []>map(this::get).toList();
   }
 
   @Override
@@ -107,36 +107,51 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public void write(WriteSet changes, long logIndex) {
+    Database open = getDatabase();
+    open.writer.finishWrite();
+    open.retain();
+    Runnable write = () -> writeAndRelease(open, changes, logIndex);
+    if (BackgroundWriter.canWrite(changes)) {
+      open.writer.startWrite(changes, write);
+    } else {
+      write.run();
+    }
+    appliedIndex = logIndex;
+    spillFile.deleteValues();
+  }
+
+  private void writeAndRelease(Database open, WriteSet changes, long logIndex) {
     byte[] indexValue =
         ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
             .putInt(FORMAT_VERSION)
             .putLong(logIndex)
             .array();
-    appliedIndex =
-        useDatabase(open -> {
-          if (changes.hasSpilledValues()) {
-            List<WriteSet.Change> indexed = new ArrayList<>(changes.getChanges());
-            indexed.add(new WriteSet.Put(APPLIED_INDEX_KEY, indexValue));
-            // This first flushes the earlier writes, because they all have the index's key too.
-            new TableIngestion(indexed)
-                .ingestTable(open.rocks, this, options.databaseOptions, ingestedFile);
-          } else {
-            try (WriteBatch batch = new WriteBatch()) {
-              addChanges(changes, batch);
-              batch.put(APPLIED_INDEX_KEY, indexValue);
-              open.rocks.write(options.writeOptions, batch);
-            }
-          }
-          open.invalidateSnapshot();
-          for (WriteSet.Change change : changes.getChanges()) {
-            if (change instanceof WriteSet.DeleteRange range
-                && Arrays.compareUnsigned(range.start(), range.end()) < 0) {
-              open.tombstones.reportDeletedRange(range);
-            }
-          }
-          return logIndex;
-        });
-    spillFile.deleteValues();
+    try {
+      if (changes.hasSpilledValues()) {
+        List<WriteSet.Change> indexed = new ArrayList<>(changes.getChanges());
+        indexed.add(new WriteSet.Put(APPLIED_INDEX_KEY, indexValue));
+        // This first flushes the earlier writes, because they all have the index's key too.
+        new TableIngestion(indexed)
+            .ingestTable(open.rocks, this, options.databaseOptions, ingestedFile);
+      } else {
+        try (WriteBatch batch = new WriteBatch()) {
+          addChanges(changes, batch);
+          batch.put(APPLIED_INDEX_KEY, indexValue);
+          open.rocks.write(options.writeOptions, batch);
+        }
+      }
+      open.invalidateSnapshot();
+      for (WriteSet.Change change : changes.getChanges()) {
+        if (change instanceof WriteSet.DeleteRange range
+            && Arrays.compareUnsigned(range.start(), range.end()) < 0) {
+          open.tombstones.reportDeletedRange(range);
+        }
+      }
+    } catch (RocksDBException failure) {
+      throw open.reportFailure(failure);
+    } finally {
+      open.release();
+    }
   }
 
   private static void addChanges(WriteSet changes, WriteBatch batch) throws RocksDBException {
@@ -159,7 +174,10 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     if (Arrays.compareUnsigned(start, end) >= 0) {
       return 0;
     }
-    return useDatabase(open -> open.estimateSize(start, end));
+    return useDatabase(open -> {
+      open.writer.awaitWrite();
+      return open.estimateSize(start, end);
+    });
   }
 
   /**
@@ -196,6 +214,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   /** Flushes the store if a crash would lose at least {@code minRowCount} changes. Blocks. */
   public void flushRows(long minRowCount) {
     useDatabase(open -> {
+      open.writer.awaitWrite();
       long rowCount = open.countUnflushedRows();
       if (rowCount >= minRowCount) {
         try (FlushOptions flush = new FlushOptions()) {
@@ -215,6 +234,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   public List<String> createCheckpoint(Path target) throws IOException {
     Path temporary = target.resolve("checkpoint");
     useDatabase(open -> {
+      open.writer.awaitWrite();
       try (Checkpoint checkpoint = Checkpoint.create(open.rocks)) {
         checkpoint.createCheckpoint(temporary.toString());
       }

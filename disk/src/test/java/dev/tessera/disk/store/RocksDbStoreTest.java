@@ -235,6 +235,40 @@ class RocksDbStoreTest {
   }
 
   @Test
+  void showsALargeWriteToEveryReaderAtOnce() throws IOException {
+    Random random = new Random(1);
+    Supplier<byte[]> randomKey =
+        () -> new byte[] {1, (byte) random.nextInt(), (byte) random.nextInt(8)};
+    InMemoryKeyValueStore model = new InMemoryKeyValueStore();
+    for (int index = 1; index <= 300; index++) {
+      WriteSet changes = new WriteSet();
+      int changeCount = index % 7 == 0 ? 10 : 20 * BackgroundWriter.MIN_CHANGE_COUNT;
+      for (int count = 0; count < changeCount; count++) {
+        if (random.nextInt(3) == 0) {
+          changes.delete(randomKey.get());
+        } else {
+          changes.put(randomKey.get(), ByteBuffer.allocate(4).putInt(random.nextInt()).array());
+        }
+      }
+      model.write(changes, index);
+      store.write(changes, index);
+
+      if (index % 50 == 0) {
+        store.close();
+        openStore();
+      }
+      assertThat(store.getAppliedIndex()).isEqualTo(index);
+      try (KeyValueStore.Snapshot snapshot = index % 3 == 0 ? store.openSnapshot() : null) {
+        for (int count = 0; count < 20; count++) {
+          byte[] key = randomKey.get();
+          assertThat((snapshot == null ? store : snapshot).get(key)).isEqualTo(model.get(key));
+        }
+      }
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
   void freesTheSpaceOfADeletedRangeWithoutFurtherWrites() {
     Random random = new Random(1);
     WriteSet changes = new WriteSet();

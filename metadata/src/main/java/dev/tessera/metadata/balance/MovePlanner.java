@@ -56,10 +56,10 @@ public final class MovePlanner {
 
   /**
    * In a cluster of one cell, every node applies every write, and more active groups mean smaller
-   * batches. So a group splits only at about half of the writes that it sustains. Reads do not
-   * count, because they already run on all threads of the leader.
+   * batches. So a group splits only near the writes that it sustains on a busy machine. Reads do
+   * not count, because they already run on all threads of the leader.
    */
-  static final double MIN_SINGLE_CELL_WRITES_PER_SECOND = 45_000;
+  static final double MIN_SINGLE_CELL_WRITES_PER_SECOND = 32_000;
 
   static final long MIN_SIZE_GAP_BYTES = 256L << 20;
   static final long MIN_SINGLE_CELL_SIZE_GAP_BYTES = 1L << 30;
