@@ -9,14 +9,29 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * Sends the chunks of a move to the destination's log, several at a time. The destination rejects a
  * chunk that has overtaken another. So a failed chunk is sent again once all earlier ones are
  * acknowledged. In that position it fails the copy if it is rejected, or after a few attempts.
+ *
+ * <p>The destination's own writes wait behind the chunks in flight, and its leader hands over if it
+ * applies them 400 ms later than a follower. So the window shrinks when the calls become slower.
  */
 final class ChunkSender {
+  /** The speeds of a copy. */
+  enum Pace {
+    ONE_CHUNK,
+    ADAPTIVE,
+    FULL_WINDOW
+  }
+
+  private static final int MAX_WINDOW_SIZE = 8;
+
+  /** How much longer than the fastest call one may take without shrinking the window. */
+  private static final long MAX_QUEUEING_MILLIS = 120;
+
   /** The destination commits up to a window of chunks before this one. */
   private static final long CHUNK_TIMEOUT_MILLIS = 5_000;
 
@@ -38,17 +53,19 @@ final class ChunkSender {
 
   private final LeaderTerm term;
   private final GroupCaller destination;
-  private final IntSupplier getWindowSize;
+  private final Supplier<Pace> getPace;
   private final Queue<Chunk> unsent = new ArrayDeque<>();
   private final Deque<Chunk> window = new ArrayDeque<>();
   private long acknowledgedByteCount;
   private long lastCallMillis;
+  private long minCallMillis = Long.MAX_VALUE;
+  private int adaptiveWindowSize = 1;
   private boolean isStopped;
 
-  ChunkSender(LeaderTerm term, GroupCaller destination, IntSupplier getWindowSize) {
+  ChunkSender(LeaderTerm term, GroupCaller destination, Supplier<Pace> getPace) {
     this.term = term;
     this.destination = destination;
-    this.getWindowSize = getWindowSize;
+    this.getPace = getPace;
   }
 
   long getAcknowledgedByteCount() {
@@ -58,6 +75,14 @@ final class ChunkSender {
   /** Returns the duration of the last successful call. */
   long getLastCallMillis() {
     return lastCallMillis;
+  }
+
+  /** Records the duration of a call that has committed an entry on the destination. */
+  void recordCall(long millis) {
+    lastCallMillis = millis;
+    minCallMillis = Math.min(minCallMillis, millis);
+    int step = millis - minCallMillis > MAX_QUEUEING_MILLIS ? -1 : 1;
+    adaptiveWindowSize = Math.clamp(adaptiveWindowSize + step, 1, MAX_WINDOW_SIZE);
   }
 
   /** Completes when the destination has committed {@code entry} and all earlier ones. */
@@ -73,6 +98,14 @@ final class ChunkSender {
     unsent.clear();
   }
 
+  private int getWindowSize() {
+    return switch (getPace.get()) {
+      case ONE_CHUNK -> 1;
+      case ADAPTIVE -> adaptiveWindowSize;
+      case FULL_WINDOW -> MAX_WINDOW_SIZE;
+    };
+  }
+
   private void fillWindow() {
     while (!window.isEmpty() && window.getFirst().isAcknowledged) {
       Chunk first = window.removeFirst();
@@ -85,7 +118,7 @@ final class ChunkSender {
     }
     while (!isStopped
         && !unsent.isEmpty()
-        && window.size() < getWindowSize.getAsInt()
+        && window.size() < getWindowSize()
         && window.stream().noneMatch(chunk -> chunk.needsResending || chunk.failureCount > 0)) {
       window.add(unsent.remove());
       callDestination(window.getLast());
@@ -101,7 +134,7 @@ final class ChunkSender {
             new MoveRpc.ImportChunkRequest(destination.getGroupId(), chunk.entry),
             CHUNK_TIMEOUT_MILLIS),
         _ -> {
-          lastCallMillis = term.getMillis() - startMillis;
+          recordCall(term.getMillis() - startMillis);
           chunk.isAcknowledged = true;
           fillWindow();
         },

@@ -26,9 +26,6 @@ final class RangeCopy {
   /** With pages of 2 MiB, this covers 300 ms of commits at 50 MB/s. */
   private static final int MAX_SEGMENTS_IN_FLIGHT = 8;
 
-  /** The destination's own writes wait behind these, which are 4 MiB. */
-  private static final int MAX_CHUNKS_IN_FLIGHT = 8;
-
   /** A copy that is not urgent has one segment and one chunk in flight, up to this backlog. */
   private static final long MAX_SLOW_BACKLOG_BYTES = 1 << 20;
 
@@ -68,7 +65,6 @@ final class RangeCopy {
   private boolean isScanRead;
   private boolean isScanImported;
   private long pauseStartMillis = NOT_PAUSED;
-  private long beginMillis;
   private long lastVerificationMillis;
 
   /** An urgent copy runs at full speed, which delays the destination's writes. */
@@ -80,7 +76,7 @@ final class RangeCopy {
     this.isUrgent = isUrgent;
     this.verifier = new SegmentVerifier(term, id);
     this.sender =
-        new ChunkSender(term, destination, () -> isAtFullSpeed() ? MAX_CHUNKS_IN_FLIGHT : 1);
+        new ChunkSender(term, destination, this::getPace);
   }
 
   /** Completes when only the tail remains, and fails if the copy cannot catch up. */
@@ -93,7 +89,7 @@ final class RangeCopy {
                 MoveRpc.IMPORT,
                 new MoveRpc.ImportRequest(
                     move.destinationGroupId(), new GroupCommand.BeginImport(id, move.range())))
-            .thenRun(() -> beginMillis = term.getMillis() - startMillis);
+            .thenRun(() -> sender.recordCall(term.getMillis() - startMillis));
     imported = enqueued;
     proposeSegment(/* isFirst= */ true);
     return caughtUp;
@@ -118,8 +114,7 @@ final class RangeCopy {
 
   /** Returns how long the last verification and the destination's last commit have taken. */
   long estimateTailMillis() {
-    return lastVerificationMillis
-        + (getCopiedByteCount() == 0 ? beginMillis : sender.getLastCallMillis());
+    return lastVerificationMillis + sender.getLastCallMillis();
   }
 
   /** Returns whether the leader must wait before it starts another batch. */
@@ -147,7 +142,14 @@ final class RangeCopy {
   }
 
   private boolean isAtFullSpeed() {
-    return isUrgent || caughtUp.isDone() || getBacklogBytes() > MAX_SLOW_BACKLOG_BYTES;
+    return isUrgent || getBacklogBytes() > MAX_SLOW_BACKLOG_BYTES;
+  }
+
+  private ChunkSender.Pace getPace() {
+    if (caughtUp.isDone()) {
+      return ChunkSender.Pace.FULL_WINDOW; // The source's writes wait for the tail.
+    }
+    return isAtFullSpeed() ? ChunkSender.Pace.ADAPTIVE : ChunkSender.Pace.ONE_CHUNK;
   }
 
   private int countSegmentsInFlight() {

@@ -81,6 +81,16 @@ class RangeCopyTest implements RpcClient {
   }
 
   @Test
+  void queuesFewChunksAtADestinationThatAppliesThemSlowly() {
+    drawChunkMillis = () -> 3 * COMMIT_MILLIS * pendingCallCount;
+    writeObjects("old/", 8 * OBJECTS_PER_MIB);
+
+    assertThat(runCopy(/* isUrgent= */ true, _ -> {})).isCompleted();
+
+    assertThat(maxPendingCallCount).isLessThan(3);
+  }
+
+  @Test
   void sendsAChunkAgainThatHasOvertakenAnother() {
     Random random = new Random(1);
     drawChunkMillis = () -> random.nextInt(1, COMMIT_MILLIS);
