@@ -1,5 +1,7 @@
 # The move of a busy range neither finished nor aborted
 
+The copy and its throttle have since been [replaced](range-copy.md).
+
 **Found by** a model that read the code.
 
 **Symptom.** While a range got over 2,048 writes during each round of its copy, it did not move, and its group rejected every other move. On real processes, under 22,000 to 48,000 deletions/s, one move was still running after 2 minutes.

@@ -2,6 +2,8 @@
 
 Known from [the comparison of replicas](replica-comparison.md), which cannot find it afterward.
 
+The [current copy](range-copy.md) keeps the rule below, and applies it to segments instead of `ReadRange` entries.
+
 ## Symptom
 
 With one row deleted from the leader's RocksDB on real processes, a move of its range succeeded. The handoff cleared the two intact rows, and the object got 404 from then on.

@@ -1,6 +1,6 @@
 # Moves abort on slow disks
 
-**Found by** a model that read the code. This bug is partly fixed.
+**Found by** a model that read the code. This entry describes a partial fix. The [next copy](range-copy.md) removed what remained.
 
 **Symptom.** On real processes with light SDK writes, on an overloaded machine:
 

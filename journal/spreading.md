@@ -55,6 +55,36 @@ Three default clusters ran at the same time on the same cores, each offered 12,0
 Only in run 3 did all three sustain the rate. Spreading lowered the busiest storage node from 1.27 to 1.02 times the mean CPU there, by raising all three above it. A cluster of one cell
 therefore splits only near a group's capacity. Larger clusters pay that price for even leaders; `--groups 1` avoids it. It should shrink as batches grow, which was not measured.
 
+## Spreading in seconds
+The runs above had a light load. Under a heavy one, [the copy](range-copy.md) did not finish, and each doubling also waited for three reports. The goal: all leaders take writes within 15 s.
+
+| Change | Gain by itself |
+|---|---|
+| The end of a move starts the next round, with loads that are predicted from the source's sample | It saves the three reports of each doubling. Not timed alone. |
+| An idle group gets a whole multiple of the mean | Not measured alone |
+| While a group above 1.6 times the mean is moving, lesser imbalances take no idle group | In the model with 24 groups, the first spread fell from 25 to 27 moves to 23, the minimum, and the busiest node after it from about 1.6 to between 1.1 and 1.2. |
+| A sample halves its rate when it fills within 2 s, and survives a handoff | A group that jumps to 30,000 writes/s would have sampled only the last 0.1 s. |
+| The noise of an idle group counts as small | On 4 starved cores, the last two groups had waited 21 s for a range. |
+| Reports count by their weight, and one report needs 3.2 times the mean | On the fleet, the first second of each load phase had started about ten moves, because ten idle reports counted as ten samples. In the model, clients that start a second apart now cause none. |
+| Load above 1.2 weighs more | With one hot key, the busiest witness fell from between 1.25 and 1.27 to between 1.21 and 1.23, on 8 seeds of the model. |
+
+`bin/measure-spreading` with 12 storage nodes on one otherwise idle machine with 32 cores: 4,096 connections send SDK PUTs of 100 bytes to new prefixes, with three fsynced copies, on cold JVMs.
+The builds alternated, and the new one also has other changes of the request path. Times are in seconds, from polls every 1.1 s. A node takes part once it leads a quarter of the mean.
+
+| Build | Half of the nodes | 90% | All | Busiest below 1.5 | Moves in 25 s |
+|---|---|---|---|---|---|
+| 0.2.0, three runs | Never | Never | Never | Never | 0, 0, 0 |
+| 970e6ac7 | 5.6, 6.8, 6.7 | 7.9, 7.9, 9.1 | 9.0, 9.0, 9.1 | 9.0, 9.0, 13.4 | 13, 11, 18 |
+
+On 96 machines with 24 storage nodes (31335ab7, one run), 32 generators each loaded their own prefix. By the logs, half of the groups had a range after about 9 s, 90% after 12 s, and all after 13 s, against 297, 318 and 341 s before.
+**Moves then continued for minutes,** over 200 in all. The generators ran at different speeds and ended at different times, each phase of the run had another skew, and moves to briefly suspected nodes failed. The last two rows of the first table and the retries of chunks came later.
+
+The model also covers flat random names, prefixes that fill one after another, 200 streams of ascending names, and a single such stream, which no split can help.
+
+### Splitting in advance
+`tessera bucket split` requests ordinary moves. The balancer would merge their empty ranges within a minute, so each of their groups stores a time until which it keeps them.
+A flag in the bucket's settings would have moved with the ranges, but never expired, and each split bucket would have added ranges to every group for good.
+
 ## Returning the leadership
 A fixed 60 s as leader limited the handovers to a flapping node, but left one node at twice the mean for the whole time that the goal allows.
 

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * one at a time. The other methods are callable from any thread.
  */
 public final class RangeExport {
+  /** A chunk ends with the row that reaches this size. */
+  public static final int CHUNK_BYTES = 512 << 10;
+
   /** A replica that falls further behind, as during the replay of its log, cancels its export. */
   private static final int MAX_QUEUED_SEGMENT_COUNT = 16;
 

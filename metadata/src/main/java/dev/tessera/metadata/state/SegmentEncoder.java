@@ -23,9 +23,6 @@ import java.util.TreeSet;
  * segment's log index. The result depends on the arguments alone, so intact replicas agree on it.
  */
 final class SegmentEncoder {
-  /** A chunk ends with the row that reaches this size. */
-  private static final int MAX_CHUNK_BYTES = 512 << 10;
-
   /** Follows every row key, because the first byte of one is a letter. */
   private static final byte[] END_OF_SCAN = {(byte) 0xff};
 
@@ -116,10 +113,10 @@ final class SegmentEncoder {
       int firstRowIndex = rowIndex;
       int firstRemovalIndex = removalIndex;
       long byteCount = 0;
-      while (removalIndex < removedRows.size() && byteCount < MAX_CHUNK_BYTES) {
+      while (removalIndex < removedRows.size() && byteCount < RangeExport.CHUNK_BYTES) {
         byteCount += removedRows.get(removalIndex++).length;
       }
-      while (rowIndex < rows.size() && byteCount < MAX_CHUNK_BYTES) {
+      while (rowIndex < rows.size() && byteCount < RangeExport.CHUNK_BYTES) {
         Row row = rows.get(rowIndex++);
         byteCount += row.key().length + row.value().length;
       }

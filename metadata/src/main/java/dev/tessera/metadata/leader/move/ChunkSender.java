@@ -2,6 +2,7 @@ package dev.tessera.metadata.leader.move;
 
 import dev.tessera.metadata.leader.term.GroupCaller;
 import dev.tessera.metadata.leader.term.LeaderTerm;
+import dev.tessera.metadata.state.RangeExport;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
@@ -72,9 +73,10 @@ final class ChunkSender {
     return acknowledgedByteCount;
   }
 
-  /** Returns the duration of the last successful call. */
-  long getLastCallMillis() {
-    return lastCallMillis;
+  /** Returns about how long the destination would need for {@code byteCount} more bytes. */
+  long estimateMillis(long byteCount) {
+    long windowBytes = (long) adaptiveWindowSize * RangeExport.CHUNK_BYTES;
+    return lastCallMillis * Math.max(1, Math.ceilDiv(byteCount, windowBytes));
   }
 
   /** Records the duration of a call that has committed an entry on the destination. */

@@ -32,8 +32,11 @@ final class RangeCopy {
   /** Half of the pages in flight, so the scan gains on writes that append to its range. */
   private static final long MAX_SCAN_BACKLOG_BYTES = 8 << 20;
 
-  /** The seal starts when the scan has ended and the backlog is at most this. */
+  /** The seal needs the end of the scan, and at most this backlog. */
   private static final long MAX_TAIL_BYTES = 4 << 20;
+
+  /** A longer tail is preceded by another segment, as long as each one halves the backlog. */
+  private static final long SHORT_TAIL_MILLIS = 250;
 
   /** The copy fails if it stops the writes for longer. */
   private static final long MAX_PAUSE_MILLIS = 1_000;
@@ -62,6 +65,7 @@ final class RangeCopy {
   private int takenSegmentCount;
   private int importedSegmentCount;
   private long importedChangeByteCount;
+  private long previousBacklogBytes = Long.MAX_VALUE;
   private boolean isScanRead;
   private boolean isScanImported;
   private long pauseStartMillis = NOT_PAUSED;
@@ -75,8 +79,7 @@ final class RangeCopy {
     this.move = move;
     this.isUrgent = isUrgent;
     this.verifier = new SegmentVerifier(term, id);
-    this.sender =
-        new ChunkSender(term, destination, this::getPace);
+    this.sender = new ChunkSender(term, destination, this::getPace);
   }
 
   /** Completes when only the tail remains, and fails if the copy cannot catch up. */
@@ -112,9 +115,9 @@ final class RangeCopy {
     return sender.getAcknowledgedByteCount();
   }
 
-  /** Returns how long the last verification and the destination's last commit have taken. */
+  /** Returns about how long the backlog would take, by the last verification and commit. */
   long estimateTailMillis() {
-    return lastVerificationMillis + sender.getLastCallMillis();
+    return lastVerificationMillis + sender.estimateMillis(getBacklogBytes());
   }
 
   /** Returns whether the leader must wait before it starts another batch. */
@@ -157,9 +160,6 @@ final class RangeCopy {
   }
 
   private void continueCopy() {
-    if (isScanImported && getBacklogBytes() <= MAX_TAIL_BYTES) {
-      caughtUp.complete(Empty.INSTANCE);
-    }
     while (!caughtUp.isDone()
         && countSegmentsInFlight()
             < (isAtFullSpeed() && !isScanRead ? MAX_SEGMENTS_IN_FLIGHT : 1)) {
@@ -226,6 +226,16 @@ final class RangeCopy {
     importedSegmentCount++;
     importedChangeByteCount = segment.changeByteCount();
     isScanImported = segment.isScanFinished();
+    long backlogBytes = getBacklogBytes();
+    if (isScanImported && backlogBytes <= MAX_TAIL_BYTES) {
+      if (backlogBytes <= RangeExport.CHUNK_BYTES
+          || backlogBytes > previousBacklogBytes / 2
+          || estimateTailMillis() <= SHORT_TAIL_MILLIS) {
+        caughtUp.complete(Empty.INSTANCE);
+      } else if (countSegmentsInFlight() == 0) {
+        previousBacklogBytes = backlogBytes;
+      }
+    }
     continueCopy();
   }
 }

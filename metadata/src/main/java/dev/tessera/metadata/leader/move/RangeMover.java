@@ -194,12 +194,18 @@ public final class RangeMover {
 
   private CompletableFuture<RangeChange> copyTail(
       RangeCopy rangeCopy, Outgoing move, GroupCaller destination) {
-    CompletableFuture<RangeChange> decision =
-        createDecision(
-            Math.clamp(
-                2 * rangeCopy.estimateTailMillis(),
-                MIN_TAIL_TIMEOUT_MILLIS,
-                MAX_TAIL_TIMEOUT_MILLIS));
+    long timeoutMillis =
+        Math.clamp(
+            2 * rangeCopy.estimateTailMillis(), MIN_TAIL_TIMEOUT_MILLIS, MAX_TAIL_TIMEOUT_MILLIS);
+    CompletableFuture<RangeChange> decision = createDecision(timeoutMillis);
+    decision.thenAccept(change -> {
+      if (change instanceof RangeChange.Keep) {
+        LOGGER.info(
+            "The tail of a move of groupId={} was not copied within timeoutMillis={}",
+            term.getGroupId(),
+            timeoutMillis);
+      }
+    });
     Futures.onComplete(
         rangeCopy.copyTail(),
         _ -> {

@@ -177,6 +177,20 @@ class RangeCopyTest implements RpcClient {
   }
 
   @Test
+  void copiesALongTailBeforeTheSeal() {
+    drawChunkMillis = () -> 3 * COMMIT_MILLIS;
+    writeObjects("old/", 1);
+
+    CompletableFuture<Empty> copied =
+        runCopy(
+            /* isUrgent= */ true,
+            round -> writeObjects("new/", round == 2 ? 3 * OBJECTS_PER_MIB : 0));
+
+    assertThat(copied).isCompleted();
+    assertThat(destination.listRows(RANGE)).hasSameSizeAs(source.listRows(RANGE));
+  }
+
+  @Test
   void sendsTheTailWithOneCommit() {
     assertThat(runCopy(/* isUrgent= */ false, _ -> {})).isCompleted();
     writeObjects("key", 3 * OBJECTS_PER_MIB);
