@@ -153,7 +153,22 @@ class AccessKeyTest {
   }
 
   @Test
-  @ExpectedFailure("The key lease is measured on a clock that has not advanced")
+  void gatewayThatHasNoticedItsFrozenClockAuthorizesOnlyAfterANewConfirmation() {
+    cluster.nodes.get("gateway1").host().freezeFor(30_000);
+    network.partition = (address, _) -> address.equals("gateway1");
+    cluster.execute(new Command.DeleteAccessKey(key.id()));
+    network.runFor(30_000);
+
+    gateway.expireKeyLease();
+
+    assertThat(isAuthorized()).isFalse();
+    network.partition = (_, _) -> false;
+    network.waitUntil(5_000, gateway::isKeySetCurrent);
+    assertThat(isAuthorized()).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure("Until a storage node answers a poll, the gateway cannot notice its frozen clock")
   void gatewayWhoseClockWasFrozenNeverAuthorizesAfterWaking() {
     cluster.nodes.get("gateway1").host().freezeFor(30_000);
     network.partition = (address, _) -> address.equals("gateway1");

@@ -125,6 +125,7 @@ public final class GatewayNode extends NodeCommand {
             controlLoop.client(),
             coordinator::getMap,
             () -> createdGateway.thenCompose(Gateway::closeAllConnections));
+    directory.setFreezeListener(coordinator::expireKeyLease);
     AdaptiveBatchPolicy policy = new AdaptiveBatchPolicy();
     policy.start(controlLoop.scheduler(), directory::countPeers, node.getMeters());
     EventLoopGroup s3Loops =

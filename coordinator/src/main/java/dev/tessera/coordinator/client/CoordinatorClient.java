@@ -219,6 +219,14 @@ public final class CoordinatorClient {
   }
 
   /**
+   * Trusts the local keys again only after a new confirmation, because the clock that measures their
+   * lease has stood still. Call it on the client's scheduler.
+   */
+  public void expireKeyLease() {
+    sync.expireKeyLease();
+  }
+
+  /**
    * Updates the state and renews {@link #isKeySetCurrent}: from the coordinator, or else from
    * storage nodes. Concurrent calls share one request. The future completes on {@code loop}.
    */

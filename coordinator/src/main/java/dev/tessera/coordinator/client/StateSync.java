@@ -36,6 +36,9 @@ final class StateSync {
   private volatile long keyLeaseEndMillis = Long.MIN_VALUE;
   private long heartbeatRequestMillis = Long.MIN_VALUE;
 
+  /** The responses to earlier requests may be much older than the clock shows. */
+  private long minRequestMillis = Long.MIN_VALUE;
+
   StateSync(
       Scheduler scheduler,
       CoordinatorConnection connection,
@@ -68,6 +71,12 @@ final class StateSync {
 
   boolean isKeySetCurrent() {
     return scheduler.getMillis() < keyLeaseEndMillis;
+  }
+
+  void expireKeyLease() {
+    keyLeaseEndMillis = Long.MIN_VALUE;
+    heartbeatRequestMillis = Long.MIN_VALUE;
+    minRequestMillis = scheduler.getMillis();
   }
 
   /** Completes once the local state includes every change committed before the call. */
@@ -165,6 +174,8 @@ final class StateSync {
    * The lease counts from the request, so a response that waited through a pause renews nothing.
    */
   private void extendKeyLease(long requestMillis) {
-    keyLeaseEndMillis = Math.max(keyLeaseEndMillis, requestMillis + KEY_LEASE_MILLIS);
+    if (requestMillis >= minRequestMillis) {
+      keyLeaseEndMillis = Math.max(keyLeaseEndMillis, requestMillis + KEY_LEASE_MILLIS);
+    }
   }
 }

@@ -67,6 +67,10 @@ public abstract class MockGroup implements RpcClient {
 
   public RpcMethod<?, ?> lastMethod;
   public int confirmationCount;
+
+  /** The time that the gateway's clock has missed. */
+  public long frozenMillis;
+
   public int pollCount;
   private long versionToCommit;
 
@@ -108,7 +112,7 @@ public abstract class MockGroup implements RpcClient {
       scheduler.schedule(1, () -> response.complete(result));
     } else if (request instanceof Empty) {
       pollCount++;
-      long monotonicMillis = LEADER_CLOCK_OFFSET_MILLIS + scheduler.getMillis();
+      long monotonicMillis = LEADER_CLOCK_OFFSET_MILLIS + frozenMillis + scheduler.getMillis();
       GroupStatus status =
           new GroupStatus(
               1, getRecord(), 1, scheduler.getMillis(), true, true, List.of(), false, 0, 0, 0);

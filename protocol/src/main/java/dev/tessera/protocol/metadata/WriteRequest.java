@@ -63,7 +63,8 @@ public record WriteRequest(
    * @param processingMillis how long the gateway then worked on it before its deadline started, as
    *     for a copy. The group need not remember the writes of that time.
    * @param isCheckOnly whether the mutation is compared with other writes, but fences none
-   * @param heldNanos how much earlier it may have arrived if the gateway had kept reading its body
+   * @param heldNanos how much earlier it would have arrived if the gateway had kept reading its
+   *     body, plus any unusual uncertainty about the leader's clock
    */
   public record Arrival(
       int leaderId,

@@ -66,6 +66,7 @@ public final class GroupDirectory {
 
   private Map<String, String> zonesByAddress = Map.of();
   private long zonesMapVersion = -1;
+  private Runnable freezeListener = () -> {};
   private long lastResponseMillis;
   private volatile boolean reachesStorage;
   private long lastCompleteTableMillis;
@@ -88,6 +89,14 @@ public final class GroupDirectory {
     this.clusterMap = clusterMap;
     this.clocks = new GroupClocks(scheduler, closeConnections);
     this.wallClocks = new StorageClocks(scheduler, () -> requestRefresh(ALL_GROUPS));
+  }
+
+  /**
+   * Runs {@code listener} on the scheduler when a storage node's clock shows that this machine's has
+   * stood still, as in a frozen virtual machine. Call it before {@link #start}.
+   */
+  public void setFreezeListener(Runnable listener) {
+    freezeListener = listener;
   }
 
   public void start() {
@@ -246,8 +255,10 @@ public final class GroupDirectory {
             lastResponseMillis = scheduler.getMillis();
             reachesStorage = true;
             clocks.observeClocks(statuses.groups());
-            monotonicClocks.addSample(
-                address, statuses.monotonicMillis(), startNanos, scheduler.getNanos());
+            if (monotonicClocks.addSample(
+                address, statuses.monotonicMillis(), startNanos, scheduler.getNanos())) {
+ freezeListener.run();
+ }
             wallClocks.addSample(
                 address,
                 getZonesByAddress().getOrDefault(address, address),

@@ -1,51 +1,65 @@
 package dev.tessera.gateway.metadata.directory;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Converts the gateway's monotonic time to an upper bound on that of a storage node, so that its
- * leaders can compare the times of different gateways. The error is the least delay of a recent
- * poll on its way to that node. Thread-safe.
+ * Converts the gateway's monotonic time to that of a storage node, so that its leaders can compare
+ * the times of different gateways. The result is an interval, about as wide as the round trip of
+ * the fastest recent poll. Thread-safe.
  */
 public final class MonotonicClocks {
-  public static final long UNKNOWN = Long.MIN_VALUE;
-
   private static final long NANOS_PER_MILLI = 1_000_000;
   private static final long MAX_SAMPLE_AGE_NANOS = 30_000 * NANOS_PER_MILLI;
 
   /** The rates of two clocks differ by at most one part in this many, NTP's greatest correction. */
   private static final long DRIFT_DIVISOR = 2_000;
 
-  /** An upper bound on a node's clock minus the local one, at the local {@code timeNanos}. */
-  private record Offset(long nanos, long timeNanos) {
-    long getNanosAt(long localNanos) {
-      return nanos + Math.abs(localNanos - timeNanos) / DRIFT_DIVISOR;
+  /** A node's clock that gains more than this on the local one shows that the latter has stopped. */
+  private static final long MIN_FREEZE_NANOS = 100 * NANOS_PER_MILLI;
+
+  /** The bounds of a node's clock at the local time {@code localNanos}. */
+  public record Interval(long minNanos, long maxNanos, long localNanos) {
+    Interval extrapolateTo(long otherNanos) {
+      long elapsedNanos = otherNanos - localNanos;
+      long driftNanos = Math.abs(elapsedNanos) / DRIFT_DIVISOR;
+      return new Interval(
+          minNanos + elapsedNanos - driftNanos, maxNanos + elapsedNanos + driftNanos, otherNanos);
     }
   }
 
-  private final Map<String, Offset> offsetsByAddress = new ConcurrentHashMap<>();
+  private final Map<String, Interval> intervalsByAddress = new ConcurrentHashMap<>();
 
-  /** The node has read {@code nodeMillis}, which is 0 if unknown, between the two local times. */
-  void addSample(String address, long nodeMillis, long sentNanos, long receivedNanos) {
+  /**
+   * Records that the node has read {@code nodeMillis}, which is 0 if unknown, between the two local
+   * times. Returns whether the local clock may have stood still since the previous sample.
+   */
+  boolean addSample(String address, long nodeMillis, long sentNanos, long receivedNanos) {
     if (nodeMillis == 0) {
-      return;
+      return false;
     }
-    long lowerNanos = nodeMillis * NANOS_PER_MILLI - receivedNanos;
-    long upperNanos = (nodeMillis + 1) * NANOS_PER_MILLI - sentNanos;
-    Offset previous = offsetsByAddress.get(address);
-    // A bound below the sample means that one of the machines was restarted or frozen.
-    if (previous != null && previous.getNanosAt(receivedNanos) >= lowerNanos) {
-      upperNanos = Math.min(upperNanos, previous.getNanosAt(receivedNanos));
-    }
-    offsetsByAddress.put(address, new Offset(upperNanos, receivedNanos));
+    long minNanos = nodeMillis * NANOS_PER_MILLI;
+    long maxNanos = minNanos + NANOS_PER_MILLI + (receivedNanos - sentNanos);
+    Interval stored = intervalsByAddress.get(address);
+    Interval expected = stored == null ? null : stored.extrapolateTo(receivedNanos);
+    // Without an overlap, one of the machines was restarted or frozen.
+    intervalsByAddress.put(
+        address,
+        expected == null || expected.maxNanos() < minNanos || expected.minNanos() > maxNanos
+            ? new Interval(minNanos, maxNanos, receivedNanos)
+            : new Interval(
+                Math.max(minNanos, expected.minNanos()),
+                Math.min(maxNanos, expected.maxNanos()),
+                receivedNanos));
+    return expected != null && minNanos > expected.maxNanos() + MIN_FREEZE_NANOS;
   }
 
-  /** Returns {@link #UNKNOWN} if the node has not responded for long before {@code localNanos}. */
-  public long convertTime(String address, long localNanos) {
-    Offset offset = offsetsByAddress.get(address);
-    return offset == null || localNanos - offset.timeNanos() > MAX_SAMPLE_AGE_NANOS
-        ? UNKNOWN
-        : localNanos + offset.getNanosAt(localNanos);
+  /** Returns null if the node has not responded for long before {@code localNanos}. */
+  public @Nullable Interval convertTime(String address, long localNanos) {
+    Interval stored = intervalsByAddress.get(address);
+    return stored == null || localNanos - stored.localNanos() > MAX_SAMPLE_AGE_NANOS
+        ? null
+        : stored.extrapolateTo(localNanos);
   }
 }

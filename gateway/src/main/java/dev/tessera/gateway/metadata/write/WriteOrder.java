@@ -1,5 +1,6 @@
 package dev.tessera.gateway.metadata.write;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.gateway.metadata.ClientConnection;
@@ -32,9 +33,13 @@ final class WriteOrder {
   /** Below the time for which a leader reserves the key of a rejected write. */
   private static final long MAX_FIN_DELAY_MILLIS = 300;
 
-  /** A leader identifies a reservation by its arrival time, which therefore rarely changes. */
+  /** A leader recognizes a write's earlier attempts by their arrival time, so that rarely changes. */
   private static final long MIN_CORRECTION_NANOS = 10_000_000;
 
+  /** Any larger uncertainty about the leader's clock counts against the write. */
+  private static final long MAX_CLOCK_ERROR_NANOS = 20_000_000;
+
+  private static final long[] NO_TIMES = {};
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   private final WriteSource source;
@@ -44,13 +49,15 @@ final class WriteOrder {
   private long heldNanos;
   private int overtakenCount;
 
+  /** The arrival times that were sent, which are on the clocks of the leaders so far. */
+  private long[] sentArrivals = NO_TIMES;
+
   /** Whether the network may have delayed the request, and a FIN behind it may be on its way. */
   private boolean mayPrecedeFin;
 
   // The state in the group of the last attempt.
   private int groupId;
   private long firstVersion;
-  private @Nullable Arrival arrival;
 
   /** Whether the last attempt had no arrival time, and the highest stamp that it can ever get. */
   private boolean hasFinalStamp;
@@ -68,7 +75,6 @@ final class WriteOrder {
     if (ownerId != groupId) {
       groupId = ownerId;
       firstVersion = 0;
-      arrival = null;
     }
     GroupDirectory directory = calls.getDirectory();
     CommittedVersions versions = directory.getCommittedVersions();
@@ -86,7 +92,7 @@ final class WriteOrder {
       mayPrecedeFin = connection.getEarliestSendNanos() < arrivalNanos - Arrival.TOLERANCE_NANOS;
     }
     boolean allowsArrival = directory.allowsWireVersion(Arrival.WIRE_VERSION);
-    arrival = allowsArrival ? createArrival(directory, calls.getRecord(groupId).leader()) : null;
+    Arrival arrival = allowsArrival ? createArrival(directory, calls.getRecord(groupId).leader()) : null;
     // Without an arrival time, the stamp must exclude every write that arrived too much later.
     long maxStampNanos = arrivalNanos - heldNanos + Arrival.TOLERANCE_NANOS;
     hasFinalStamp = arrival == null && nowNanos > maxStampNanos;
@@ -126,14 +132,25 @@ final class WriteOrder {
         : NO_RETRY;
   }
 
+  private long selectLeaderNanos(long convertedNanos) {
+    for (long sentNanos : sentArrivals) {
+      if (Math.abs(sentNanos - convertedNanos) < MIN_CORRECTION_NANOS) {
+        return sentNanos;
+      }
+    }
+    sentArrivals = Arrays.copyOf(sentArrivals, sentArrivals.length + 1);
+    sentArrivals[sentArrivals.length - 1] = convertedNanos;
+    return convertedNanos;
+  }
+
   private @Nullable Arrival createArrival(GroupDirectory directory, NodeRef leader) {
-    long leaderNanos = directory.getMonotonicClocks().convertTime(leader.address(), arrivalNanos);
-    if (leaderNanos == MonotonicClocks.UNKNOWN) {
+    MonotonicClocks.Interval time =
+        directory.getMonotonicClocks().convertTime(leader.address(), arrivalNanos);
+    if (time == null) {
       return null;
     }
-    if (arrival != null && Math.abs(arrival.nanos() - leaderNanos) < MIN_CORRECTION_NANOS) {
-      leaderNanos = arrival.nanos();
-    }
+    long leaderNanos = selectLeaderNanos(time.maxNanos());
+    long uncertainNanos = Math.max(0, leaderNanos - time.minNanos() - MAX_CLOCK_ERROR_NANOS);
     long processingMillis = source.deadline().localClockMillis() - readNanos / NANOS_PER_MILLI;
     CommittedVersions versions = directory.getCommittedVersions();
     // Only a write that meets another one needs these.
@@ -146,6 +163,6 @@ final class WriteOrder {
         wasRejected ? versions.getVersionAfter(groupId, readNanos) : 0,
         Math.clamp(processingMillis, 0, Integer.MAX_VALUE),
         source.isCheckOnly(),
-        heldNanos);
+        heldNanos + uncertainNanos);
   }
 }

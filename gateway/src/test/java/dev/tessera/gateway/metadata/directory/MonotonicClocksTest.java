@@ -29,18 +29,35 @@ class MonotonicClocksTest {
   }
 
   @Test
-  void knowsNoClockWithoutARecentSample() {
-    assertThat(clocks.convertTime("node", 0)).isEqualTo(MonotonicClocks.UNKNOWN);
-    addSample(5_000, 0, 1);
+  void showsTheUncertaintyOfASlowPoll() {
+    addSample(5_000, 0, 300);
 
-    assertThat(clocks.convertTime("node", 31_000 * MILLISECOND)).isEqualTo(MonotonicClocks.UNKNOWN);
+    assertThat(clocks.convertTime("node", 300 * MILLISECOND).minNanos() / MILLISECOND).isEqualTo(5_000);
+    assertThat(convertMillis(300)).isEqualTo(5_301);
   }
 
-  private void addSample(long nodeMillis, long sentMillis, long receivedMillis) {
-    clocks.addSample("node", nodeMillis, sentMillis * MILLISECOND, receivedMillis * MILLISECOND);
+  @Test
+  void noticesOnlyThatTheLocalClockHasStoodStill() {
+    assertThat(addSample(5_000, 0, 1)).isFalse();
+    assertThat(addSample(9_000, 1_000, 4_001)).as("a slow poll").isFalse();
+    assertThat(addSample(70, 5_000, 5_001)).as("a reboot").isFalse();
+
+    assertThat(addSample(1_570, 6_000, 6_001)).isTrue();
+  }
+
+  @Test
+  void knowsNoClockWithoutARecentSample() {
+    assertThat(clocks.convertTime("node", 0)).isNull();
+    addSample(5_000, 0, 1);
+
+    assertThat(clocks.convertTime("node", 31_000 * MILLISECOND)).isNull();
+  }
+
+  private boolean addSample(long nodeMillis, long sentMillis, long receivedMillis) {
+    return clocks.addSample("node", nodeMillis, sentMillis * MILLISECOND, receivedMillis * MILLISECOND);
   }
 
   private long convertMillis(long localMillis) {
-    return clocks.convertTime("node", localMillis * MILLISECOND) / MILLISECOND;
+    return clocks.convertTime("node", localMillis * MILLISECOND).maxNanos() / MILLISECOND;
   }
 }
