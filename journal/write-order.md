@@ -61,6 +61,8 @@ The old table lived for one epoch, and the probe readmitted everything after a c
 - A follower that was cut off learns of a whole term late, so its bounds are loose, and it refused writes that had no conflict. A rejected write now also names a version from before its arrival, which settles most such cases without a clock.
 - A write was acknowledged without a version just after versioning had been enabled. It now gets 503.
 - Moved entries went into the destination's own table. As hashes cannot be filtered by range, they came back with the next move, later each time. Each adoption now has its own table.
+- A leader entered a write into the table as soon as it passed. One that then found its range moved met its own entry at the new owner, made later by the delay of the handoff. Only evaluated writes enter it now.
+- The first sample of a restarted node's clock took 143 ms, and a write seemed that much newer. An uncertainty beyond 20 ms now counts against the write.
 - A body that exceeds the socket's buffer arrives *after* a gateway's pause. It is now compared by its earliest possible arrival, and fences others by its latest. The first version used one time for both, under which it overtook itself and dropped later writes.
 
 ## What remains

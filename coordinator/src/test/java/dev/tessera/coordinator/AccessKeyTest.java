@@ -168,7 +168,8 @@ class AccessKeyTest {
   }
 
   @Test
-  @ExpectedFailure("Until a storage node answers a poll, the gateway cannot notice its frozen clock")
+  @ExpectedFailure(
+      "Until a storage node answers a poll, the gateway cannot notice its frozen clock")
   void gatewayWhoseClockWasFrozenNeverAuthorizesAfterWaking() {
     cluster.nodes.get("gateway1").host().freezeFor(30_000);
     network.partition = (address, _) -> address.equals("gateway1");

@@ -219,8 +219,8 @@ public final class CoordinatorClient {
   }
 
   /**
-   * Trusts the local keys again only after a new confirmation, because the clock that measures their
-   * lease has stood still. Call it on the client's scheduler.
+   * Trusts the local keys again only after a new confirmation, because the clock that measures
+   * their lease has stood still. Call it on the client's scheduler.
    */
   public void expireKeyLease() {
     sync.expireKeyLease();

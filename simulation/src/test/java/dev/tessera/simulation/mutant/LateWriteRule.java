@@ -31,10 +31,11 @@ enum LateWriteRule implements Rule {
       replaceValue("WriteOrder", "requireNonNull(source.connection()).solicitFin()", "0L")),
   PART_FENCES_ITS_UPLOAD(
       replaceValue("WriteHasher", "hashPart(put.uploadId(), ANY_PART)", "partHash")),
-  PENDING_BATCH_FENCES(skipStatement("WriteFence", "recentWrites.getTable().addWrite(")),
+  PENDING_BATCH_FENCES(skipStatement("WriteFence", "later.raiseBounds(passed);")),
+  FINISHED_BATCH_FENCES(replaceValue("RecentWrites", "!origin.fencesOthers()", "true")),
   FOLLOWERS_REMEMBER_WRITES(
       new Patch(
-          "RecentWrites", "|| !origin.fencesOthers()", "$0 || ($OFF && record.term() != ledTerm)")),
+          "RecentWrites", "|| applied.version() == 0", "$0 || ($OFF && record.term() != ledTerm)")),
   STAMP_FOLLOWS_ADOPTION(
       new Patch(
           "RecentWrites", "adopted.getEvictedBounds().raiseBounds(version", "$0 * ($OFF ? 0 : 1)"),
@@ -73,6 +74,7 @@ enum LateWriteRule implements Rule {
               new Mutant(RETRY_WAITS_FOR_FIN, PAUSES, ABANDONED_WRITE_ORDER),
               new Mutant(PART_FENCES_ITS_UPLOAD, PAUSES, ABANDONED_WRITE_ORDER),
               new Mutant(PENDING_BATCH_FENCES, PAUSES, ABANDONED_WRITE_ORDER),
+              new Mutant(FINISHED_BATCH_FENCES, PAUSES, ABANDONED_WRITE_ORDER),
               new Mutant(FOLLOWERS_REMEMBER_WRITES, DELAYED_WRITES, DELAYED_WRITE_ORDER),
               new Mutant(STAMP_FOLLOWS_ADOPTION, DELAYED_WRITES, ABANDONED_WRITE_ORDER),
               new Mutant(ADOPTION_BRINGS_ARRIVALS, DELAYED_WRITES, DELAYED_WRITE_ORDER),

@@ -92,8 +92,8 @@ public final class GroupDirectory {
   }
 
   /**
-   * Runs {@code listener} on the scheduler when a storage node's clock shows that this machine's has
-   * stood still, as in a frozen virtual machine. Call it before {@link #start}.
+   * Runs {@code listener} on the scheduler when a storage node's clock shows that this machine's
+   * has stood still, as in a frozen virtual machine. Call it before {@link #start}.
    */
   public void setFreezeListener(Runnable listener) {
     freezeListener = listener;
@@ -257,8 +257,8 @@ public final class GroupDirectory {
             clocks.observeClocks(statuses.groups());
             if (monotonicClocks.addSample(
                 address, statuses.monotonicMillis(), startNanos, scheduler.getNanos())) {
- freezeListener.run();
- }
+              freezeListener.run();
+            }
             wallClocks.addSample(
                 address,
                 getZonesByAddress().getOrDefault(address, address),

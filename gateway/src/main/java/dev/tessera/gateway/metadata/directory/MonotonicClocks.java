@@ -1,8 +1,8 @@
 package dev.tessera.gateway.metadata.directory;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the gateway's monotonic time to that of a storage node, so that its leaders can compare
@@ -16,7 +16,9 @@ public final class MonotonicClocks {
   /** The rates of two clocks differ by at most one part in this many, NTP's greatest correction. */
   private static final long DRIFT_DIVISOR = 2_000;
 
-  /** A node's clock that gains more than this on the local one shows that the latter has stopped. */
+  /**
+   * A node's clock that gains more than this on the local one shows that the latter has stopped.
+   */
   private static final long MIN_FREEZE_NANOS = 100 * NANOS_PER_MILLI;
 
   /** The bounds of a node's clock at the local time {@code localNanos}. */

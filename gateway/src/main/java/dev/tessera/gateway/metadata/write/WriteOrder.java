@@ -1,6 +1,5 @@
 package dev.tessera.gateway.metadata.write;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.gateway.metadata.ClientConnection;
@@ -13,6 +12,7 @@ import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest.Arrival;
 import dev.tessera.protocol.metadata.WriteRequest.Origin;
 import dev.tessera.rpc.NodeRef;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,9 @@ final class WriteOrder {
   /** Below the time for which a leader reserves the key of a rejected write. */
   private static final long MAX_FIN_DELAY_MILLIS = 300;
 
-  /** A leader recognizes a write's earlier attempts by their arrival time, so that rarely changes. */
+  /**
+   * A leader recognizes a write's earlier attempts by their arrival time, so that rarely changes.
+   */
   private static final long MIN_CORRECTION_NANOS = 10_000_000;
 
   /** Any larger uncertainty about the leader's clock counts against the write. */
@@ -92,7 +94,8 @@ final class WriteOrder {
       mayPrecedeFin = connection.getEarliestSendNanos() < arrivalNanos - Arrival.TOLERANCE_NANOS;
     }
     boolean allowsArrival = directory.allowsWireVersion(Arrival.WIRE_VERSION);
-    Arrival arrival = allowsArrival ? createArrival(directory, calls.getRecord(groupId).leader()) : null;
+    Arrival arrival =
+        allowsArrival ? createArrival(directory, calls.getRecord(groupId).leader()) : null;
     // Without an arrival time, the stamp must exclude every write that arrived too much later.
     long maxStampNanos = arrivalNanos - heldNanos + Arrival.TOLERANCE_NANOS;
     hasFinalStamp = arrival == null && nowNanos > maxStampNanos;

@@ -32,7 +32,8 @@ class MonotonicClocksTest {
   void showsTheUncertaintyOfASlowPoll() {
     addSample(5_000, 0, 300);
 
-    assertThat(clocks.convertTime("node", 300 * MILLISECOND).minNanos() / MILLISECOND).isEqualTo(5_000);
+    assertThat(clocks.convertTime("node", 300 * MILLISECOND).minNanos() / MILLISECOND)
+        .isEqualTo(5_000);
     assertThat(convertMillis(300)).isEqualTo(5_301);
   }
 
@@ -54,7 +55,8 @@ class MonotonicClocksTest {
   }
 
   private boolean addSample(long nodeMillis, long sentMillis, long receivedMillis) {
-    return clocks.addSample("node", nodeMillis, sentMillis * MILLISECOND, receivedMillis * MILLISECOND);
+    return clocks.addSample(
+        "node", nodeMillis, sentMillis * MILLISECOND, receivedMillis * MILLISECOND);
   }
 
   private long convertMillis(long localMillis) {

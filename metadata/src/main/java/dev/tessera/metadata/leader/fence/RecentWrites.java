@@ -174,10 +174,13 @@ public final class RecentWrites {
         Arrival arrival = origin.arrival();
         boolean hasTime =
             arrival != null && leaderNanos != 0 && arrival.leaderId() == record.leader().id();
-        long arrivalNanos =
-            arrival != null && hasTime
-                ? batchNanos - Math.max(0, leaderNanos - arrival.nanos())
-                : batchNanos;
+        long arrivalNanos = batchNanos;
+        // As in the fence, a write whose body was held keeps its exact time.
+        if (arrival != null
+            && hasTime
+            && (arrival.nanos() < leaderNanos || arrival.heldNanos() != 0)) {
+          arrivalNanos += arrival.nanos() - leaderNanos;
+        }
         long firstVersion = origin.getFirstVersion(batch.version());
         for (long hash : hasher.computeHashes(request.mutations().get(index)).raised()) {
           table.addWrite(hash, firstVersion, arrivalNanos);

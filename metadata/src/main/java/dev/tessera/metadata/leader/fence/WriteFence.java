@@ -3,6 +3,7 @@ package dev.tessera.metadata.leader.fence;
 import dev.tessera.metadata.leader.fence.WriteHasher.Hashes;
 import dev.tessera.metadata.leader.fence.WriteTable.Bounds;
 import dev.tessera.metadata.leader.fence.WriteTable.Overwrite;
+import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
@@ -13,6 +14,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -46,10 +49,16 @@ public final class WriteFence {
   /** A write that has reserved its keys, and the index of its result. */
   private record ReservedWrite(int requestIndex, int mutationIndex, long[] hashes, long holder) {}
 
+  /**
+   * A batch without a result. The writes that have passed fence others at once, but enter the
+   * {@link RecentWrites} only if they are evaluated.
+   */
+  private record PendingBatch(Map<Long, Bounds> passedByHash, List<ReservedWrite> reservedWrites) {}
+
   private final RecentWrites recentWrites;
   private final int leaderId;
   private final Reservations reservations = new Reservations();
-  private final Map<Long, List<ReservedWrite>> reservedWritesByVersion = new HashMap<>();
+  private final NavigableMap<Long, PendingBatch> pendingBatchesByVersion = new TreeMap<>();
 
   /** {@code leaderId} is the ID of this node. */
   public WriteFence(RecentWrites recentWrites, int leaderId) {
@@ -60,9 +69,12 @@ public final class WriteFence {
   /** The caller passes the results of the batch {@code version} to {@link #finishBatch}. */
   public Decisions decideBatch(List<WriteRequest> requests, long version, long nowNanos) {
     reservations.removeExpiredReservations(nowNanos);
+    // The batches of an earlier epoch have been applied or rejected.
+    pendingBatchesByVersion.headMap(Versions.getOpenVersion(Versions.getEpoch(version))).clear();
     IntStream.Builder stale = IntStream.builder();
     IntStream.Builder overtaken = IntStream.builder();
     IntStream.Builder overwritten = IntStream.builder();
+    pendingBatchesByVersion.put(version, new PendingBatch(new HashMap<>(), new ArrayList<>()));
     int batchIndex = 0;
     synchronized (recentWrites) {
       for (int requestIndex = 0; requestIndex < requests.size(); requestIndex++) {
@@ -86,9 +98,8 @@ public final class WriteFence {
    * already had a result. {@code results} has one element for each request of the batch.
    */
   public void finishBatch(long version, List<WriteResult> results) {
-    List<ReservedWrite> writes = reservedWritesByVersion.remove(version);
-    reservedWritesByVersion.keySet().removeIf(failedVersion -> failedVersion < version);
-    for (ReservedWrite write : writes == null ? List.<ReservedWrite>of() : writes) {
+    PendingBatch batch = pendingBatchesByVersion.remove(version);
+    for (ReservedWrite write : batch == null ? List.<ReservedWrite>of() : batch.reservedWrites()) {
       if (!(results.get(write.requestIndex()) instanceof WriteResult.Applied applied
           && applied.version() != 0
           && applied.results().get(write.mutationIndex()).status() == MutationStatus.STALE_STAMP)) {
@@ -121,6 +132,15 @@ public final class WriteFence {
     Bounds unknown = new Bounds();
     recentWrites.findLaterWrites(
         mutation.key(), hashes.checked(), origin.stamp(), minArrivalNanos, later, unknown);
+    for (PendingBatch pending : pendingBatchesByVersion.values()) {
+      for (long hash : hashes.checked()) {
+        Bounds passed = pending.passedByHash().get(hash);
+        if (passed != null) {
+          later.raiseBounds(passed);
+        }
+      }
+    }
+    PendingBatch batch = pendingBatchesByVersion.lastEntry().getValue();
     Decision decision =
         arrival == null
             ? Decision.PASS
@@ -142,15 +162,16 @@ public final class WriteFence {
               ? Long.MAX_VALUE
               : Math.max(arrivalNanos, minArrivalNanos + Arrival.TOLERANCE_NANOS),
           nowNanos);
-      reservedWritesByVersion
-          .computeIfAbsent(version, _ -> new ArrayList<>())
-          .add(new ReservedWrite(requestIndex, index, hashes.checked(), holder));
+      batch.reservedWrites().add(new ReservedWrite(requestIndex, index, hashes.checked(), holder));
       return Decision.STALE;
     }
     reservations.releaseKeys(hashes.checked(), holder);
     if (decision != Decision.OVERTAKEN && origin.fencesOthers()) {
       for (long hash : hashes.raised()) {
-        recentWrites.getTable().addWrite(hash, firstVersion, recordedNanos);
+        batch
+            .passedByHash()
+            .computeIfAbsent(hash, _ -> new Bounds())
+            .raiseBounds(firstVersion, recordedNanos);
       }
     }
     return decision;
@@ -182,7 +203,7 @@ public final class WriteFence {
         overwrite != null && overwrite.commitNanos() < arrivalNanos + arrival.unreadNanos();
     // A time in the future was converted before this machine was restarted or frozen.
     boolean isInFuture = arrival.nanos() > arrivalNanos + Arrival.TOLERANCE_NANOS;
-    // That is the entry of an attempt that did not commit, or of another mutation of the request.
+    // That is the entry of another mutation of the request, or of a copy of it.
     boolean isOwnEntry = laterNanos == arrival.nanos();
     return (laterNanos > maxArrivalNanos && !isOwnEntry)
             || unknownNanos > maxArrivalNanos + 1_000_000L * arrival.processingMillis()

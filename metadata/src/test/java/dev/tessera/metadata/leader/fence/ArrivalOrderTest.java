@@ -86,7 +86,7 @@ class ArrivalOrderTest {
           List.of(
               new WriteRequest(
                   1,
-                  new WriteRequest.Id(1, ++requestSequence),
+                  new WriteRequest.Id(2, ++requestSequence),
                   Long.MAX_VALUE,
                   List.of(mutation),
                   List.of(

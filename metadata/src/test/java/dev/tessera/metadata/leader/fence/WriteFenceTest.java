@@ -2,6 +2,9 @@ package dev.tessera.metadata.leader.fence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.metadata.state.ApplyResult;
+import dev.tessera.metadata.state.GroupCommand;
+import dev.tessera.metadata.state.GroupState;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
@@ -29,6 +32,8 @@ class WriteFenceTest {
 
   private final RecentWrites recentWrites = new RecentWrites(() -> 0);
   private final WriteFence fence = new WriteFence(recentWrites, 1);
+
+  private final Map<Long, WriteRequest> requestsByVersion = new HashMap<>();
 
   @BeforeEach
   void restoreReplica() {
@@ -143,14 +148,21 @@ class WriteFenceTest {
   }
 
   @Test
+  void needsNoNewStampForAWriteThatDidNotFitItsBatch() {
+    assertThat(startBatch(DELETE, OPEN_VERSION, 0, 101)).isTrue();
+    finishBatch(101, MutationStatus.BATCH_FULL);
+    assertThat(passes("key", OPEN_VERSION, 101, 102)).isTrue();
+  }
+
+  @Test
   void rejectsAWriteThatWasOvertakenAfterItDidNotFitItsBatch() {
     startBatch(DELETE, OPEN_VERSION, 0, 101);
     assertThat(startBatch(DELETE, 101, 0, 102)).isTrue();
     finishBatch(101, MutationStatus.BATCH_FULL);
 
-    assertThat(passes("key", 101, 101, 103)).as("during batch 102").isFalse();
+    assertThat(passes("key", OPEN_VERSION, 101, 103)).as("during batch 102").isFalse();
     finishBatch(102, MutationStatus.OK);
-    assertThat(passes("key", 101, 101, 104)).as("after batch 102").isFalse();
+    assertThat(passes("key", OPEN_VERSION, 101, 104)).as("after batch 102").isFalse();
   }
 
   @Test
@@ -197,9 +209,13 @@ class WriteFenceTest {
   }
 
   private void finishBatch(long version, MutationStatus status) {
-    fence.finishBatch(
-        version,
-        List.of(new WriteResult.Applied(version, List.of(MutationResult.of(status)), List.of())));
+    List<WriteResult> results =
+        List.of(new WriteResult.Applied(version, List.of(MutationResult.of(status)), List.of()));
+    List<WriteRequest> requests = List.of(requestsByVersion.remove(version));
+    recentWrites.recordCommand(
+        new GroupCommand.Batch(version, 0, new int[0], requests, false, new int[0], 0),
+        new ApplyResult(true, GroupState.INITIAL, results, new int[0]));
+    fence.finishBatch(version, results);
   }
 
   private boolean startBatch(Mutation mutation, long stamp, long firstVersion, long version) {
@@ -210,6 +226,7 @@ class WriteFenceTest {
             0,
             List.of(mutation),
             List.of(new WriteRequest.Origin(firstVersion, null, stamp)));
+    requestsByVersion.put(version, request);
     return fence.decideBatch(List.of(request), version, 1_000_000 * version).staleIndexes().length
         == 0;
   }
