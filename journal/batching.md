@@ -42,6 +42,32 @@ the main mix with SDK headers, 150,000 objects, three fsynced copies, and steps 
 The closed loops overlap, and followed the CPU time that the host withheld. The shared loops took 6 µs a request at 150,000/s, with a delay of about 1 ms.
 With 64 connections, writes took 6.5 to 10 ms, which is half of the loop's time, so 70,000/s is out of reach by faster reads alone.
 
+## Variants
+
+Switched at run time in one cluster of 8fd780c1 on the same kind of machine, for 3 s each, in three runs.
+
+| 64 connections | Thousand requests/s | HEAD p50, ms |
+|---|---|---|
+| The witness confirms; measured before and after the others | 31, 37; 35, 39; 38, 41 | 0.81 to 0.89 |
+| **The gateway asks all three replicas** | 40; 44; 48 | 0.48 to 0.50 |
+| The gateway asks two | 40; 43; 48 | 0.52 to 0.53 |
+| One batch of reads in flight instead of eight, with the witness; with two replicas | 28; 35; 37. 40; 40; 45 | 1.08 to 1.24; 0.66 to 0.68 |
+| The first 4 s after a load of 2,048 connections | 16; 17; 19 | 1.6 to 1.9 |
+
+I had expected the three extra calls to cost a busy loop more than the round trip. A gateway with few peers now always confirms, and asks all three, so that one pause delays no read.
+The last row was a defect: the peak of the pending requests halved every 2 s, so the delay outlasted a burst by 10 s. It now ends within 2 s.
+
+| Open loop | Server CPU time, µs | Read p99, ms | Write p99, ms |
+|---|---|---|---|
+| **150,000/s as built** | 89, 94; 82, 80; 84, 83 | 12.7, 154; 7.5, 7.6; 8.3, 7.4 | 49, 270; 32, 33; 34, 32 |
+| No polling | 91; 83; 94 | 9.2; 7.6; 6.9 | 38; 36; 32 |
+| Writes every 10 ms | 92; 76; 78 | 9.5; 7.5; 7.8 | 65; 40; 38 |
+| A delay of up to 1.95 ms | 74; 74; 79 | 10.9; 10.1; 10.3 | 37; 37; 36 |
+| **60,000/s as built** | 118; 123; 143 | 6.5; 4.7; 7.3 | 30; 27; 35 |
+| Both of the longer delays | 102; 102; 100 | 8.5; 8.3; 8.5 | 37; 37; 36 |
+
+The longer delays save CPU time, but take the margin to the limits of 10 and 50 ms at the rates where it is needed. The stall in the first run was not traced.
+
 ## Packets
 
 `FleetPacketTest` has 48 gateways, 24 metadata nodes and 6 witnesses at r t / P = 4, without blobs. The floor is 0.5 if every peer is called in every flush.

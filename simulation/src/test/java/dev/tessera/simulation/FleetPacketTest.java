@@ -50,7 +50,7 @@ class FleetPacketTest {
         GATEWAY_COUNT,
         WITNESS_COUNT,
         IntStream.range(1, GROUP_COUNT).mapToObj(group -> createKey(group, "")).toList(),
-        new FixedBatchPolicy(DELAY_MILLIS * 1_000_000L, /* isIdle= */ false));
+        new FixedBatchPolicy(DELAY_MILLIS * 1_000_000L, /* areCallsCheap= */ false));
     simulator.runFor(8_000);
     List<CompletableFuture<?>> results = new ArrayList<>();
     sendRequests(20, results);

@@ -75,8 +75,8 @@ final class GatewayNode extends Node {
           }
 
           @Override
-          public boolean isIdle() {
-            return policy.isIdle();
+          public boolean areCallsCheap() {
+            return policy.areCallsCheap();
           }
         };
     sharedScheduler = getProcess().createThread();

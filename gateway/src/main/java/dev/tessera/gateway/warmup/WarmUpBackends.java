@@ -136,7 +136,7 @@ final class WarmUpBackends implements AutoCloseable {
     }
 
     @Override
-    public boolean isIdle() {
+    public boolean areCallsCheap() {
       return getPhase() == 1;
     }
 

@@ -223,7 +223,7 @@ final class BlobCluster implements AutoCloseable {
     Client(Supplier<ClusterMap> mapSupplier, Runnable refreshMap) {
       BlobCache cache = new BlobCache(0);
       resources.add(cache);
-      BatchPolicy policy = new FixedBatchPolicy(BATCH_DELAY_NANOS, /* isIdle= */ false);
+      BatchPolicy policy = new FixedBatchPolicy(BATCH_DELAY_NANOS, /* areCallsCheap= */ false);
       NettyScheduler sharedScheduler = createScheduler();
       AtomicInteger uploadGeneration = new AtomicInteger();
       BiFunction<BatchLoop, RpcClient, BlobQueues> createQueues =

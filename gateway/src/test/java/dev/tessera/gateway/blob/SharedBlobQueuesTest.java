@@ -41,7 +41,7 @@ class SharedBlobQueuesTest {
   @CsvSource({"1, 32768, shared", "1, 32769, local", "1, 1000000, local", "0, 2000, local"})
   void sharesConnectionsOnlyForShortBlobsOfADelayedGateway(
       long delayMillis, int length, String expectedLoop) {
-    BatchPolicy policy = new FixedBatchPolicy(delayMillis * 1_000_000, /* isIdle= */ false);
+    BatchPolicy policy = new FixedBatchPolicy(delayMillis * 1_000_000, /* areCallsCheap= */ false);
     BlobClient client =
         new ReplicatedBlobClient(
             createQueues("local", BatchLoop.createLocal(scheduler, policy, metrics)),

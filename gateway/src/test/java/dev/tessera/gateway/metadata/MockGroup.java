@@ -72,12 +72,13 @@ public abstract class MockGroup implements RpcClient {
   public long frozenMillis;
 
   public int pollCount;
+  public int peerCount = 2;
   private long versionToCommit;
 
   @BeforeEach
   public void startDirectory() {
     directory.start();
-    policy.start(scheduler, directory::countPeers, new SimpleMeterRegistry());
+    policy.start(scheduler, () -> peerCount, new SimpleMeterRegistry());
     scheduler.advanceClock(10);
   }
 

@@ -56,23 +56,32 @@ public final class AdaptiveBatchPolicy implements BatchPolicy {
 
   private static final int POLLS_PER_DELAY = 2;
   private static final long MAX_POLL_PERIOD_NANOS = 1_000_000;
-  private static final double PEAK_HALF_LIFE_MILLIS = 2_000;
+
+  /** A peak of the pending requests counts for one to two of these periods. */
+  private static final long PEAK_PERIOD_MILLIS = 1_000;
+
   private static final double MEAN_HALF_LIFE_MILLIS = 100;
   private static final double MAX_IDLE_REQUESTS_PER_SECOND = 1_000;
+
+  /** With so few peers, the requests of one iteration share their calls. */
+  private static final int MAX_FEW_PEER_COUNT = 8;
 
   private final List<RequestMeter> meters = new CopyOnWriteArrayList<>();
   private long lastStartCount;
   private long lastSampleMillis;
   private double requestsPerSecond;
   private double meanPendingCount;
-  private double peakPendingCount;
+  private long peakStartMillis;
+  private int currentPeakCount;
+  private int previousPeakCount;
   private volatile long delayNanos;
-  private volatile boolean isIdle = true;
+  private volatile boolean areCallsCheap = true;
 
   /** Samples the load on {@code scheduler} from now on. */
   public void start(Scheduler scheduler, IntSupplier peerCount, MeterRegistry metrics) {
     Gauge.builder("tessera.batch.delay.seconds", () -> delayNanos / 1e9).register(metrics);
     lastSampleMillis = scheduler.getMillis();
+    peakStartMillis = lastSampleMillis;
     scheduler.scheduleRepeating(
         SAMPLE_PERIOD_MILLIS, () -> sampleLoad(scheduler.getMillis(), peerCount.getAsInt()));
   }
@@ -88,8 +97,8 @@ public final class AdaptiveBatchPolicy implements BatchPolicy {
   }
 
   @Override
-  public boolean isIdle() {
-    return isIdle;
+  public boolean areCallsCheap() {
+    return areCallsCheap;
   }
 
   @Override
@@ -115,10 +124,15 @@ public final class AdaptiveBatchPolicy implements BatchPolicy {
     double sampleWeight = 1 - Math.pow(0.5, elapsedMillis / MEAN_HALF_LIFE_MILLIS);
     requestsPerSecond += sampleWeight * (sampledRate - requestsPerSecond);
     meanPendingCount += sampleWeight * (pendingCount - meanPendingCount);
-    peakPendingCount =
-        Math.max(
-            peakCount, peakPendingCount * Math.pow(0.5, elapsedMillis / PEAK_HALF_LIFE_MILLIS));
-    isIdle = requestsPerSecond < MAX_IDLE_REQUESTS_PER_SECOND;
+    if (nowMillis - peakStartMillis >= PEAK_PERIOD_MILLIS) {
+      peakStartMillis = nowMillis;
+      previousPeakCount = currentPeakCount;
+      currentPeakCount = 0;
+    }
+    currentPeakCount = Math.max(currentPeakCount, peakCount);
+    int peakPendingCount = Math.max(previousPeakCount, currentPeakCount);
+    areCallsCheap =
+        requestsPerSecond < MAX_IDLE_REQUESTS_PER_SECOND || peerCount <= MAX_FEW_PEER_COUNT;
     delayNanos =
         computeDelayNanos(
             requestsPerSecond, Math.max(1, peerCount), meanPendingCount, peakPendingCount);

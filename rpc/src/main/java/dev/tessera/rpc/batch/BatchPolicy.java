@@ -5,8 +5,8 @@ public interface BatchPolicy {
   /** Returns the least time between two flushes of a shared {@link BatchLoop}, or 0. */
   long getDelayNanos();
 
-  /** Returns whether requests are so rare that an additional call is cheaper than a round trip. */
-  boolean isIdle();
+  /** Returns whether additional calls cost less than a round trip, even without a delay. */
+  boolean areCallsCheap();
 
   /** Returns a meter for the requests of one event loop, which this policy may sample. */
   default RequestMeter createMeter() {

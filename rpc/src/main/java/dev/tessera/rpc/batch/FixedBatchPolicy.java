@@ -1,7 +1,7 @@
 package dev.tessera.rpc.batch;
 
 /** A policy that ignores the load. */
-public record FixedBatchPolicy(long delayNanos, boolean isIdle) implements BatchPolicy {
+public record FixedBatchPolicy(long delayNanos, boolean areCallsCheap) implements BatchPolicy {
   public static final BatchPolicy IDLE = new FixedBatchPolicy(0, true);
 
   @Override

@@ -11,21 +11,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AdaptiveBatchPolicyTest {
-  private static final int PEER_COUNT = 5;
-
   private final VirtualScheduler scheduler = new VirtualScheduler();
   private final AdaptiveBatchPolicy policy = new AdaptiveBatchPolicy();
   private final RequestMeter meter = policy.createMeter();
+  private int peerCount = 30;
 
   @BeforeEach
   void startPolicy() {
-    policy.start(scheduler, () -> PEER_COUNT, new SimpleMeterRegistry());
+    policy.start(scheduler, () -> peerCount, new SimpleMeterRegistry());
   }
 
   @ParameterizedTest
   @CsvSource({"5000, 5, 1", "70000, 5, 64", "20000, 30, 64", "500, 30, 5000"})
-  void hasNoDelayForFewClientsOrFewRequests(int rate, int peerCount, int pendingCount) {
-    assertThat(computeDelayNanos(rate, peerCount, pendingCount, pendingCount)).isZero();
+  void hasNoDelayForFewClientsOrFewRequests(int rate, int clusterPeerCount, int pendingCount) {
+    assertThat(computeDelayNanos(rate, clusterPeerCount, pendingCount, pendingCount)).isZero();
   }
 
   @Test
@@ -43,9 +42,12 @@ class AdaptiveBatchPolicyTest {
 
   @ParameterizedTest
   @CsvSource({"40000, 5, 256", "100000, 5, 512", "30000, 30, 2000"})
-  void limitsTheDelayToASixthOfAClosedLoopsLatency(int rate, int peerCount, int connectionCount) {
+  void limitsTheDelayToASixthOfAClosedLoopsLatency(
+      int rate, int clusterPeerCount, int connectionCount) {
     double latencyNanos = 1e9 * connectionCount / rate;
-    assertThat(computeDelayNanos(rate, peerCount, connectionCount, connectionCount) / latencyNanos)
+    assertThat(
+            computeDelayNanos(rate, clusterPeerCount, connectionCount, connectionCount)
+                / latencyNanos)
         .isLessThan(1 / 6.0);
   }
 
@@ -68,15 +70,26 @@ class AdaptiveBatchPolicyTest {
     assertThat(policy.getDelayNanos()).isZero();
 
     runLoad(1_000, 60);
-    assertThat(policy.isIdle()).isFalse();
+    assertThat(policy.areCallsCheap()).isFalse();
     assertThat(policy.getDelayNanos()).isZero();
 
     runLoad(1_000, 500);
     assertThat(policy.getDelayNanos()).isPositive();
 
     scheduler.advanceClock(1_500);
-    assertThat(policy.isIdle()).isTrue();
+    assertThat(policy.areCallsCheap()).isTrue();
     assertThat(policy.getDelayNanos()).isZero();
+  }
+
+  @Test
+  void endsTheDelayOfASmallClosedLoopTwoSecondsAfterABurst() {
+    peerCount = 5;
+    runLoad(1_000, 2_000);
+    assertThat(policy.getDelayNanos()).isPositive();
+
+    runLoad(2_100, 60);
+    assertThat(policy.getDelayNanos()).isZero();
+    assertThat(policy.areCallsCheap()).isTrue();
   }
 
   /** Each request takes 2 ms. */

@@ -20,7 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchLoopTest {
-  private static final BatchPolicy POLICY = new FixedBatchPolicy(2_000_000, /* isIdle= */ false);
+  private static final BatchPolicy POLICY =
+      new FixedBatchPolicy(2_000_000, /* areCallsCheap= */ false);
 
   private final VirtualScheduler scheduler = new VirtualScheduler();
   private final MeterRegistry metrics = new SimpleMeterRegistry();

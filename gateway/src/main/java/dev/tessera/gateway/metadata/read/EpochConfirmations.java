@@ -86,10 +86,10 @@ final class EpochConfirmations {
 
   /**
    * Returns whether the gateway should confirm the epoch, and not the witness. That saves a round
-   * trip and costs calls, which matter only if they are frequent and have packets of their own.
+   * trip and costs calls, which matter only if they are frequent and each serves few reads.
    */
   boolean shouldConfirm(EpochRecord record) {
-    if (!calls.getLoop().isDelaying() && !calls.getLoop().getPolicy().isIdle()) {
+    if (!calls.getLoop().isDelaying() && !calls.getLoop().getPolicy().areCallsCheap()) {
       return false;
     }
     int reachableCount = 0;

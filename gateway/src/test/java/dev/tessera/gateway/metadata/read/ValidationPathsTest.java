@@ -30,7 +30,8 @@ class ValidationPathsTest extends MockGroup {
   private int readCount;
 
   @Test
-  void confirmsBesideTheWitnessOnlyWhileTheGatewayIsIdle() {
+  void confirmsBesideTheWitnessOnlyWhileAGatewayWithManyPeersIsIdle() {
+    peerCount = 30;
     readFor(1_000, 10);
     confirmationCount = 0;
     readFor(1_000, 2);
