@@ -1,5 +1,7 @@
 package dev.tessera.gateway.blob;
 
+import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
+
 import static dev.tessera.gateway.blob.BlobCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -120,12 +122,32 @@ class DanglingReferenceTest extends BlobClusterFixture {
     startCluster(3, BlobCluster.createSettings(BlobCluster.NEVER_MILLIS, 100));
     FakeGroup group = new FakeGroup(cluster, client);
     Set<BlobRef> deleted = uploadAndSelectBlobs(group);
+    // A round between two of the deletions would restore the blobs from a later node.
+    group.failing = true;
     client.deleteBlobs(deleted, 1, 2, 3);
+    group.failing = false;
     waitUntil(() ->
         cluster.nodes.stream()
             .anyMatch(node -> Set.copyOf(client.listLostBlobs(node)).equals(deleted)));
 
     group.references.removeAll(deleted);
+    waitUntil(() -> cluster.nodes.stream().allMatch(DanglingReferenceTest::isHealthy));
+  }
+
+  @Test
+  void orphanRoundRestoresReferencedBlobsThatOnlyOneNodeHasDeleted() throws IOException {
+    startCluster(3, BlobCluster.createSettings(BlobCluster.NEVER_MILLIS, 100));
+    FakeGroup group = new FakeGroup(cluster, client);
+    Set<BlobRef> deleted = uploadAndSelectBlobs(group);
+    FaultyNode node = cluster.getNode(1);
+    client.awaitStatus(node, deleted, ReadStatus.FOUND);
+    awaitVolumeReports();
+    double corruptionCount = node.getCount("tessera.blob.corruptions");
+
+    client.deleteBlobs(deleted, 1);
+
+    waitUntil(() -> node.getCount("tessera.blob.corruptions") > corruptionCount);
+    client.awaitStatus(node, deleted, ReadStatus.FOUND);
     waitUntil(() -> cluster.nodes.stream().allMatch(DanglingReferenceTest::isHealthy));
   }
 
