@@ -1,12 +1,11 @@
 package dev.tessera.gateway.blob;
 
-import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
-
 import static dev.tessera.gateway.blob.BlobCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
+import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
