@@ -12,9 +12,13 @@ final class ExportedRange {
   private int segmentCount;
 
   ExportedRange(TestGroup source, KeyRange range) {
+    this(source, 1, range);
+  }
+
+  ExportedRange(TestGroup source, int sourceGroupId, KeyRange range) {
     this.source = source;
     source.apply(new GroupCommand.StartMove(2, range));
-    id = new MoveState.MoveId(1, source.getState().moves().outgoing().number());
+    id = new MoveState.MoveId(sourceGroupId, source.getState().moves().outgoing().number());
     source.getMachine().getExporter().prepareSending(id);
   }
 
