@@ -61,26 +61,28 @@ public final class BackReferences {
 
   /** Adds the rows of {@code blobs}, which {@code owner} references. It reads nothing. */
   static void addRows(ObjectKey owner, List<BlobRef> blobs, WriteSet changes) {
-    boolean isSpilled = (long) blobs.size() * owner.bytes().length > MAX_BUFFERED_VALUE_BYTES;
+    if ((long) blobs.size() * owner.bytes().length > MAX_BUFFERED_VALUE_BYTES) {
+      // The store then writes a table file, with one value in memory at a time.
+      blobs.forEach(blob -> changes.putSpilled(encodeRowKey(blob), () -> encodeValue(owner, blob)));
+      return;
+    }
     byte[] value = null;
     int length = 0;
     for (BlobRef blob : blobs) {
-      // The blobs of a large object have one length, and so share one array.
+      // Most blobs of a large object have one length, and so share one array.
       if (value == null || blob.length() != length) {
         length = blob.length();
-        value =
-            ByteBuffer.allocate(Integer.BYTES + owner.bytes().length)
-                .putInt(length)
-                .put(owner.bytes())
-                .array();
+        value = encodeValue(owner, blob);
       }
-      if (isSpilled) {
-        // The store then writes a table file, instead of copying all values to memory.
-        changes.putSpilled(encodeRowKey(blob), value::clone);
-      } else {
-        changes.put(encodeRowKey(blob), value);
-      }
+      changes.put(encodeRowKey(blob), value);
     }
+  }
+
+  private static byte[] encodeValue(ObjectKey owner, BlobRef blob) {
+    return ByteBuffer.allocate(Integer.BYTES + owner.bytes().length)
+        .putInt(blob.length())
+        .put(owner.bytes())
+        .array();
   }
 
   static void removeRows(List<BlobRef> blobs, WriteSet changes) {

@@ -14,6 +14,7 @@ import dev.tessera.metadata.state.row.BucketFence;
 import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.MetadataRpc;
@@ -22,6 +23,7 @@ import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.object.Attribute;
+import dev.tessera.protocol.object.Content;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.protocol.object.PartRecord;
@@ -82,6 +84,27 @@ enum SmallHeapScenario {
       group.write(createPut(LONG_NAME, "etag", blobIds));
       group.apply(new GroupCommand.BuildReferences());
       assertThat(countRows(store, 'R')).isEqualTo(blobIds.length);
+    }
+  },
+  /** A gateway with little free memory stores each part in up to 16 blobs of unequal lengths. */
+  BACK_REFERENCES_OF_SHORT_BLOBS {
+    @Override
+    void run(TestGroup group, KeyValueStore store) {
+      List<BlobRef> blobs =
+          IntStream.range(0, 16 * PART_COUNT)
+              .mapToObj(id -> new BlobRef(1, 0, id, (320 << 10) + id % 16))
+              .toList();
+      ObjectRecord object =
+          new ObjectRecord(
+              new ObjectSummary(1, 0, "etag"),
+              new Content(new byte[0], blobs),
+              List.of(),
+              List.of(),
+              null,
+              null);
+      group.apply(new GroupCommand.BuildReferences());
+      group.write(new Mutation.PutObject(LONG_KEY, object, Condition.NONE));
+      assertThat(countRows(store, 'R')).isEqualTo(blobs.size());
     }
   },
 
