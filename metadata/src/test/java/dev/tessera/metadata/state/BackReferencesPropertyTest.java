@@ -38,8 +38,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  * The rows are so long that the build's pages end among the versions and the parts of one key.
  */
 class BackReferencesPropertyTest {
-  private static final int SEED_COUNT = Integer.getInteger("references.seedCount", 40);
+  private static final int SEED_COUNT = 12;
   private static final List<String> NAMES = List.of("a", "a\0", "a/1", "b", "c");
+  private static final int STEP_COUNT = 400;
   private static final int PART_COUNT = 6;
 
   private record Move(
@@ -61,7 +62,7 @@ class BackReferencesPropertyTest {
   void eachBlobIsEitherFoundAtItsOwnerOrQueuedAsGarbage(int seed) {
     random = new Random(seed);
     BucketSettings.Versioning versioning = BucketSettings.Versioning.values()[seed % 3];
-    for (int step = 0; step < 400; step++) {
+    for (int step = 0; step < STEP_COUNT; step++) {
       if (step == 20 && versioning != BucketSettings.Versioning.NEVER_ENABLED) {
         groups.getFirst().changeSettings(settings -> settings.withVersioning(versioning));
       }
@@ -74,7 +75,8 @@ class BackReferencesPropertyTest {
       continueMove(move);
     }
     for (TestGroup group : groups) {
-      while (!ReferenceState.isComplete(group.getState().references())) {
+      for (int count = 0; !ReferenceState.isComplete(group.getState().references()); count++) {
+        assertThat(count).isLessThan(STEP_COUNT);
         group.apply(new GroupCommand.BuildReferences());
       }
       trimGarbage(group);

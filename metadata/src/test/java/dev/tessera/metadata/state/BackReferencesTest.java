@@ -46,6 +46,24 @@ class BackReferencesTest {
   }
 
   @Test
+  void readsAllVersionsOfTheNextKeyWhenTheKeyOfTheBuildMovesAway() {
+    group.changeSettings(settings -> settings.withVersioning(BucketSettings.Versioning.ENABLED));
+    for (int index = 0; index < 4; index++) {
+      group.write(
+          createPut("m", "e".repeat(200_000), 10 + index), createPut("n", "etag", 20 + index));
+    }
+    group.apply(new GroupCommand.BuildReferences());
+    assertThat(group.getState().references().buildPosition().sequenceLimit()).isPositive();
+
+    KeyRange range = new KeyRange(createKey(""), createKey("n"));
+    group.apply(new GroupCommand.StartMove(2, range));
+    group.changeEpoch(new RangeChange.HandOff(group.getState().moves().outgoing().number()));
+    completeBuild();
+
+    assertThat(listIds()).containsExactly(20L, 21L, 22L, 23L);
+  }
+
+  @Test
   void listsOnlyTheRequestedSpanInPages() {
     completeBuild();
     group.write(createPut("key", "etag", 1, 2, 3, 4, 5));
