@@ -15,13 +15,13 @@ import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.metadata.ReferenceRpc;
 import dev.tessera.protocol.object.Content;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.VersionId;
-import dev.tessera.protocol.metadata.OwnedRange;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -61,7 +61,8 @@ class BackReferencesPropertyTest {
   @MethodSource("listSeeds")
   void eachBlobIsEitherFoundAtItsOwnerOrQueuedAsGarbage(int seed) {
     random = new Random(seed);
-    BucketSettings.Versioning versioning = BucketSettings.Versioning.values()[seed % 3];
+    BucketSettings.Versioning versioning =
+        List.of(BucketSettings.Versioning.values()).get(seed % 3);
     for (int step = 0; step < STEP_COUNT; step++) {
       if (step == 20 && versioning != BucketSettings.Versioning.NEVER_ENABLED) {
         groups.getFirst().changeSettings(settings -> settings.withVersioning(versioning));
@@ -128,14 +129,16 @@ class BackReferencesPropertyTest {
           int number = random.nextInt(1, PART_COUNT + 1);
           mutations.add(
               new Mutation.PutPart(
-                  key, uploadId, new PartRecord(number, summary, createBlobs(blobCount++), null)));
+                  key,
+                  uploadId,
+                  new PartRecord(number, summary, createBlobs(allocateBlobId()), null)));
         }
       }
       default ->
           mutations.add(
               new Mutation.PutObject(
                   key,
-                  TestGroup.createObject(drawEtag(150_000), blobCount++, blobCount++),
+                  TestGroup.createObject(drawEtag(150_000), allocateBlobId(), allocateBlobId()),
                   new Condition(null, random.nextInt(6) == 0)));
     }
     assertThat(owner.write(mutations.toArray(Mutation[]::new)))
@@ -270,6 +273,10 @@ class BackReferencesPropertyTest {
       }
     }
     return versions;
+  }
+
+  private long allocateBlobId() {
+    return blobCount++;
   }
 
   private List<BlobRef> listAllBlobs() {
