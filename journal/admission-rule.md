@@ -35,5 +35,28 @@ A queue in the gateway would give exactly 1 s, without rejections. It was not bu
 A limit for each user, driven by that user's latency, would shed a bulk load with one access key. So a user's share only sets a priority, and matters only when a limit is reached.
 With one user at twice the capacity over 100,000 prefixes, 100 other users with a quarter of the capacity had no rejection, for reads and for writes.
 
-**What it does not do.** It does not shorten the quiet users' wait in the cluster's queues, which is up to the target. That needs fair queues on the storage nodes.
-An event loop that is itself saturated still sheds nothing.
+## A saturated event loop
+
+Shedding does not help when the gateway is the limit. A user with 256 listings in progress is far below every limit, and still puts 256 responses in front of each other request.
+
+| Option | Result |
+|---|---|
+| Start only a few requests of a user in each iteration of the loop | Not built. A listing is cheap to start and expensive to finish, so all would be in progress within a millisecond. |
+| Cap a user while the others' latency is high | Not built. It needs the latency of an idle cluster, and a wrong guess throttles a heavy user for good. |
+| **Cap the heaviest users at the smallest window that keeps the loop 90% busy** | Chosen. A loop with idle time, or with one user, delays nobody. |
+
+`bench --scenario noisy-listings` and `noisy-hot-key` ran against one gateway with one event loop, pinned to one core, beside the main mix at 300 requests/s. The other nodes and the generator shared three cores of a busy machine.
+The window was switched off and on in one running cluster, for three alternating runs of 6 s each. Without the noisy user, the quiet user's GET p99 was 3.6 to 9.5 ms, and once 30 ms.
+
+| Noisy user, on 256 connections | Window | The quiet user's read p99, ms | The noisy user's requests/s |
+|---|---|---|---|
+| Listings of 1,000 keys | off | 250; 285; 186 | 1,322; 1,113; 1,459 |
+| | on | 31; 21; 14 | 967; 1,089; 1,319 |
+| GETs of one key | off | 34; 23; 20 | 25,899; 26,193; 39,647 |
+| | on | 6.4; 9.3; 4.9 | 35,428; 36,407; 37,016 |
+
+The goal is twice the p99 without the noisy user. The hot key meets it, and the listings miss it at about three to four times, because four pages in progress still take about 3 ms at each pass through the loop.
+With two loops on that one core, the loops' utilization was too erratic for the window to settle, and the quiet p99 stayed at about 150 ms.
+
+**What remains.** The window counts requests that wait for the cluster, so it covers neither the bytes of large downloads nor denied requests. When storage is the limit, a quiet user is not shed, but waits in its queues for up to the target.
+A gateway that one user saturates alone still rejects nothing until its connection limit.
