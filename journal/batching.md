@@ -102,7 +102,10 @@ Responses from the read pool and of writes each had a packet of their own. The s
 The generators carry no internal traffic, and still needed 70% more segments. Latencies above the 40 ms of a delayed ACK may explain that; it was not tested.
 I suspected that BBR paces each flush's burst. One connection through a user-space delay of 1 to 5 ms, with a flush every 8 ms, had the same latencies and packets with BBR, CUBIC and Reno.
 
-What remains is the hit rate: two thirds of the reads go to storage, and a blob then needs a second call and flush.
+Machines that lost half their CPU time were rarely overdue, so small blobs now avoid a node by its mean latency. Only `SlowNodeTest` has measured that, in virtual time.
+
+What remains is the hit rate. Of 100 requests at the peak, 29 were hits, 32 had no entry, 29 had a stale one and so waited for two flushes, and 31 then fetched a blob with a further flush.
+Refilling every entry beside its validation would save that second flush, but send every read to storage, so it was not built. Caches that several gateways share would address all three.
 
 ## What the simulation missed
 
