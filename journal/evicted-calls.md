@@ -13,7 +13,7 @@ Neither the ID nor the attempt number says when the call began. Only rows that n
 
 **Failed attempt.** Refusing every retry without a row passed the test. But it refuses the second history too, so no SDK's write could survive the failure of its gateway before the commit. It failed 9 other cases of `CallHistoryTest` and `LostResponseTest`, and was removed.
 
-**Test.** `CallHistoryTest.appliesACallOnceWhoseRetryFollowsTheRetention` is an expected failure.
+**Test.** `CallHistoryTest.appliesARetryAgainThatFollowsTheRetention` shows it.
 
 ## After 64 other calls with its ID
 

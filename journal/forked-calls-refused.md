@@ -15,7 +15,7 @@ So two requests of the SDK for C++ count as one only if exactly one of them was 
 | No fault, forks that delete a recreated key without a delay: failures | 4 of 8 | 0 of 8 | 1 of 8 |
 | Lost response and a later write: that write is undone | 0 of 6 | 0 of 6 | 0 of 6 |
 
-**What remains.** A gateway sees only its own connections. Both cases are expected failures.
+**What remains.** A gateway sees only its own connections. Both cases are [assumptions](../docs/guarantees.md#assumptions).
 
 - An HTTP proxy can send both the original and its repetition on new connections, or both on reused ones. HAProxy does the first when it has no idle connection. The repetition then applies, as in f76dcc0. Two forked jobs behind that proxy send the same bytes in the same positions, so refusing it would fail the jobs above.
 - Two equal calls of which only one is first on its connection still look like a repetition, and the second gets 503. Its bytes and its position are those of libcurl's repetition after a lost response, and applying that would undo the write between them.

@@ -42,6 +42,7 @@ In a bucket without versioning, an overtaken PUT or DELETE can succeed as if it 
 | **The overwrite's stamp and first version follow a batch that was formed after the write had been read** | Chosen. The mutant without it loses a write in the simulation. |
 
 The price is that a write which is over 100 ms late gets 503 if its key is not overwritten again within 0.7 s, unless its gateway has sent other writes to that group meanwhile.
+A retry under a [reused ID](reused-invocation-id.md) is no overwrite, although it applies if its key already has its content. An independent review found that it counted as one: a PUT that waited between a DELETE and that DELETE's retry got 200 without an effect, and the key stayed deleted.
 The table names keys by 64 bits of SHA-256, because with a CRC one client could construct a collision that drops another's write.
 
 ## Failovers and moves

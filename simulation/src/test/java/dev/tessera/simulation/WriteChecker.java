@@ -275,7 +275,6 @@ final class WriteChecker implements SimulatedGroup.Observer {
     }
     // With suspended versioning, it replaces its own delete marker.
     checkResult(group, diskFull, mutation, result);
-    order.recordResult(mutation, result, new OrderChecker.Senders());
     recordValues(mutation);
   }
 

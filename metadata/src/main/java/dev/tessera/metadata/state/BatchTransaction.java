@@ -51,6 +51,9 @@ final class BatchTransaction {
   private boolean isFull;
   private boolean isOverwritten;
 
+  /** Whether the current mutation may be the retry of a call that has applied. */
+  private boolean mayRepeatCall;
+
   BatchTransaction(
       KeyValueView store,
       ValueBuffer buffer,
@@ -89,6 +92,7 @@ final class BatchTransaction {
    */
   void beginMutation(boolean isOverwritten) {
     this.isOverwritten = isOverwritten;
+    mayRepeatCall = false;
     // Every replica must stop at the same mutation, so the reads of a mutation are part of the log
     // format. BatchLimitTest pins them.
     isFull = view.getByteCount() >= readLimitBytes;
@@ -104,15 +108,24 @@ final class BatchTransaction {
         : dateConflicts.trackWrite(mutation, () -> evaluateMutation(mutation));
   }
 
-  /** Returns whether {@code mutation}, which got {@code result}, has replaced all of its key. */
+  /**
+   * Returns whether {@code mutation}, which got {@code result}, has replaced all of its key. A
+   * possible retry has not: its call took effect earlier, so no write can be ordered just before
+   * it.
+   */
   boolean hasOverwritten(Mutation mutation, MutationResult result) {
     return result.status() == MutationStatus.OK
+        && !mayRepeatCall
         && mutation.isUnconditionalOverwrite()
         && !getFence(mutation.key().getBucketId()).isVersioned();
   }
 
-  /** The group owns the key of {@code mutation}. A full batch applies nothing more. */
-  MutationEffect predictEffect(Mutation mutation) {
+  /**
+   * Marks {@code mutation}, whose key the group owns, as a possible retry of an applied call, and
+   * returns what it would change. A full batch applies nothing more.
+   */
+  MutationEffect predictRetryEffect(Mutation mutation) {
+    mayRepeatCall = true;
     return isFull
         ? MutationEffect.NONE
         : new EffectPredictor(objects, versionRows, uploads)

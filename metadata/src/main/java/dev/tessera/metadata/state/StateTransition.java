@@ -276,7 +276,7 @@ final class StateTransition {
       CallHistory calls) {
     MutationResult result = retries.findResult(invocation);
     return result == null && record.ownsRange(KeyRange.ofKey(mutation.key()))
-        ? calls.findResult(mutation, invocation, () -> transaction.predictEffect(mutation))
+        ? calls.findResult(mutation, invocation, () -> transaction.predictRetryEffect(mutation))
         : result;
   }
 

@@ -25,6 +25,7 @@ import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteRequest.Arrival;
+import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.protocol.object.ObjectRecord;
 import java.util.List;
@@ -60,6 +61,7 @@ class ArrivalOrderTest {
     int leaderId = LEADER_ID;
     int processingMillis;
     boolean isCheckOnly;
+    Invocation invocation;
 
     Write(Mutation mutation) {
       this.mutation = mutation;
@@ -91,7 +93,7 @@ class ArrivalOrderTest {
                   List.of(mutation),
                   List.of(
                       new WriteRequest.Origin(
-                          firstVersion, null, stamp < 0 ? version - 1 : stamp, arrival))));
+                          firstVersion, invocation, stamp < 0 ? version - 1 : stamp, arrival))));
       WriteFence.Decisions decisions = fence.decideBatch(requests, version, nowNanos);
       GroupCommand batch =
           new GroupCommand.Batch(
@@ -208,6 +210,29 @@ class ArrivalOrderTest {
     assertThat(new Write(createConditionalPut(ifMatch)).send())
         .isEqualTo(ifMatch.equals("*") ? OK : PRECONDITION_FAILED);
     assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+  }
+
+  /** The call has applied before the delayed write began, and must not count a second time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesNoPossibleRetryForAnOverwrite(boolean isDeletion) {
+    new Write("initial").send();
+    Mutation mutation =
+        isDeletion
+            ? new Mutation.DeleteObject(createKey("key"), Condition.NONE)
+            : createPut("key", "retried");
+    assertThat(createReusedIdAttempt(mutation, 1).send()).isEqualTo(OK);
+    Write delayed = new Write("delayed");
+    advanceClock(500);
+    assertThat(createReusedIdAttempt(mutation, 2).send()).isEqualTo(OK);
+    assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+    assertThat(createReusedIdAttempt(mutation, 3).send()).isEqualTo(OK);
+
+    assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+
+    createReusedIdAttempt(createPut("key", "new call"), 3).send();
+    assertThat(delayed.send()).isEqualTo(OK);
+    assertThat(readEtag()).isEqualTo("new call");
   }
 
   @Test
@@ -358,6 +383,21 @@ class ArrivalOrderTest {
     new Write("later").send();
     assertThat(delayed.send()).isEqualTo(OVERTAKEN);
     return delayed;
+  }
+
+  private Write createReusedIdAttempt(Mutation mutation, int attemptNumber) {
+    Write write = new Write(mutation);
+    write.invocation =
+        new Invocation(
+            mutation.hashCode(),
+            attemptNumber,
+            /* callHash= */ 1,
+            Invocation.Kind.WRITE,
+            /* hasUniqueId= */ false,
+            /* response= */ null,
+            /* signatureHash= */ 2L * attemptNumber,
+            /* mayReuseId= */ true);
+    return write;
   }
 
   private static Mutation createConditionalPut(String ifMatch) {
