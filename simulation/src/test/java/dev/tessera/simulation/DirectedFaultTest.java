@@ -18,6 +18,9 @@ import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.object.Content;
+import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.protocol.object.UploadRecord;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.ExpectedFailure;
@@ -360,12 +363,37 @@ class DirectedFaultTest {
     assertThat(deletion).isCompleted();
   }
 
+  /** These deletions change no row, so they compete with the copy only for the source's log. */
   @Test
   void movesARangeWhoseWritesAreFasterThanItsCopy() {
+    KeyRange range = startHotRange(/* storesObjects= */ false);
+
+    moveRange(range, getOtherGroup());
+  }
+
+  /** The source commits about 65 MB/s, and the destination 35 MB/s. */
+  @Test
+  @ExpectedFailure("The queued pages and changes need longer than the writes may pause")
+  void movesARangeWhoseRowsChangeTwiceAsFastAsItsCopy() {
+    KeyRange range = startHotRange(/* storesObjects= */ true);
+
+    requestMove(range, getOtherGroup());
+    runUntil(() -> group.getState().moves().outgoing() != null);
+    runUntil(() -> group.getState().moves().outgoing() == null);
+
+    assertThat(getOtherGroup().getRecord().ownsRange(range)).isTrue();
+  }
+
+  private SimulatedGroup getOtherGroup() {
+    return cluster.getGroup(group.getId() == 1 ? 2 : 1);
+  }
+
+  /** Starts a cluster with slow commits, and returns the range that 16 clients write. */
+  private KeyRange startHotRange(boolean storesObjects) {
     startCluster(0);
     ObjectKey key = ObjectKey.of(KeySpace.KEYS.getFirst().getBucketId(), "hot/");
     group = cluster.getGroup(cluster.findOwnerId(key));
-    SimulatedGroup destination = cluster.getGroup(group.getId() == 1 ? 2 : 1);
+    SimulatedGroup destination = getOtherGroup();
     KeyRange range = new KeyRange(key, ObjectKey.of(key.getBucketId(), "hot0"));
     // This load also causes planned moves, and a group that runs one refuses the requested move.
     for (StorageNode node : cluster.getStorageNodes()) {
@@ -374,11 +402,10 @@ class DirectedFaultTest {
     group.delayCommits(Integer.MAX_VALUE);
     destination.delayCommits(Integer.MAX_VALUE);
     for (int clientId = 1; clientId <= 16; clientId++) {
-      repeatDeletions(key.getBucketId(), new WriteRequest.Id(clientId, 0));
+      repeatWrites(key.getBucketId(), new WriteRequest.Id(clientId, 0), storesObjects);
     }
     simulator.runFor(200);
-
-    moveRange(range, destination);
+    return range;
   }
 
   @Test
@@ -419,11 +446,22 @@ class DirectedFaultTest {
   }
 
   /** Deletes the same 1,000 keys in a closed loop, for as long as {@link #group} owns them. */
-  private void repeatDeletions(long bucketId, WriteRequest.Id id) {
+  private void repeatWrites(long bucketId, WriteRequest.Id id, boolean storesObjects) {
+    ObjectRecord object =
+        new ObjectRecord(
+            new ObjectSummary(1_000, 0, "e" + id.sequence()),
+            new Content(new byte[1_000], List.of()),
+            List.of(),
+            List.of(),
+            null,
+            null);
     List<Mutation> mutations =
         IntStream.range(0, 1_000)
             .mapToObj(index -> ObjectKey.of(bucketId, "hot/" + id.clientId() + "/" + index))
-            .<Mutation>map(key -> new Mutation.DeleteObject(key, Condition.NONE))
+            .<Mutation>map(key ->
+                storesObjects
+                    ? new Mutation.PutObject(key, object, Condition.NONE)
+                    : new Mutation.DeleteObject(key, Condition.NONE))
             .toList();
     long deadlineMillis = group.getState().clockMillis() + WriteRequest.LIFETIME_MILLIS;
     WriteRequest request = new WriteRequest(group.getId(), id, deadlineMillis, mutations);
@@ -433,7 +471,8 @@ class DirectedFaultTest {
             new MetadataRpc.WriteCall(request, false))
         .thenRun(() -> {
           if (group.getRecord().overlaps(KeyRange.ofKey(mutations.getFirst().key()))) {
-            repeatDeletions(bucketId, new WriteRequest.Id(id.clientId(), id.sequence() + 1));
+            repeatWrites(
+                bucketId, new WriteRequest.Id(id.clientId(), id.sequence() + 1), storesObjects);
           }
         });
   }
