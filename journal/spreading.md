@@ -79,7 +79,22 @@ The builds alternated, and the new one also has other changes of the request pat
 On 96 machines with 24 storage nodes (31335ab7, one run), 32 generators each loaded their own prefix. By the logs, half of the groups had a range after about 9 s, 90% after 12 s, and all after 13 s, against 297, 318 and 341 s before.
 **Moves then continued for minutes,** over 200 in all. The generators ran at different speeds and ended at different times, each phase of the run had another skew, and moves to briefly suspected nodes failed. The last two rows of the first table and the retries of chunks came later.
 
-The model also covers flat random names, prefixes that fill one after another, 200 streams of ascending names, and a single such stream, which no split can help.
+Other layouts on the machine with 32 cores, at 9f0cd3a5, one run each:
+
+| Layout | Half | 90% | All | Moves |
+|---|--:|--:|--:|--:|
+| New prefixes, as above | 5.7 | 9.1 | 9.1 | 13 in 20 s |
+| Prefixes that fill one after another, on 512 connections | 4.4 | 5.5 | 5.5 | 18 in 20 s |
+| Random names in one prefix, 2 KiB each | 8.7 | 11.1 | **18.8** | 15 in 20 s |
+| New prefixes beside 800,000 objects, which 8 groups held at the start | | 8.1 | 10.3 | 10 under the load |
+| The main mix on 800,000 objects, which 6 groups held at the start | | 9.8 | 12.0 | 12 under the load |
+| Ascending names | Never | Never | Never | **23 in 12 s** |
+
+With random names, one node stayed below a quarter of the mean until its load had been measured. I did not trace why the predictions were wrong.
+
+**Ascending names caused needless moves,** which the model had not shown. Under overload, late requests give a range behind the newest name a few percent of each period, so its move seemed worthwhile.
+A range's share must now be similar in all three periods. Both it and the rest must also have a fifth of the share that crosses any one position during the sample.
+With a fifth of the requests late, the model's moves in 30 s fell from 3, 30 and 37 to none, for three delays. The first rule alone left 0, 9 and 28. This fix has not run on real processes at that size.
 
 ### Splitting in advance
 `tessera bucket split` requests ordinary moves. The balancer would merge their empty ranges within a minute, so each of their groups stores a time until which it keeps them.

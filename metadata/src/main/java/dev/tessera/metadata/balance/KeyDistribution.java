@@ -4,13 +4,24 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /** Where in the key space a group's requests fell, in each of a few consecutive periods. */
 public final class KeyDistribution {
   /** With ascending names, no range has a part of the requests in each of three periods. */
   private static final int PERIOD_COUNT = 3;
+
+  // The highest share of a stable range is at most about twice its lowest.
+  private static final double MAX_RELATIVE_SPREAD = 1;
+  private static final double SPREAD_TOLERANCE = 0.01;
+
+  /** The shares of fewer reads or writes say nothing about stability. */
+  private static final int MIN_STABLE_KEY_COUNT = 150;
+
+  private static final int DRIFT_KEY_STEP = 16;
 
   /** Both lists are sorted. */
   private record Period(List<ObjectKey> readKeys, List<ObjectKey> writtenKeys) {
@@ -22,7 +33,8 @@ public final class KeyDistribution {
 
   private final List<Period> periods = new ArrayList<>();
   private final List<ObjectKey> distinctKeys;
-  private final int sampleSize;
+  private final int readCount;
+  private final int writeCount;
 
   /** Both samples are in the order of the requests. */
   KeyDistribution(List<ObjectKey> readKeys, List<ObjectKey> writtenKeys) {
@@ -31,11 +43,12 @@ public final class KeyDistribution {
     }
     distinctKeys =
         Stream.concat(readKeys.stream(), writtenKeys.stream()).sorted().distinct().toList();
-    sampleSize = readKeys.size() + writtenKeys.size();
+    readCount = readKeys.size();
+    writeCount = writtenKeys.size();
   }
 
   int getSampleSize() {
-    return sampleSize;
+    return readCount + writeCount;
   }
 
   /** Returns the distinct sampled keys in {@code range}, in order. */
@@ -47,6 +60,41 @@ public final class KeyDistribution {
   /** Returns the fractions of the reads and writes that {@code range} had, for each period. */
   Stream<Load> getShares(KeyRange range) {
     return periods.stream().map(period -> period.getShare(range));
+  }
+
+  /**
+   * Returns the largest share of the reads, and of the writes, that has crossed one position
+   * between the first period and the last. It is near 0 for random names, and 1 for ascending ones.
+   */
+  Load measureDrift() {
+    double reads = 0;
+    double writes = 0;
+    for (int index = 0; index < distinctKeys.size(); index += DRIFT_KEY_STEP) {
+      KeyRange head = new KeyRange(ObjectKey.MIN, distinctKeys.get(index));
+      Load change =
+          periods.getFirst().getShare(head).add(periods.getLast().getShare(head).multiply(-1));
+      reads = Math.max(reads, Math.abs(change.reads()));
+      writes = Math.max(writes, Math.abs(change.writes()));
+    }
+    return new Load(reads, writes);
+  }
+
+  /**
+   * Returns whether the requests inside and outside {@code range} keep their shares over the
+   * periods. Late requests for ascending names give a range a share in each, but a falling one.
+   */
+  boolean isStable(KeyRange range) {
+    List<Load> shares = getShares(range).toList();
+    return (readCount < MIN_STABLE_KEY_COUNT || isStable(shares.stream().mapToDouble(Load::reads)))
+        && (writeCount < MIN_STABLE_KEY_COUNT
+            || isStable(shares.stream().mapToDouble(Load::writes)));
+  }
+
+  private static boolean isStable(DoubleStream shares) {
+    DoubleSummaryStatistics statistics = shares.summaryStatistics();
+    double minShare = Math.min(statistics.getMin(), 1 - statistics.getMax());
+    return statistics.getMax() - statistics.getMin()
+        <= MAX_RELATIVE_SPREAD * minShare + SPREAD_TOLERANCE;
   }
 
   /** Returns the mean of {@link #getShares}. */

@@ -23,6 +23,9 @@ public final class RangeSelector {
   /** A smaller share of the source's reads and of its writes is not worth two epoch changes. */
   private static final double MIN_MOVED_SHARE = 0.02;
 
+  /** A share below this fraction of the drift may consist of late requests for ascending names. */
+  private static final double MIN_SHARE_OF_DRIFT = 0.2;
+
   /** A prefix with fewer distinct sampled keys is not split, so that its LIST has one group. */
   private static final int MIN_SPLIT_PREFIX_KEY_COUNT = 256;
 
@@ -46,6 +49,11 @@ public final class RangeSelector {
 
   private final PlannedMove move;
   private final KeyDistribution distribution;
+  private final Load drift;
+
+  /** Positive for the kinds of requests that the sample has. */
+  private final Load total;
+
   private final KeyValueStore store;
   private final long wallClockMillis;
 
@@ -53,6 +61,8 @@ public final class RangeSelector {
       PlannedMove move, KeyDistribution distribution, KeyValueStore store, long wallClockMillis) {
     this.move = move;
     this.distribution = distribution;
+    this.drift = distribution.measureDrift();
+    this.total = distribution.getMeanShare(KeyRange.ALL);
     this.store = store;
     this.wallClockMillis = wallClockMillis;
   }
@@ -121,7 +131,7 @@ public final class RangeSelector {
               boundary.discount * (move.adjoinsDestination(range) ? ADJACENCY_DISCOUNT : 1);
           return new Candidate(range, discount * computeLowestGain(range));
         })
-        .filter(candidate -> candidate.score >= MIN_SCORE)
+        .filter(candidate -> candidate.score >= MIN_SCORE && distribution.isStable(candidate.range))
         .max(Comparator.comparingDouble(Candidate::score));
   }
 
@@ -130,11 +140,20 @@ public final class RangeSelector {
     return distribution
         .getShares(range)
         .mapToDouble(share ->
-            Math.max(share.reads(), share.writes()) < MIN_MOVED_SHARE
-                ? 0
-                : move.effect().computeGain(share))
+            isSubstantial(share, MIN_MOVED_SHARE)
+                    && isSubstantial(new Load(1 - share.reads(), 1 - share.writes()), 0)
+                ? move.effect().computeGain(share)
+                : 0)
         .min()
         .orElse(0);
+  }
+
+  /** Returns whether {@code share} has more than late requests, among its reads or its writes. */
+  private boolean isSubstantial(Load share, double minShare) {
+    return (total.reads() > 0
+            && share.reads() >= Math.max(minShare, MIN_SHARE_OF_DRIFT * drift.reads()))
+        || (total.writes() > 0
+            && share.writes() >= Math.max(minShare, MIN_SHARE_OF_DRIFT * drift.writes()));
   }
 
   /** Returns the ends of {@code range}, and a position between each two sampled keys, in order. */

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MovePlannerTest {
   private static final Load MAIN_MIX = new Load(90_000, 10_000);
@@ -234,6 +235,23 @@ class MovePlannerTest {
             new Workload(new Load(270, 30), anyUser, anyUser))) {
       assertThat(new ModeledGroups(2).runWorkload(workload, 30).moveCount()).isZero();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 2_000, 4_000})
+  void movesNothingForAscendingNamesThatArriveOutOfOrder(int meanDelay) {
+    AtomicInteger counter = new AtomicInteger(10_000_000);
+    // One in five requests is late, by up to about a second of the model's requests on average.
+    Supplier<ObjectKey> keys =
+        () -> {
+          int delay = random.nextInt(5) == 0 ? (int) (meanDelay * random.nextExponential()) : 0;
+          return ObjectKey.of(9, "log/" + (counter.incrementAndGet() - delay));
+        };
+
+    Outcome outcome =
+        new ModeledGroups(4).runWorkload(new Workload(new Load(0, 30_000), keys, keys), 30);
+
+    assertThat(outcome.moveCount()).isZero();
   }
 
   @Test
