@@ -90,12 +90,15 @@ class RevivedBlobTest extends BlobClusterFixture {
     startCluster(5);
     Map<BlobRef, byte[]> revived = stopPeerWithAbandonedTombstones();
     publishAcceptance();
+    // Node 3 must not turn its tombstones into missing records, which no new replica could copy.
+    group.failing = true;
     cluster.getNode(3).start();
     List<FaultyNode> outgoingNodes = cluster.nodes.subList(0, 2);
     List<FaultyNode> incomingNodes = cluster.nodes.subList(3, 5);
 
     // The new replicas compare the volume with node 3 first.
     outgoingNodes.forEach(FaultyNode::stop);
+    group.failing = false;
     cluster.addReplicas(1, 4, 5);
     waitUntil(() ->
         incomingNodes.stream()
