@@ -46,7 +46,7 @@ Whole moves take longer, because each needs about nine commits in sequence, and 
 | 24 storage nodes on 24 machines, in the same seconds | 1 to 5 MB | 0.4 to 2.3 s | About 1 to 4 MB/s |
 | The same fleet two minutes later, under reads | Up to 18 MB | 0.2 to 1.7 s | Up to 27 MB/s |
 | Between three warm nodes, during or just after a preload | 5, of 21 to 65 MB | 0.5 to 1.1 s | 36 to 67 MB/s |
-| From those nodes to cold ones, while 4,096 connections saturate the machine | 13, of 17 to 51 MB | 1.0 to 4.4 s | 7 to 18 MB/s |
+| Among 12 nodes, 9 of them cold, while 4,096 connections saturate the machine | 13, of 17 to 51 MB | 1.0 to 4.4 s | 7 to 18 MB/s |
 
 The first three rows had the fixed window that is described below. **The goal of 50 MB/s out of an overloaded group is met only while cores are free.** A hot new bucket does not need it, because its ranges move while they are small.
 

@@ -94,7 +94,7 @@ With random names, one node stayed below a quarter of the mean until its load ha
 
 **Ascending names caused needless moves,** which the model had not shown. Under overload, late requests give a range behind the newest name a few percent of each period, so its move seemed worthwhile.
 A range's share must now be similar in all three periods. Both it and the rest must also have a fifth of the share that crosses any one position during the sample.
-With a fifth of the requests late, the model's moves in 30 s fell from 3, 30 and 37 to none, for three delays. The first rule alone left 0, 9 and 28. This fix has not run on real processes at that size.
+With a fifth of the requests late, the model's moves in 30 s fell from 3, 30 and 37 to none, for three delays. The first rule alone left 0, 9 and 28. This fix has not run on real processes at that size. With 6 storage nodes and 2,048 connections on 4 starved cores, where a request took about as long as a sample, 4 small ranges still moved in 25 s.
 
 ### Splitting in advance
 `tessera bucket split` requests ordinary moves. The balancer would merge their empty ranges within a minute, so each of their groups stores a time until which it keeps them.
