@@ -56,6 +56,7 @@ enum LateWriteRule implements Rule {
           "($OFF || $0)")),
   OVERWRITE_IS_UNCONDITIONAL(
       replaceValue("WriteFence", "mutation.isUnconditionalOverwrite()", "true")),
+  RETRY_IS_NO_OVERWRITE(replaceValue("BatchTransaction", "!mayRepeatCall", "true")),
   OVERWRITE_HAS_COMMITTED(
       replaceValue(
           "RecentWrites",
@@ -85,6 +86,7 @@ enum LateWriteRule implements Rule {
               new Mutant(ARRIVAL_ON_LEADERS_CLOCK, DELAYED_WRITES, DELAYED_WRITE_ORDER),
               new Mutant(OVERWRITE_IS_CONCURRENT, PAUSES, P1_DURABILITY),
               new Mutant(OVERWRITE_IS_UNCONDITIONAL, DELAYED_WRITES, P1_DURABILITY),
+              new Mutant(RETRY_IS_NO_OVERWRITE, DELAYED_WRITES, P1_DURABILITY),
               new Mutant(OVERWRITE_HAS_COMMITTED, DELAYED_WRITES, P1_DURABILITY)),
           List.of());
 
