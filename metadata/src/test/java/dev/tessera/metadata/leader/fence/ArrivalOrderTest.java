@@ -28,6 +28,7 @@ import dev.tessera.protocol.metadata.WriteRequest.Arrival;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.rpc.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -359,6 +360,27 @@ class ArrivalOrderTest {
     delayed.arrivalNanos += 3_600_000 * MILLISECOND;
 
     assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+  }
+
+  /** The later write's gateway last sampled the node's previous machine, with a lower uptime. */
+  @Test
+  @ExpectedFailure("An arrival time does not name the process whose clock its gateway has sampled")
+  void keepsALaterWriteWhoseTimeIsFromTheLeadersPreviousMachine() {
+    new Write("earlier").send();
+    long version = group.getState().version();
+    leader = new RecentWrites(() -> nowNanos);
+    leader.recordRestore(version);
+    startTerm();
+    Write delayed = new Write("delayed");
+    advanceClock(500);
+    Write later = new Write("later");
+    later.arrivalNanos -= 10_000 * MILLISECOND;
+    later.earlierVersion = version;
+    MutationStatus laterStatus = later.send();
+
+    delayed.send();
+
+    assertThat(laterStatus + " " + readEtag()).isNotEqualTo("OK delayed");
   }
 
   @Test
